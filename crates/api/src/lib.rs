@@ -1,0 +1,1 @@
+//! Cloud Datastore v1 over gRPC and HTTP, and the operator's endpoints.

@@ -1,0 +1,1 @@
+//! Benchmarks that see only the public API.

@@ -1,0 +1,1 @@
+//! Keys, values, indexes, queries and conflicts, with no I/O.

@@ -1,0 +1,1 @@
+//! A five-region cluster on one machine, behind an emulated WAN.

@@ -1,0 +1,1 @@
+//! Drives the protocol: links, group commit, routing and membership.

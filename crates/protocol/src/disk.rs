@@ -1,0 +1,178 @@
+//! What the protocol keeps on disk, and what it needs of a disk.
+//!
+//! There are two ways in. [`Batch`]es are written in order and synced. [`Disk::apply`] and
+//! [`Disk::install`] are visible when they return, and need no sync of their own. All of them are
+//! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Entry, GroupId, Incarnation, NodeId, SEATS, Seats, Seq, Shard, Slot};
+
+/// What a seat has bound itself to in one group.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pledge {
+    /// Covers all undecided slots.
+    pub promise: Ballot,
+    /// The promise is this seat's own ballot, and its Prepare has finished.
+    pub leading: bool,
+    /// No vote of this seat is in a later slot.
+    pub highest: Slot,
+    /// The write that last recorded a vote. Summaries select by it.
+    pub touched: Seq,
+}
+
+/// How far a group's log has been applied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub applied: Slot,
+    pub readers: Seats,
+}
+
+/// A seat's latest vote in one slot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    pub slot: Slot,
+    pub ballot: Ballot,
+    pub entry: Entry,
+}
+
+/// All that a seat holds of one group, but for its rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stored {
+    pub pledge: Pledge,
+    pub head: Head,
+    /// Those after `head.applied`, in order.
+    pub votes: Vec<Vote>,
+}
+
+/// Who occupies a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Holder {
+    pub incarnation: Incarnation,
+    pub node: NodeId,
+}
+
+/// The newest known holder of each of a shard's seats. Tables merge by maximum.
+pub type Table = [Option<Holder>; SEATS];
+
+/// Whether a node may act in a seat.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its disk holds every vote that the seat ever sent.
+    Good,
+    /// It cannot prove that. `blank`: it began with nothing of the shard.
+    Recovering { blank: bool },
+    /// A later incarnation has the seat.
+    Superseded,
+}
+
+/// Everything that a peer voted on up to `seq`, under `incarnation`, is known here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    pub incarnation: Incarnation,
+    pub seq: Seq,
+}
+
+/// What a node keeps about one of its seats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeatRecord {
+    pub standing: Standing,
+    pub table: Table,
+    /// These never pass a slot that has not been applied here.
+    pub cursors: [Option<Cursor>; SEATS],
+}
+
+impl SeatRecord {
+    /// A seat of a cluster that is being created, which is an explicit act.
+    pub fn founding(nodes: [NodeId; SEATS]) -> SeatRecord {
+        let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
+        SeatRecord { standing: Standing::Good, table, cursors: [None; SEATS] }
+    }
+}
+
+/// One change to the disk.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Record {
+    Pledge(GroupId, Pledge),
+    Vote(GroupId, Vote),
+    /// Deletes a vote whose slot has been applied.
+    Unvote(GroupId, Slot),
+    Seat(Shard, SeatRecord),
+    /// Deletes the seat's record and all of the shard's groups.
+    Forget(Shard),
+}
+
+/// How far a disk has been written. A copy outside the data folder is the freshness counter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Drawn anew whenever a node starts without proof that its disk is fresh.
+    pub life: u64,
+    pub seq: Seq,
+    /// The longest lease that this node has granted, in milliseconds.
+    pub longest_lease_ms: u32,
+}
+
+/// Write the records and the stamp atomically, sync, copy the stamp to the freshness counter, and
+/// only then call [`Host::synced`](crate::Host::synced). Batches may be joined, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Batch {
+    pub records: Vec<Record>,
+    pub stamp: Stamp,
+}
+
+/// What a node finds when it starts. All of it must be durable by then.
+#[derive(Clone, Debug, Default)]
+pub struct Saved {
+    /// That of the last batch on the disk.
+    pub stamp: Stamp,
+    /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
+    pub counter: Option<Stamp>,
+    pub seats: Vec<(Shard, SeatRecord)>,
+    /// Each group with votes that are not applied, and the highest of their slots.
+    pub unsettled: Vec<(GroupId, Slot)>,
+}
+
+/// A part of a group's state. All pages of one transfer show the same moment.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Page {
+    pub head: Head,
+    /// The `next` of the page before it; `None` on the first.
+    pub from: Option<Bytes>,
+    /// What to ask for next; `None` on the last. No two transfers share one.
+    pub next: Option<Bytes>,
+    pub rows: Bytes,
+}
+
+/// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
+/// two of `apply` and `install` for one group.
+pub trait Disk {
+    type Error;
+
+    /// One group, as of one moment. The default if nothing is stored.
+    fn load(&self, group: GroupId) -> Result<Stored, Self::Error>;
+
+    /// Visits, in order, every group from `first` to `last` that has a pledge or a head.
+    fn scan(
+        &self,
+        first: GroupId,
+        last: GroupId,
+        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+    ) -> Result<(), Self::Error>;
+
+    /// Applies the entries that lead from the stored head to `head`, and logs them.
+    /// Returns the outcome of each of their transactions, in order.
+    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Self::Error>;
+
+    /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
+    fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;
+
+    /// A page of about a megabyte at most. `None` if that transfer has expired or `from` is garbage.
+    fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>, Self::Error>;
+
+    /// Stages a page. A first page discards what was staged before, and a last page replaces the
+    /// group's rows and head, atomically for readers. Pledge and votes stay as they are.
+    fn install(&self, group: GroupId, page: &Page) -> Result<(), Self::Error>;
+}

@@ -1,0 +1,63 @@
+//! What a slot holds. The protocol orders transactions, and never looks inside one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Seats;
+
+/// A transaction keeps one id through every resend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TxnId(pub [u8; 16]);
+
+/// A transaction may reach the log more than once. Whoever applies it must give every copy after
+/// the first no effect, and the first one's outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Txn {
+    pub id: TxnId,
+    /// Everything that it may write, whether or not it commits.
+    pub writes: Footprint,
+    pub body: Bytes,
+}
+
+/// The value of a slot. The default is a no-op.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub txns: Arc<[Txn]>,
+    /// The group's readers from the next slot on, if they change.
+    pub readers: Option<Seats>,
+}
+
+impl Entry {
+    /// About how many bytes it takes on the wire.
+    pub fn size(&self) -> usize {
+        self.txns.iter().map(|txn| txn.body.len() + 48).sum()
+    }
+}
+
+/// Hashes of the things that are read or written. A collision only makes a read wait.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Footprint {
+    Only(Vec<u32>),
+    Everything,
+}
+
+impl Footprint {
+    /// Longer lists become `Everything`, which keeps `overlaps` cheap.
+    const MOST: usize = 64;
+
+    pub fn of(hashes: impl IntoIterator<Item = u32>) -> Footprint {
+        let mut hashes: Vec<u32> = hashes.into_iter().collect();
+        hashes.sort_unstable();
+        hashes.dedup();
+        if hashes.len() > Self::MOST { Footprint::Everything } else { Footprint::Only(hashes) }
+    }
+
+    pub fn overlaps(&self, other: &Footprint) -> bool {
+        match (self, other) {
+            (Footprint::Only(ours), Footprint::Only(theirs)) => ours.iter().any(|hash| theirs.contains(hash)),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! The one binary: commands, flags and output.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! A seeded simulator and scripts, over the real protocol.
