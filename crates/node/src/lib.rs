@@ -1,1 +1,5 @@
-//! Drives the protocol: links, group commit, routing and membership.
+//! One node: it drives the protocol with real clocks, disks and sockets, and routes requests.
+
+mod config;
+
+pub use config::*;

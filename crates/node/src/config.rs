@@ -1,0 +1,237 @@
+//! A node's configuration file. `docs/node.example.toml` explains every field.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use quorate_protocol::{ReaderPolicy, SEATS, Seat, Settings};
+use serde::{Deserialize, Serialize};
+
+const MOST_SHARDS: u16 = 16384;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    pub name: String,
+    pub region: String,
+    pub data: PathBuf,
+    pub client_listen: SocketAddr,
+    pub peer_listen: SocketAddr,
+    #[serde(default)]
+    pub readers: ReaderPolicy,
+    #[serde(default)]
+    pub optimistic_reads: bool,
+    #[serde(default = "number::<600>")]
+    pub catch_up_mbit: usize,
+    #[serde(default = "number::<512>")]
+    pub cache_mib: usize,
+    #[serde(default = "number::<131_072>")]
+    pub cached_groups: usize,
+    #[serde(default = "number::<8192>")]
+    pub max_requests: usize,
+    #[serde(default = "number::<256>")]
+    pub max_request_mib: usize,
+    #[serde(default = "number::<1800>")]
+    pub rebuild_after_s: usize,
+    pub threads: Option<usize>,
+    pub indexes: Option<PathBuf>,
+    pub advertise: Option<String>,
+    pub wan_proxy: Option<SocketAddr>,
+    #[serde(default = "shared_memory")]
+    pub counter_dir: PathBuf,
+    pub tls: Option<TlsFiles>,
+    pub cluster: ClusterConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub id: String,
+    pub regions: [String; SEATS],
+    #[serde(default = "default_shards")]
+    pub shards: u16,
+    #[serde(default)]
+    pub seeds: Vec<String>,
+    #[serde(default)]
+    pub founders: Vec<Founder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founder {
+    pub name: String,
+    pub region: String,
+    pub address: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    pub ca: PathBuf,
+    pub cert: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the configuration in {}: {problem}", path.display())]
+pub struct ConfigError {
+    path: PathBuf,
+    problem: String,
+}
+
+fn number<const N: usize>() -> usize {
+    N
+}
+
+fn default_shards() -> u16 {
+    Settings::default().shards
+}
+
+fn shared_memory() -> PathBuf {
+    let shared = PathBuf::from("/dev/shm");
+    if shared.is_dir() { shared } else { std::env::temp_dir() }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Config, ConfigError> {
+        let fail = |problem| ConfigError { path: path.to_owned(), problem };
+        let text = std::fs::read_to_string(path).map_err(|error| fail(error.to_string()))?;
+        Config::parse(&text, path.parent().unwrap_or(Path::new("."))).map_err(fail)
+    }
+
+    /// Relative paths in `text` are taken from `base`.
+    pub fn parse(text: &str, base: &Path) -> Result<Config, String> {
+        let mut config: Config = toml::from_str(text).map_err(|error| error.to_string())?;
+        config.check()?;
+        let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
+        for path in
+            [&mut config.data, &mut config.counter_dir].into_iter().chain(&mut config.indexes).chain(tls)
+        {
+            *path = base.join(&*path);
+        }
+        Ok(config)
+    }
+
+    /// How many threads the async runtime should have. More than four mostly wake each other.
+    pub fn runtime_threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or(if cores <= 4 { cores } else { (cores / 4).clamp(4, 8) })
+    }
+
+    pub fn settings(&self) -> Settings {
+        Settings {
+            shards: self.cluster.shards,
+            readers: self.readers,
+            cached_groups: self.cached_groups,
+            catch_up_budget: (self.catch_up_mbit as u64).saturating_mul(125_000),
+            ..Settings::default()
+        }
+    }
+
+    fn check(&self) -> Result<(), String> {
+        check_name("name", &self.name)?;
+        self.cluster.check()?;
+        self.cluster.seat(&self.region)?;
+        let sizes = [
+            ("threads", self.threads.unwrap_or(1), 1024),
+            ("cache_mib", self.cache_mib, 1 << 24),
+            ("max_requests", self.max_requests, 1 << 24),
+            ("max_request_mib", self.max_request_mib, 1 << 20),
+        ];
+        if let Some((field, _, most)) = sizes.iter().find(|(_, size, most)| !(1..=*most).contains(size)) {
+            return Err(format!("`{field}` must be from 1 to {most}"));
+        }
+        match self.cluster.founders.iter().find(|founder| founder.name == self.name) {
+            Some(founder) if founder.region != self.region => Err(format!(
+                "`region` is {}, but `founders` puts this node in {}",
+                self.region, founder.region
+            )),
+            None if self.cluster.seeds.is_empty() && self.cluster.founders.is_empty() => {
+                Err("the cluster has neither `founders` nor `seeds`, so this node cannot find it".into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl ClusterConfig {
+    /// The seat of the region with this name.
+    pub fn seat(&self, region: &str) -> Result<Seat, String> {
+        let seat = Seat::ALL.into_iter().find(|seat| self.regions[seat.index()] == region);
+        seat.ok_or_else(|| format!("{region} is not one of the regions ({})", self.regions.join(", ")))
+    }
+
+    fn check(&self) -> Result<(), String> {
+        check_name("the cluster's id", &self.id)?;
+        self.regions.iter().try_for_each(|region| check_name("a region's name", region))?;
+        if self.regions.iter().collect::<BTreeSet<_>>().len() < SEATS {
+            return Err("the five regions need five different names".into());
+        }
+        if !(1..=MOST_SHARDS).contains(&self.shards) {
+            return Err(format!("`shards` must be from 1 to {MOST_SHARDS}"));
+        }
+        self.seeds.iter().try_for_each(|seed| check_address(seed))?;
+        let mut seen = BTreeSet::new();
+        for founder in &self.founders {
+            check_name("a founder's name", &founder.name)?;
+            check_address(&founder.address)?;
+            self.seat(&founder.region)?;
+            if let Some(twice) =
+                [&founder.name, &founder.address].into_iter().find(|&word| !seen.insert(word))
+            {
+                return Err(format!("{twice} is in `founders` twice"));
+            }
+        }
+        let has_founder = |region: &&String| self.founders.iter().any(|founder| founder.region == **region);
+        match self.regions.iter().find(|region| !has_founder(region)) {
+            Some(region) if !self.founders.is_empty() => Err(format!("{region} has no founder")),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Names end up in file names and in certificates, so they are held to the rules of a DNS label.
+pub(crate) fn check_name(what: &str, name: &str) -> Result<(), String> {
+    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
+    if plain && (1..=63).contains(&name.len()) && !name.starts_with('-') && !name.ends_with('-') {
+        return Ok(());
+    }
+    Err(format!("{what} must be 1 to 63 letters, digits and inner hyphens, which {name:?} is not"))
+}
+
+pub(crate) fn check_address(address: &str) -> Result<(), String> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if (1..=253).contains(&host.len()) && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(format!("{address:?} is not an address of the form host:port")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EXAMPLE: &str = include_str!("../../../docs/node.example.toml");
+
+    #[test]
+    fn the_example_is_valid() {
+        let config = Config::parse(EXAMPLE, Path::new("/etc/quorate")).unwrap();
+        assert_eq!(config.data, Path::new("/etc/quorate/data/us-east-0"));
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        for (from, to, complaint) in [
+            ("shards = 256", "shards = 0", "`shards`"),
+            ("shards = 256", "shard = 256", "unknown field"),
+            ("\nregion = \"us-east\"", "\nregion = \"mars\"", "mars is not one of"),
+            ("\nregion = \"us-east\"", "\nregion = \"us-west\"", "puts this node in"),
+            ("region = \"eu-east\"", "region = \"eu-west\"", "eu-east has no founder"),
+            ("127.0.0.1:9085", "127.0.0.1:9084", "twice"),
+            ("127.0.0.1:9085", "somewhere", "host:port"),
+            ("example-5c1f09d2", "../x", "the cluster's id"),
+        ] {
+            let problem = Config::parse(&EXAMPLE.replace(from, to), Path::new(".")).unwrap_err();
+            assert!(problem.contains(complaint), "{problem}");
+        }
+    }
+}
