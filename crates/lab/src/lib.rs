@@ -1,1 +1,19 @@
 //! A five-region cluster on one machine, behind an emulated WAN.
+//!
+//! [`Demo::start`] runs one for as long as the value lives; [`Cluster::attach`] finds one that
+//! another process runs. Both give a [`Cluster`], which lists nodes, injects faults and reads the
+//! WAN's byte counters. This crate knows the nodes only as a user does: by their command line,
+//! configuration file and ports.
+
+mod cluster;
+mod control;
+mod demo;
+mod fault;
+mod options;
+mod region;
+
+pub use cluster::{Cluster, NodeInfo, NodeState, Traffic};
+pub use demo::Demo;
+pub use fault::Fault;
+pub use options::{DEFAULT_DIR, DemoOptions};
+pub use region::Region;

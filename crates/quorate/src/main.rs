@@ -1,3 +1,51 @@
-//! The one binary: commands, flags and output.
+//! The one binary: commands, flags and output. Each family of commands has a file of its own.
 
-fn main() {}
+mod completions;
+mod demo;
+mod fault;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::{Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A transactional store that keeps working when a whole region goes dark.
+///
+/// Quorate keeps each entity group in five regions and speaks the Cloud Datastore v1 API.
+/// `quorate demo` runs all five on this machine.
+#[derive(Parser)]
+#[command(name = "quorate", version, max_term_width = 110)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Demo(demo::Args),
+    Fault(fault::Args),
+    Completions(completions::Args),
+}
+
+fn main() -> ExitCode {
+    let result = match Cli::parse().command {
+        Command::Demo(args) => block_on(demo::run(args)),
+        Command::Fault(args) => block_on(fault::run(args)),
+        Command::Completions(args) => completions::run(&args),
+    };
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs a command on a default runtime. One that needs a runtime of its own builds that instead.
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
+}

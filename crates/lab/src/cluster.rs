@@ -1,0 +1,103 @@
+//! A handle on a running demo, in this process or another.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::control::{self, Request};
+use crate::{Fault, Region};
+
+/// One line of `cluster.json`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    /// The region's name and a number from 1: `us-east-1`.
+    pub name: String,
+    pub region: Region,
+    /// Where clients connect: host:port.
+    pub endpoint: String,
+    /// Absent while the node is down.
+    pub pid: Option<u32>,
+    /// The node's data folder, as an absolute path.
+    pub data: PathBuf,
+    pub state: NodeState,
+    /// Where other nodes connect: host:port.
+    pub peer: String,
+    pub config: PathBuf,
+    pub log: PathBuf,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum NodeState {
+    Running,
+    Paused,
+    Stalled,
+    Down,
+}
+
+/// Bytes of TCP payload that the WAN has delivered since the demo started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Indexed by the sending region, then the receiving one.
+    pub bytes: [[u64; 5]; 5],
+    /// Connections between regions that are open now.
+    pub connections: u64,
+}
+
+impl Traffic {
+    pub fn sent(&self, region: Region) -> u64 {
+        self.bytes[region.index()].iter().sum()
+    }
+
+    pub fn received(&self, region: Region) -> u64 {
+        self.bytes.iter().map(|from| from[region.index()]).sum()
+    }
+
+    pub fn total(&self) -> u64 {
+        self.bytes.iter().flatten().sum()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub(crate) dir: PathBuf,
+}
+
+impl Cluster {
+    /// Finds the demo that runs in `dir`.
+    pub async fn attach(dir: impl AsRef<Path>) -> Result<Self> {
+        let cluster = Self { dir: std::path::absolute(dir)? };
+        cluster.nodes().await?;
+        Ok(cluster)
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Every node, in the order of its port. The first five are one of each of [`Region::ALL`].
+    pub async fn nodes(&self) -> Result<Vec<NodeInfo>> {
+        control::call(&self.dir, &Request::Nodes).await
+    }
+
+    /// Returns once the fault has taken effect.
+    pub async fn inject(&self, fault: Fault) -> Result<()> {
+        control::call(&self.dir, &Request::Inject(fault)).await
+    }
+
+    pub async fn traffic(&self) -> Result<Traffic> {
+        control::call(&self.dir, &Request::Traffic).await
+    }
+
+    /// Starts one more node, which knows a seed but holds no shards until the cluster gives it some.
+    pub async fn add_node(&self, region: Region) -> Result<NodeInfo> {
+        control::call(&self.dir, &Request::AddNode { region }).await
+    }
+
+    /// Waits until every node that is running says that it is ready.
+    pub async fn ready(&self, patience: Duration) -> Result<()> {
+        tokio::time::timeout(patience, self.nodes()).await.context("not ready")?.map(drop)
+    }
+}

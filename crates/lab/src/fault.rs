@@ -1,0 +1,64 @@
+//! What can be done to a demo. One type serves the command line, the control socket and the console.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Region;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand)]
+#[serde(tag = "fault", rename_all = "kebab-case")]
+pub enum Fault {
+    /// Cut a region off from all the others, silently
+    Dark { region: Region },
+    /// Add MS to every round trip between a region and the others (0 undoes it)
+    Slow { region: Region, ms: u32 },
+    /// Cut the link between two regions, silently
+    Cut {
+        a: Region,
+        b: Region,
+        /// Lose only what A sends to B
+        #[arg(long)]
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Lose this share of the packets between all regions, each way (0 undoes it)
+    Loss { percent: f64 },
+    /// Cap what a region sends to the others, and what it receives, at MBIT Mbit/s each
+    Bandwidth { region: Region, mbit: f64 },
+    /// End every network fault. Nodes stay as they are
+    Heal,
+    /// Kill a node with SIGKILL
+    Kill { node: String },
+    /// Freeze a node with SIGSTOP
+    Pause { node: String },
+    /// Stall a node's disk: its next fsync hangs, while the rest of it runs on
+    Stall { node: String },
+    /// Wake a paused node, or its stalled disk
+    Resume { node: String },
+    /// Start a node that is down. Returns once it listens, which may be before it is ready
+    Start { node: String },
+    /// Kill a node and empty its data folder
+    Wipe { node: String },
+}
+
+/// Says what holds once the fault has taken effect.
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Dark { region } => write!(f, "{region} is dark"),
+            Self::Slow { region, ms } => write!(f, "round trips to {region} take {ms} ms longer"),
+            Self::Cut { a, b, one_way: true } => write!(f, "what {a} sends to {b} is lost"),
+            Self::Cut { a, b, one_way: false } => write!(f, "the link between {a} and {b} is cut"),
+            Self::Loss { percent } => write!(f, "{percent}% of packets between regions are lost"),
+            Self::Bandwidth { region, mbit } => write!(f, "{region} is capped at {mbit} Mbit/s each way"),
+            Self::Heal => write!(f, "the network is healed"),
+            Self::Kill { node } => write!(f, "{node} is killed"),
+            Self::Pause { node } => write!(f, "{node} is paused"),
+            Self::Stall { node } => write!(f, "{node}'s disk is stalled"),
+            Self::Resume { node } => write!(f, "{node} is resumed"),
+            Self::Start { node } => write!(f, "{node} is started"),
+            Self::Wipe { node } => write!(f, "{node} is killed and its folder is empty"),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! How a demo is set up.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+
+pub const DEFAULT_DIR: &str = "demo-data";
+
+/// The flags of `quorate demo`. One that is left out has the node's own default.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct DemoOptions {
+    /// Where data, configuration files, logs and cluster.json go
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub dir: PathBuf,
+    /// Nodes take clients on 127.0.0.1, ports FIRST, FIRST+1, ...; no other port is used. 0 picks
+    /// free ones [default: as last time, at first 8081]
+    #[arg(long, value_name = "FIRST")]
+    pub port: Option<u16>,
+    /// Nodes in each of the five regions. Fixed when DIR is created [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=200))]
+    pub nodes_per_region: Option<u16>,
+    /// Which regions may answer a group's current reads without a WAN message
+    #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]
+    pub readers: Option<String>,
+    /// Let read-write transactions read local state and rely on validation at commit
+    #[arg(long)]
+    pub optimistic_reads: bool,
+    /// Composite indexes, in Datastore's index.yaml format [default: as last time, at first those
+    /// of `quorate bench mail`]
+    #[arg(long, value_name = "FILE")]
+    pub indexes: Option<PathBuf>,
+    /// The number of shards. Fixed when DIR is created
+    #[arg(long, value_name = "N")]
+    pub shards: Option<u32>,
+    /// WAN bandwidth that a node may use to catch up, in Mbit/s
+    #[arg(long, value_name = "MBIT")]
+    pub catch_up_budget: Option<u32>,
+    /// Any other line of the nodes' configuration file, such as `cache_mib=64`. May be repeated
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub settings: Vec<String>,
+    /// The `quorate` binary that the nodes run; by default this process's own.
+    #[arg(skip)]
+    pub binary: Option<PathBuf>,
+    /// Added to the nodes' environment: (node name, variable, value).
+    #[arg(skip)]
+    pub environment: Vec<(String, OsString, OsString)>,
+}
+
+impl DemoOptions {
+    /// One node a region in `dir`, on free ports.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into(), port: Some(0), ..Self::default() }
+    }
+}

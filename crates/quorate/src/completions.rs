@@ -1,0 +1,22 @@
+//! `quorate completions`.
+
+use std::io::Write;
+
+use anyhow::Result;
+use clap::CommandFactory;
+
+/// Print a shell's completion script
+///
+/// For example: `source <(quorate completions bash)`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The shell to write it for
+    shell: clap_complete::Shell,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    // Buffered, because the generator panics on a closed pipe.
+    let mut script = Vec::new();
+    clap_complete::generate(args.shell, &mut crate::Cli::command(), "quorate", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
+}
