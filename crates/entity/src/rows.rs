@@ -1,0 +1,63 @@
+//! What this crate needs of storage: one group's rows, in order.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included};
+use std::ops::{ControlFlow, Range};
+
+use bytes::Bytes;
+
+use crate::Corrupt;
+
+/// Is shown a row's key and value. It may call [`Rows::get`] meanwhile.
+pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// One group's rows at one moment. No key is empty, and none starts with `0xff`.
+pub trait Rows {
+    type Error: From<Corrupt>;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
+
+    /// Visits the rows in `range`, which is never empty, until `visit` breaks.
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Self::Error>;
+}
+
+/// Rows to put (`Some`) and to delete (`None`), all in one atomic write.
+pub type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+/// A group held in memory, for tests and tools.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryRows(pub BTreeMap<Vec<u8>, Bytes>);
+
+impl MemoryRows {
+    pub fn write(&mut self, changes: Changes) {
+        for (key, value) in changes {
+            match value {
+                Some(value) => self.0.insert(key, value),
+                None => self.0.remove(&key),
+            };
+        }
+    }
+}
+
+impl Rows for MemoryRows {
+    type Error = Corrupt;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Corrupt> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Corrupt> {
+        let _ = within(&self.0, range, reverse).try_for_each(|(key, value)| visit(key, value));
+        Ok(())
+    }
+}
+
+/// The entries of `map` that a scan would visit.
+pub(crate) fn within<'a, V>(
+    map: &'a BTreeMap<Vec<u8>, V>,
+    range: Range<&[u8]>,
+    reverse: bool,
+) -> impl Iterator<Item = (&'a Vec<u8>, &'a V)> + use<'a, V> {
+    let mut entries = map.range::<[u8], _>((Included(range.start), Excluded(range.end)));
+    std::iter::from_fn(move || if reverse { entries.next_back() } else { entries.next() })
+}
