@@ -1,0 +1,73 @@
+//! The words of a request to a node, and the ways in which one fails.
+
+use quorate_entity::Invalid;
+use quorate_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// Reflects every write that was acknowledged before the read began.
+    Current,
+    /// The same, in a transaction that means to write, unless `optimistic_reads` is set.
+    ForUpdate,
+    /// Some committed prefix of the group's log.
+    Snapshot,
+}
+
+/// A snapshot of one group, held at the node that served a transaction's first read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    pub(crate) node: NodeId,
+    pub(crate) id: u64,
+    pub(crate) optimistic: bool,
+}
+
+impl Pin {
+    /// Whether the snapshot was taken with no barrier, so that only a commit can prove it current.
+    pub fn is_optimistic(&self) -> bool {
+        self.optimistic
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pinning {
+    None,
+    /// Keep the state that this read sees, and return a [`Pin`] for it.
+    Take,
+    /// Read that state again. The consistency is ignored.
+    Reuse(Pin),
+}
+
+/// What one node may ask of another, besides reads and commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    Transactions,
+    Admin,
+}
+
+/// Says what happened. [`Error::may_take_effect`] says what it means for a write.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    #[error("{0}")]
+    Invalid(Invalid),
+    #[error("the transaction's snapshot has expired, or the node that held it is gone")]
+    PinLost,
+    #[error("{why}")]
+    Overloaded { why: String, sent: bool },
+    #[error("{why}")]
+    Unavailable { why: String, sent: bool },
+    #[error("the request's deadline passed")]
+    Deadline { sent: bool },
+}
+
+impl Error {
+    /// Whether a commit or a call that ended so may have taken effect, or still may.
+    pub fn may_take_effect(&self) -> bool {
+        match self {
+            Error::Invalid(_) | Error::PinLost => false,
+            Error::Overloaded { sent, .. } | Error::Unavailable { sent, .. } | Error::Deadline { sent } => {
+                *sent
+            }
+        }
+    }
+}
