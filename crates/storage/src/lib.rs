@@ -1,1 +1,29 @@
-//! What a node keeps on disk, in RocksDB.
+//! What a node keeps on disk, in RocksDB, and nothing of why.
+//!
+//! A data folder holds two databases. `state/` has everything that matters, behind one write-ahead
+//! log, so that a crash loses only a suffix of the writes: `layout` lists its keys. `log/` has
+//! recently applied entries, which only save peers from fetching whole groups, and may be lost.
+
+mod apply;
+mod background;
+mod engine;
+mod error;
+mod folder;
+mod groups;
+mod indexer;
+mod layout;
+mod log;
+mod open;
+mod store;
+mod transfer;
+mod tuning;
+mod view;
+mod write;
+
+pub use engine::{Reach, Sizes};
+pub use error::{Error, Result};
+pub use folder::set_aside;
+pub use log::Logged;
+pub use store::Store;
+pub use tuning::Options;
+pub use view::{Checksum, View};

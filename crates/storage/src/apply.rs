@@ -1,0 +1,51 @@
+//! The unsynced way in: chosen entries become rows.
+
+use quorate_entity::{Applied, Catalog};
+use quorate_protocol::{Entry, GroupId, Head};
+use rocksdb::WriteBatch;
+
+use crate::engine::{Engine, Reach};
+use crate::layout::{self, Family, State};
+use crate::log::Log;
+use crate::view::GroupRows;
+use crate::{Error, Result};
+
+pub fn apply(
+    engine: &Engine,
+    log: &Log,
+    catalog: &Catalog,
+    group: GroupId,
+    entries: &[Entry],
+    head: Head,
+) -> Result<Applied> {
+    let _exclusive = engine.lock(group);
+    let reader = engine.latest(Reach::Disk);
+    let State { head: old, mut digest, generation } = reader.state(group)?.unwrap_or_default();
+    if old.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
+        return Err(Error::Refused(format!(
+            "{} entries do not lead from slot {} of group {group} to slot {}",
+            entries.len(),
+            old.applied.0,
+            head.applied.0
+        )));
+    }
+    let rows = GroupRows { reader, group, generation };
+    let applied = quorate_entity::apply(&rows, catalog, old.applied.next(), entries)?;
+
+    let mut logged = WriteBatch::default();
+    let mut slot = old.applied;
+    for entry in entries {
+        let encoded = layout::encode(entry);
+        slot = slot.next();
+        digest = layout::chain(digest, &encoded);
+        logged.put(layout::slot_key(group, slot), encoded);
+    }
+    // First, so that a peer which sees the new head finds the entries that led to it.
+    log.append(logged);
+
+    let mut batch = WriteBatch::default();
+    rows.add_changes(&mut batch, &applied.changes);
+    engine.put(&mut batch, Family::Groups, &layout::state_key(group), &State { head, digest, generation });
+    engine.commit(batch)?;
+    Ok(applied)
+}

@@ -1,0 +1,112 @@
+//! The store's own threads. Nothing waits for their work, so a failure is a warning and a retry.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+use quorate_protocol::Shard;
+
+use crate::engine::Engine;
+use crate::indexer::Indexer;
+use crate::log::Log;
+use crate::transfer::Transfers;
+use crate::{Result, write};
+
+const ROUND: Duration = Duration::from_secs(1);
+const ROUNDS_PER_TRIM: u64 = 30;
+
+/// What the store shares with its threads.
+pub struct Parts {
+    pub engine: Arc<Engine>,
+    pub log: Log,
+    pub transfers: Transfers,
+    pub indexer: Indexer,
+    /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
+    pub forgotten: Mutex<BTreeSet<Shard>>,
+}
+
+#[derive(Default)]
+struct Stop {
+    asked: Mutex<bool>,
+    signal: Condvar,
+}
+
+/// Stops the threads when dropped.
+pub struct Background {
+    engine: Arc<Engine>,
+    stop: Arc<Stop>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Background {
+    pub fn start(parts: &Arc<Parts>) -> Result<Background> {
+        let mut background =
+            Background { engine: parts.engine.clone(), stop: Arc::default(), threads: Vec::new() };
+        background.repeat("store-tidy", parts, tidy())?;
+        background.repeat("store-index", parts, index)?;
+        background.repeat("store-reclaim", parts, reclaim)?;
+        Ok(background)
+    }
+
+    /// `task` returns how long to rest before its next turn.
+    fn repeat(
+        &mut self,
+        name: &'static str,
+        parts: &Arc<Parts>,
+        mut task: impl FnMut(&Parts) -> Result<Duration> + Send + 'static,
+    ) -> Result<()> {
+        let (parts, stop) = (parts.clone(), self.stop.clone());
+        self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            loop {
+                let rest = task(&parts).unwrap_or_else(|error| {
+                    tracing::warn!(%error, task = name, "background work failed, and will be tried again");
+                    10 * ROUND
+                });
+                let mut asked = stop.asked.lock();
+                stop.signal.wait_while_for(&mut asked, |asked| !*asked, rest);
+                if *asked {
+                    return;
+                }
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        *self.stop.asked.lock() = true;
+        self.stop.signal.notify_all();
+        // Or `reclaim` could hold us for minutes.
+        self.engine.db.cancel_all_background_work(false);
+        for thread in self.threads.drain(..) {
+            let _ = thread.join();
+        }
+    }
+}
+
+fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
+    let mut round = 0;
+    move |parts| {
+        if round % ROUNDS_PER_TRIM == 0 && parts.log.bytes() > 0 {
+            parts.log.trim_to(Log::allowance(parts.engine.sizes().live));
+        }
+        round += 1;
+        parts.transfers.age(&parts.engine)?;
+        Ok(ROUND)
+    }
+}
+
+/// Rests as long as it works, so that it takes half a core at most, and writers get the group's lock.
+fn index(parts: &Parts) -> Result<Duration> {
+    let began = Instant::now();
+    Ok(if parts.indexer.step(&parts.engine)? { began.elapsed() } else { ROUND / 4 })
+}
+
+fn reclaim(parts: &Parts) -> Result<Duration> {
+    let Some(shard) = parts.forgotten.lock().pop_first() else { return Ok(ROUND) };
+    write::reclaim(&parts.engine, shard);
+    Ok(Duration::ZERO)
+}

@@ -1,0 +1,195 @@
+//! The `state/` database, with the few operations that everything else is made of.
+
+use std::ops::{ControlFlow, Range};
+
+use parking_lot::{Mutex, MutexGuard};
+use quorate_protocol::GroupId;
+use rocksdb::{ColumnFamily, DB, ReadOptions, ReadTier, Snapshot, WriteBatch};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::folder::Folder;
+use crate::layout::{self, Family, State};
+use crate::{Error, Result};
+
+const STRIPES: usize = 4096;
+
+/// Where a read may look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Never blocks: fails with [`Error::WouldBlock`] unless all that it needs is cached.
+    Memory,
+    Disk,
+    /// The disk, leaving the cache as it is: for bulk work, which would push out what clients read.
+    Sweep,
+}
+
+/// Bytes, for metrics.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Sizes {
+    /// An estimate of the rows that have not been overwritten or deleted, as compressed.
+    pub live: u64,
+    /// All tables and blob files of `state/`.
+    pub tables: u64,
+    pub log: u64,
+    pub cache: u64,
+    pub write_buffers: u64,
+    pub pending_compaction: u64,
+}
+
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>;
+
+pub(crate) struct Engine {
+    pub db: DB,
+    pub shards: u16,
+    folder: Folder,
+    /// Whoever changes a group's rows or state holds its stripe.
+    stripes: Box<[Mutex<()>]>,
+}
+
+impl Engine {
+    pub fn new(db: DB, folder: Folder, shards: u16) -> Engine {
+        Engine { db, shards, folder, stripes: (0..STRIPES).map(|_| Mutex::new(())).collect() }
+    }
+
+    pub fn family(&self, family: Family) -> &ColumnFamily {
+        self.db.cf_handle(family.name()).expect("every family is opened with the database")
+    }
+
+    pub fn lock(&self, group: GroupId) -> MutexGuard<'_, ()> {
+        self.stripes[usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES].lock()
+    }
+
+    pub fn lock_all(&self) -> Vec<MutexGuard<'_, ()>> {
+        self.stripes.iter().map(Mutex::lock).collect()
+    }
+
+    /// Every failure passes through here, so that damage is remembered whoever finds it.
+    pub fn failed(&self, error: impl Into<Error>) -> Error {
+        let error = error.into();
+        if let Error::Damaged(why) = &error {
+            self.folder.condemn(why);
+        }
+        error
+    }
+
+    /// Atomic and visible, but not yet durable.
+    pub fn commit(&self, batch: WriteBatch) -> Result<()> {
+        self.db.write(batch).map_err(|error| self.failed(error))
+    }
+
+    /// Makes all earlier commits durable. Later ones do not wait for it.
+    pub fn sync(&self) -> Result<()> {
+        self.db.flush_wal(true).map_err(|error| self.failed(error))
+    }
+
+    pub fn put(&self, batch: &mut WriteBatch, family: Family, key: &[u8], value: &impl Serialize) {
+        batch.put_cf(self.family(family), key, layout::encode(value));
+    }
+
+    /// One tombstone, which slows every read until it is compacted away: keep it for rare, big things.
+    pub fn delete_span(&self, batch: &mut WriteBatch, family: Family, span: &Range<Vec<u8>>) {
+        batch.delete_range_cf(self.family(family), &span.start, &span.end);
+    }
+
+    /// Reads whatever is newest at the time of each call.
+    pub fn latest(&self, reach: Reach) -> Reader<'_> {
+        Reader { engine: self, snapshot: None, reach }
+    }
+
+    pub fn at<'a>(&'a self, snapshot: &'a Snapshot<'a>, reach: Reach) -> Reader<'a> {
+        Reader { engine: self, snapshot: Some(snapshot), reach }
+    }
+
+    /// All but `log` and `cache`.
+    pub fn sizes(&self) -> Sizes {
+        let of = |family, name: &str| {
+            self.db.property_int_value_cf(self.family(family), name).ok().flatten().unwrap_or(0)
+        };
+        let all = |name| Family::ALL.into_iter().map(|family| of(family, name)).sum::<u64>();
+        let blobs = of(Family::Rows, "rocksdb.live-blob-file-size");
+        let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
+        Sizes {
+            live: of(Family::Rows, "rocksdb.estimate-live-data-size").saturating_sub(garbage),
+            tables: all("rocksdb.live-sst-files-size") + blobs,
+            write_buffers: all("rocksdb.size-all-mem-tables"),
+            pending_compaction: all("rocksdb.estimate-pending-compaction-bytes"),
+            ..Sizes::default()
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Reader<'a> {
+    pub engine: &'a Engine,
+    snapshot: Option<&'a Snapshot<'a>>,
+    reach: Reach,
+}
+
+impl Reader<'_> {
+    fn options(self) -> ReadOptions {
+        let mut options = ReadOptions::default();
+        if let Some(snapshot) = self.snapshot {
+            options.set_snapshot(snapshot);
+        }
+        match self.reach {
+            Reach::Memory => options.set_read_tier(ReadTier::BlockCache),
+            Reach::Disk => {}
+            Reach::Sweep => options.fill_cache(false),
+        }
+        options
+    }
+
+    pub fn get<T>(self, family: Family, key: &[u8], take: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
+        match self.engine.db.get_pinned_cf_opt(self.engine.family(family), key, &self.options()) {
+            Ok(value) => Ok(value.map(|value| take(&value))),
+            Err(error) => Err(self.engine.failed(error)),
+        }
+    }
+
+    pub fn record<T: DeserializeOwned>(self, family: Family, key: &[u8]) -> Result<Option<T>> {
+        let record = self.get(family, key, |value| postcard::from_bytes(value))?;
+        record.transpose().map_err(|error| self.engine.failed(error))
+    }
+
+    /// `None` if the group has no rows here, and no head.
+    pub fn state(self, group: GroupId) -> Result<Option<State>> {
+        self.record(Family::Groups, &layout::state_key(group))
+    }
+
+    /// In `Rows`, the span must lie within one group.
+    pub fn scan(self, family: Family, span: Range<Vec<u8>>, reverse: bool, visit: Visit<'_>) -> Result<()> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        let mut options = self.options();
+        options.set_iterate_lower_bound(span.start.as_slice());
+        options.set_iterate_upper_bound(span.end.as_slice());
+        let mut cursor = self.engine.db.raw_iterator_cf_opt(self.engine.family(family), options);
+        if reverse {
+            cursor.seek_for_prev(&span.end);
+        } else {
+            cursor.seek(&span.start);
+        }
+        while let Some((key, value)) = cursor.item() {
+            if visit(key, value).map_err(|error| self.engine.failed(error))?.is_break() {
+                return Ok(());
+            }
+            if reverse {
+                cursor.prev();
+            } else {
+                cursor.next();
+            }
+        }
+        cursor.status().map_err(|error| self.engine.failed(error))
+    }
+
+    pub fn each(
+        self,
+        family: Family,
+        span: Range<Vec<u8>>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan(family, span, false, &mut |key, value| visit(key, value).map(ControlFlow::Continue))
+    }
+}

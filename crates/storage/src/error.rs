@@ -1,0 +1,59 @@
+//! What can go wrong, sorted by what the caller should do about it.
+
+use rocksdb::ErrorKind;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// Only with [`Reach::Memory`](crate::Reach::Memory). Ask again where blocking is allowed.
+    #[error("the data is not in memory")]
+    WouldBlock,
+    /// Counts as a lost disk. The folder is marked, so that it will not open again.
+    #[error("the store is damaged, and must be set aside and recovered from the other regions: {0}")]
+    Damaged(String),
+    /// A full or failing disk. What was saved before is intact.
+    #[error("the disk failed, and the write was not saved (free some space or mend it, then restart): {0}")]
+    Io(String),
+    /// The folder is intact, but is not one for this program or this cluster. It was left as it is.
+    #[error("the data folder cannot be used: {0}")]
+    Incompatible(String),
+    /// The bytes are what was written, so this is a bug, and likely the same on every replica.
+    /// That is why it is not damage: all five would set their disks aside.
+    #[error("a record has a good checksum but does not decode: {0}")]
+    Unreadable(String),
+    /// The caller broke the contract of [`Disk`](quorate_protocol::Disk). Nothing was written.
+    #[error("refused a write that would have corrupted a group: {0}")]
+    Refused(String),
+}
+
+impl From<rocksdb::Error> for Error {
+    fn from(error: rocksdb::Error) -> Error {
+        let kind = error.kind();
+        let text = error.into_string();
+        match kind {
+            ErrorKind::Incomplete => Error::WouldBlock,
+            ErrorKind::Corruption => Error::Damaged(text),
+            ErrorKind::IOError if text.contains("No such file or directory") => Error::Damaged(text),
+            _ => Error::Io(text),
+        }
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::Io(error.to_string())
+    }
+}
+
+impl From<postcard::Error> for Error {
+    fn from(error: postcard::Error) -> Error {
+        Error::Unreadable(error.to_string())
+    }
+}
+
+impl From<quorate_entity::Corrupt> for Error {
+    fn from(error: quorate_entity::Corrupt) -> Error {
+        Error::Unreadable(error.to_string())
+    }
+}

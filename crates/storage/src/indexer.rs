@@ -1,0 +1,128 @@
+//! Builds and drops indexes, a step at a time, while the groups go on being written.
+//!
+//! No answer depends on this work, so a request that does not fit in the queue is just dropped.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+use quorate_entity::{Catalog, Index};
+use quorate_protocol::GroupId;
+use rocksdb::WriteBatch;
+
+use crate::engine::{Engine, Reach};
+use crate::layout::{self, Family};
+use crate::view::GroupRows;
+use crate::{Result, groups};
+
+const MOST_WANTED: usize = 1024;
+const GROUPS_PER_STEP: usize = 64;
+
+pub struct Indexer {
+    catalog: RwLock<Arc<Catalog>>,
+    /// Indexes that long scans have asked for.
+    wanted: Mutex<VecDeque<(GroupId, Index)>>,
+    /// Where the sweep that brings every group in line with the catalog has got to, if one is due.
+    sweep: Mutex<Option<GroupId>>,
+}
+
+impl Indexer {
+    pub fn load(engine: &Engine) -> Result<Indexer> {
+        let read = |key| engine.latest(Reach::Disk).record::<Catalog>(Family::Meta, key);
+        let catalog = read(layout::CATALOG)?.unwrap_or_default();
+        let due = read(layout::SWEPT)?.is_none_or(|swept| swept != catalog);
+        Ok(Indexer {
+            catalog: RwLock::new(Arc::new(catalog)),
+            wanted: Mutex::default(),
+            sweep: Mutex::new(due.then(GroupId::default)),
+        })
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.read().clone()
+    }
+
+    pub fn set_catalog(&self, engine: &Engine, catalog: Catalog) -> Result<()> {
+        if *self.catalog() == catalog {
+            return Ok(());
+        }
+        let mut sweep = self.sweep.lock();
+        let mut batch = WriteBatch::default();
+        engine.put(&mut batch, Family::Meta, layout::CATALOG, &catalog);
+        batch.delete_cf(engine.family(Family::Meta), layout::SWEPT);
+        engine.commit(batch)?;
+        *self.catalog.write() = Arc::new(catalog);
+        *sweep = Some(GroupId::default());
+        Ok(())
+    }
+
+    pub fn want(&self, group: GroupId, index: Index) {
+        let mut wanted = self.wanted.lock();
+        let request = (group, index);
+        if wanted.len() < MOST_WANTED && !wanted.contains(&request) {
+            wanted.push_back(request);
+        }
+    }
+
+    /// From 0 to 1, while a sweep is under way. Ids are hashes, so they are spread evenly.
+    pub fn progress(&self) -> Option<f64> {
+        self.sweep.lock().map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
+    }
+
+    /// A bounded amount of work. Returns whether there was any.
+    pub fn step(&self, engine: &Engine) -> Result<bool> {
+        let request = self.wanted.lock().pop_front();
+        let Some((group, index)) = request else { return self.sweep_on(engine) };
+        if upkeep(engine, &self.catalog(), group, Some(&index))? {
+            self.want(group, index);
+        }
+        self.sweep_on(engine).map(|_| true)
+    }
+
+    fn sweep_on(&self, engine: &Engine) -> Result<bool> {
+        let (first, catalog) = match *self.sweep.lock() {
+            Some(first) => (first, self.catalog()),
+            None => return Ok(false),
+        };
+        let next = sweep_from(engine, &catalog, first)?;
+        let mut sweep = self.sweep.lock();
+        if Arc::ptr_eq(&catalog, &self.catalog()) {
+            if next.is_none() {
+                let mut batch = WriteBatch::default();
+                engine.put(&mut batch, Family::Meta, layout::SWEPT, &*catalog);
+                engine.commit(batch)?;
+            }
+            *sweep = next;
+        }
+        Ok(true)
+    }
+}
+
+/// Stops at the first group that needs more than one step. Returns where to go on.
+fn sweep_from(engine: &Engine, catalog: &Catalog, first: GroupId) -> Result<Option<GroupId>> {
+    let mut found = Vec::new();
+    groups::scan(engine, first, layout::LAST_GROUP, &mut |group, _, _| {
+        found.push(group);
+        if found.len() > GROUPS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    for &group in found.iter().take(GROUPS_PER_STEP) {
+        if upkeep(engine, catalog, group, None)? && upkeep(engine, catalog, group, None)? {
+            return Ok(Some(group));
+        }
+    }
+    Ok(found.get(GROUPS_PER_STEP).copied())
+}
+
+/// One step in one group. Returns whether it changed anything.
+fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
+    let _exclusive = engine.lock(group);
+    let reader = engine.latest(Reach::Sweep);
+    let Some(state) = reader.state(group)? else { return Ok(false) };
+    let rows = GroupRows { reader, group, generation: state.generation };
+    let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { return Ok(false) };
+    let mut batch = WriteBatch::default();
+    rows.add_changes(&mut batch, &changes);
+    engine.commit(batch)?;
+    Ok(true)
+}

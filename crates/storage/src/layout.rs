@@ -1,0 +1,157 @@
+//! Every key and value in `state/`. Values are postcard; numbers in keys are big-endian.
+//!
+//! | Family   | Key                        | Value                                    |
+//! |----------|----------------------------|------------------------------------------|
+//! | `groups` | group, 0                   | `Pledge`                                 |
+//! | `groups` | group, 1                   | [`State`]                                |
+//! | `votes`  | group, slot                | `Vote`                                   |
+//! | `rows`   | group, generation, row key | the row                                  |
+//! | `meta`   | `format`                   | [`Format`]                               |
+//! | `meta`   | `stamp`                    | `Stamp`                                  |
+//! | `meta`   | `catalog`                  | `Catalog`: the declared indexes          |
+//! | `meta`   | `swept`                    | the last `Catalog` that all groups met   |
+//! | `meta`   | `seat/`, shard             | `SeatRecord`                             |
+//! | `meta`   | `staged/`, group           | nothing: the spare generation has rows   |
+//! | `meta`   | `local/`, name             | whatever the node keeps under that name  |
+
+use std::ops::Range;
+
+use quorate_protocol::{GroupId, Head, Shard, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+pub const VERSION: u32 = 1;
+pub const GROUP_LEN: usize = size_of::<GroupId>();
+pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
+
+pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
+
+pub const FORMAT: &[u8] = b"format";
+pub const STAMP: &[u8] = b"stamp";
+pub const CATALOG: &[u8] = b"catalog";
+pub const SWEPT: &[u8] = b"swept";
+pub const SEAT: &[u8] = b"seat/";
+pub const STAGED: &[u8] = b"staged/";
+const LOCAL: &[u8] = b"local/";
+
+pub const PLEDGE_TAG: u8 = 0;
+pub const STATE_TAG: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    Meta,
+    /// Small and apart from the rows, so that a scan of all groups reads little.
+    Groups,
+    /// Apart, because nearly all of them are deleted before they reach a table.
+    Votes,
+    Rows,
+}
+
+impl Family {
+    pub const ALL: [Family; 4] = [Family::Meta, Family::Groups, Family::Votes, Family::Rows];
+    pub const KEYED_BY_GROUP: [Family; 3] = [Family::Groups, Family::Votes, Family::Rows];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Family::Meta => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Groups => "groups",
+            Family::Votes => "votes",
+            Family::Rows => "rows",
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Format {
+    pub version: u32,
+    pub shards: u16,
+}
+
+/// One of a group's two places for rows. A transfer fills the spare one, and then the two swap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation(bool);
+
+impl Generation {
+    pub fn spare(self) -> Generation {
+        Generation(!self.0)
+    }
+}
+
+/// What a group's rows are the result of, and where they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub head: Head,
+    /// A running hash of every entry applied so far, which outlives the trimming of the log.
+    pub digest: u64,
+    pub generation: Generation,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let size = postcard::experimental::serialized_size(value).expect("records are plain data");
+    postcard::to_extend(value, Vec::with_capacity(size)).expect("records are plain data")
+}
+
+fn tagged(group: GroupId, tag: u8) -> [u8; GROUP_LEN + 1] {
+    let mut key = [tag; GROUP_LEN + 1];
+    key[..GROUP_LEN].copy_from_slice(&group.0);
+    key
+}
+
+pub fn pledge_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
+    tagged(group, PLEDGE_TAG)
+}
+
+pub fn state_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
+    tagged(group, STATE_TAG)
+}
+
+pub fn slot_key(group: GroupId, slot: Slot) -> [u8; GROUP_LEN + 8] {
+    let mut key = [0; GROUP_LEN + 8];
+    key[..GROUP_LEN].copy_from_slice(&group.0);
+    key[GROUP_LEN..].copy_from_slice(&slot.0.to_be_bytes());
+    key
+}
+
+pub fn row_key(group: GroupId, generation: Generation, row: &[u8]) -> Vec<u8> {
+    [&tagged(group, generation.0.into()), row].concat()
+}
+
+/// All rows of one generation. Both ends begin with the group, so that its Bloom filters apply.
+pub fn row_span(group: GroupId, generation: Generation) -> Range<Vec<u8>> {
+    let tag = u8::from(generation.0);
+    tagged(group, tag).to_vec()..tagged(group, tag + 1).to_vec()
+}
+
+/// All keys of these groups, in any family that is keyed by group.
+pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
+    first.0.to_vec()..tagged(last, u8::MAX).to_vec()
+}
+
+/// All keys under one of the `meta` prefixes, each of which ends in `/`.
+pub fn meta_span(prefix: &[u8]) -> Range<Vec<u8>> {
+    prefix.to_vec()..[&prefix[..prefix.len() - 1], &[b'/' + 1]].concat()
+}
+
+pub fn seat_key(shard: Shard) -> Vec<u8> {
+    [SEAT, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn staged_key(group: GroupId) -> Vec<u8> {
+    [STAGED, &group.0].concat()
+}
+
+pub fn local_key(name: &str) -> Vec<u8> {
+    [LOCAL, name.as_bytes()].concat()
+}
+
+/// The `N` bytes of a key from `offset` on.
+pub fn field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N]> {
+    let bytes = key.get(offset..).and_then(<[u8]>::first_chunk);
+    bytes.copied().ok_or_else(|| Error::Unreadable(format!("the key {key:02x?} is too short")))
+}
+
+/// Extends a running hash.
+pub fn chain(digest: u64, bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(bytes, digest)
+}

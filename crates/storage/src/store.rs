@@ -1,0 +1,161 @@
+//! The face of this crate.
+
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use quorate_entity::{Catalog, Index};
+use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Page, Pledge, Saved, Slot, Stored};
+use rocksdb::{Cache, WriteBatch};
+
+use crate::background::{Background, Parts};
+use crate::folder::Folder;
+use crate::indexer::Indexer;
+use crate::layout::{self, Family};
+use crate::log::Log;
+use crate::tuning::Tuning;
+use crate::{Error, Logged, Options, Reach, Result, Sizes, View, apply, groups, open, write};
+
+/// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
+pub struct Store {
+    _background: Background,
+    parts: Arc<Parts>,
+    cache: Cache,
+    /// After a failed fsync the kernel may drop the pages and let the next one succeed.
+    first_failure: OnceLock<Error>,
+}
+
+impl Store {
+    /// Opens the store in `dir`, or makes an empty one. After [`Error::Damaged`], call
+    /// [`set_aside`](crate::set_aside) and open it again.
+    pub fn open(dir: &Path, options: &Options) -> Result<(Store, Saved)> {
+        let folder = Folder(dir.to_owned());
+        let tuning = Tuning::new(options);
+        let (engine, saved) = open::open(&folder, &tuning, options.shards)?;
+        let parts = Arc::new(Parts {
+            log: Log::open(&folder.log(), &tuning.log()?)?,
+            indexer: Indexer::load(&engine)?,
+            engine: Arc::new(engine),
+            transfers: Default::default(),
+            forgotten: Default::default(),
+        });
+        let _background = Background::start(&parts)?;
+        Ok((Store { _background, parts, cache: tuning.cache, first_failure: OnceLock::new() }, saved))
+    }
+
+    /// Writes the batches atomically, and makes them and all that was visible before them durable.
+    /// Once this has failed, it always fails.
+    pub fn write(&self, batches: &[Batch]) -> Result<()> {
+        let Parts { engine, transfers, forgotten, .. } = &*self.parts;
+        self.durably(|| {
+            for shard in write::commit(engine, batches)? {
+                transfers.forget(|group| group.shard(engine.shards) == shard);
+                forgotten.lock().insert(shard);
+            }
+            Ok(())
+        })
+    }
+
+    fn durably(&self, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+        if self.first_failure.get().is_none()
+            && let Err(error) = commit().and_then(|()| self.parts.engine.sync())
+        {
+            let _ = self.first_failure.set(error);
+        }
+        self.first_failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    pub fn view(&self, group: GroupId, reach: Reach) -> Result<View> {
+        View::new(&self.parts.engine, group, reach)
+    }
+
+    /// [`Disk::load`], with a choice of reach.
+    pub fn load_within(&self, group: GroupId, reach: Reach) -> Result<Stored> {
+        groups::load(&self.parts.engine, group, reach)
+    }
+
+    /// Up to `limit` of the group's entries that are still logged, from `last` downwards.
+    pub fn logged(&self, group: GroupId, last: Slot, limit: usize) -> Vec<Logged> {
+        self.parts.log.newest(group, last, limit)
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.parts.indexer.catalog()
+    }
+
+    /// Keeps the catalog, and brings all groups in line with it in the background. Cheap if unchanged.
+    pub fn set_catalog(&self, catalog: Catalog) -> Result<()> {
+        self.parts.indexer.set_catalog(&self.parts.engine, catalog)
+    }
+
+    /// How much of that work is done, from 0 to 1. `None` once all of it is.
+    pub fn index_progress(&self) -> Option<f64> {
+        self.parts.indexer.progress()
+    }
+
+    /// Asks for an index that a long scan would have liked. Never blocks.
+    pub fn want_index(&self, group: GroupId, index: Index) {
+        self.parts.indexer.want(group, index);
+    }
+
+    /// Something that the node keeps for itself.
+    pub fn local(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        self.parts.engine.latest(Reach::Disk).get(Family::Meta, &layout::local_key(name), <[u8]>::to_vec)
+    }
+
+    /// Durable when it returns.
+    pub fn set_local(&self, name: &str, value: &[u8]) -> Result<()> {
+        let engine = &self.parts.engine;
+        let mut batch = WriteBatch::default();
+        batch.put_cf(engine.family(Family::Meta), layout::local_key(name), value);
+        self.durably(|| engine.commit(batch))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        Sizes {
+            log: self.parts.log.bytes(),
+            cache: self.cache.get_usage() as u64,
+            ..self.parts.engine.sizes()
+        }
+    }
+}
+
+impl Disk for Store {
+    type Error = Error;
+
+    fn load(&self, group: GroupId) -> Result<Stored> {
+        self.load_within(group, Reach::Disk)
+    }
+
+    fn scan(
+        &self,
+        first: GroupId,
+        last: GroupId,
+        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+    ) -> Result<()> {
+        groups::scan(&self.parts.engine, first, last, visit)
+    }
+
+    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>> {
+        let Parts { engine, log, indexer, .. } = &*self.parts;
+        let applied = apply::apply(engine, log, &indexer.catalog(), group, entries, head)?;
+        if let Some(index) = applied.wanted {
+            indexer.want(group, index);
+        }
+        Ok(applied.outcomes)
+    }
+
+    fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {
+        Ok(self.parts.log.entry(group, slot))
+    }
+
+    fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
+        self.parts.transfers.export(&self.parts.engine, group, from)
+    }
+
+    fn install(&self, group: GroupId, page: &Page) -> Result<()> {
+        let _exclusive = self.parts.engine.lock(group);
+        self.parts.transfers.install(&self.parts.engine, group, page)
+    }
+}

@@ -1,0 +1,218 @@
+//! State transfer: a whole group, in pages, for a seat that is behind the trimmed log.
+
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorate_protocol::{GroupId, Page};
+use rocksdb::WriteBatch;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Engine, Reach};
+use crate::layout::{self, Family, ROW_PREFIX_LEN, State};
+use crate::{Error, Result, View};
+
+const PAGE_BYTES: usize = 1 << 20;
+/// Each holds a snapshot, which keeps compaction from freeing space.
+const MOST_EXPORTS: usize = 256;
+/// Ages count rounds of tidying, about a second each, so that a pause of the process expires nothing.
+const EXPORT_ROUNDS: u32 = 120;
+/// Far longer than an export lasts, so that no page can follow.
+const STAGING_ROUNDS: u32 = 1800;
+/// A group with more rows than this is replaced through its spare generation, not row by row.
+const MOST_ROWS_REPLACED: usize = 10_000;
+
+/// What [`Page::rows`] holds.
+#[derive(Serialize, Deserialize)]
+struct Content<'a> {
+    version: u32,
+    digest: u64,
+    #[serde(borrow)]
+    rows: Vec<(&'a [u8], &'a [u8])>,
+}
+
+/// What [`Page::next`] holds.
+#[derive(Serialize, Deserialize)]
+struct Bookmark<'a> {
+    export: u64,
+    row: &'a [u8],
+}
+
+struct Aging<T> {
+    value: T,
+    rounds: u32,
+}
+
+/// The transfers of more than one page that are under way, in either direction.
+#[derive(Default)]
+pub struct Transfers {
+    exports: Mutex<HashMap<u64, Aging<View>>>,
+    /// For each group with staged rows, the `from` of the page that must come next.
+    staged: Mutex<HashMap<GroupId, Aging<Bytes>>>,
+}
+
+impl Transfers {
+    pub fn export(&self, engine: &Arc<Engine>, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
+        let (view, start) = match from {
+            None => {
+                // Random, so that a bookmark from before a restart names no transfer after it.
+                let export = RandomState::new().hash_one(group);
+                (View::new(engine, group, Reach::Sweep)?, Bookmark { export, row: &[] })
+            }
+            Some(from) => match self.resume(group, from) {
+                Some(resumed) => resumed,
+                None => return Ok(None),
+            },
+        };
+        let (mut rows, mut bytes, mut next) = (Vec::new(), 0, None);
+        view.scan_from(start.row, &mut |row, value| {
+            bytes += row.len() + value.len() + 4;
+            if bytes > PAGE_BYTES && !rows.is_empty() {
+                next = Some(layout::encode(&Bookmark { export: start.export, row }).into());
+                return ControlFlow::Break(());
+            }
+            rows.push((row.to_vec(), value.to_vec()));
+            ControlFlow::Continue(())
+        })?;
+        let State { head, digest, .. } = view.state();
+        if next.is_some() {
+            self.pin(start.export, view);
+        } else if from.is_some() {
+            self.exports.lock().remove(&start.export);
+        }
+        let rows = rows.iter().map(|(row, value)| (row.as_slice(), value.as_slice())).collect();
+        let rows = layout::encode(&Content { version: layout::VERSION, digest, rows }).into();
+        Ok(Some(Page { head, from: from.cloned(), next, rows }))
+    }
+
+    fn resume<'a>(&self, group: GroupId, from: &'a [u8]) -> Option<(View, Bookmark<'a>)> {
+        let bookmark: Bookmark = postcard::from_bytes(from).ok()?;
+        let view = self.exports.lock().get(&bookmark.export)?.value.clone();
+        (view.group() == group).then_some((view, bookmark))
+    }
+
+    fn pin(&self, export: u64, view: View) {
+        let mut exports = self.exports.lock();
+        if exports.len() >= MOST_EXPORTS && !exports.contains_key(&export) {
+            let idlest = exports.iter().max_by_key(|(_, pinned)| pinned.rounds).map(|(&export, _)| export);
+            exports.retain(|&export, _| Some(export) != idlest);
+        }
+        exports.insert(export, Aging { value: view, rounds: 0 });
+    }
+
+    /// The caller holds the group's lock.
+    pub fn install(&self, engine: &Engine, group: GroupId, page: &Page) -> Result<()> {
+        let refuse = |why: &str| Error::Refused(format!("a page of group {group} {why}"));
+        let content = postcard::from_bytes::<Content>(&page.rows)
+            .ok()
+            .filter(|content| content.version == layout::VERSION)
+            .ok_or_else(|| refuse("is in an unknown format"))?;
+        let old = engine.latest(Reach::Disk).state(group)?;
+        let live = old.unwrap_or_default().generation;
+        if page.next.is_none() && page.head.applied < old.unwrap_or_default().head.applied {
+            return Err(refuse("is older than the stored state"));
+        }
+        let expected = self.staged.lock().get(&group).map(|staged| staged.value.clone());
+        if page.from.is_some() && page.from != expected {
+            return Err(refuse("does not follow the one before it"));
+        }
+
+        let mut batch = WriteBatch::default();
+        if page.from.is_none() && expected.is_some() {
+            discard_staged(engine, &mut batch, group)?;
+        }
+        let whole = page.from.is_none() && page.next.is_none();
+        let in_place = whole && (old.is_none() || delete_absent(engine, &mut batch, group, live, &content)?);
+        let generation = if in_place { live } else { live.spare() };
+        for (row, value) in &content.rows {
+            batch.put_cf(engine.family(Family::Rows), layout::row_key(group, generation, row), value);
+        }
+        if page.next.is_some() {
+            engine.put(&mut batch, Family::Meta, &layout::staged_key(group), &());
+        } else {
+            let state = State { head: page.head, digest: content.digest, generation };
+            engine.put(&mut batch, Family::Groups, &layout::state_key(group), &state);
+            if !in_place {
+                batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
+            }
+            if !in_place && old.is_some() {
+                engine.delete_span(&mut batch, Family::Rows, &layout::row_span(group, live));
+            }
+        }
+        engine.commit(batch)?;
+        match &page.next {
+            Some(next) => self.staged.lock().insert(group, Aging { value: next.clone(), rounds: 0 }),
+            None => self.staged.lock().remove(&group),
+        };
+        Ok(())
+    }
+
+    /// What was staged for these groups is gone, so no later page may complete it.
+    pub fn forget(&self, gone: impl Fn(GroupId) -> bool) {
+        self.staged.lock().retain(|&group, _| !gone(group));
+    }
+
+    /// One round of tidying: lets go of transfers that the other side has abandoned.
+    pub fn age(&self, engine: &Engine) -> Result<()> {
+        self.exports.lock().retain(|_, export| {
+            export.rounds += 1;
+            export.rounds < EXPORT_ROUNDS
+        });
+        let mut abandoned = Vec::new();
+        for (&group, staged) in self.staged.lock().iter_mut() {
+            staged.rounds += 1;
+            abandoned.extend((staged.rounds >= STAGING_ROUNDS).then_some(group));
+        }
+        for group in abandoned {
+            let _exclusive = engine.lock(group);
+            if self.staged.lock().get(&group).is_some_and(|staged| staged.rounds >= STAGING_ROUNDS) {
+                self.staged.lock().remove(&group);
+                let mut batch = WriteBatch::default();
+                discard_staged(engine, &mut batch, group)?;
+                engine.commit(batch)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Deletes, one by one, the group's rows that `content` lacks, unless it has too many to look through.
+/// A recovery installs millions of small groups, and a range tombstone for each would cripple reads.
+fn delete_absent(
+    engine: &Engine,
+    batch: &mut WriteBatch,
+    group: GroupId,
+    live: layout::Generation,
+    content: &Content,
+) -> Result<bool> {
+    let wanted: BTreeSet<_> = content.rows.iter().map(|&(row, _)| row).collect();
+    let mut absent = Vec::new();
+    engine.latest(Reach::Sweep).scan(Family::Rows, layout::row_span(group, live), false, &mut |key, _| {
+        if !wanted.contains(&key[ROW_PREFIX_LEN..]) {
+            absent.push(key.to_vec());
+        }
+        Ok(if absent.len() > MOST_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+    })?;
+    let few = absent.len() <= MOST_ROWS_REPLACED;
+    if few {
+        absent.iter().for_each(|key| batch.delete_cf(engine.family(Family::Rows), key));
+    }
+    Ok(few)
+}
+
+fn discard_staged(engine: &Engine, batch: &mut WriteBatch, group: GroupId) -> Result<()> {
+    let live = engine.latest(Reach::Disk).state(group)?.unwrap_or_default().generation;
+    engine.delete_span(batch, Family::Rows, &layout::row_span(group, live.spare()));
+    batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
+    Ok(())
+}
+
+/// No transfer outlives the process.
+pub fn discard_all_staged(engine: &Engine, batch: &mut WriteBatch) -> Result<()> {
+    engine.latest(Reach::Disk).each(Family::Meta, layout::meta_span(layout::STAGED), |key, _| {
+        discard_staged(engine, batch, GroupId(layout::field(key, layout::STAGED.len())?))
+    })
+}

@@ -1,0 +1,150 @@
+//! RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, DBRecoveryMode,
+    LogLevel, SliceTransform,
+};
+
+use crate::Result;
+use crate::layout::{Family, GROUP_LEN};
+
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster's number of shards. A folder that was made with another is refused.
+    pub shards: u16,
+    /// Holds all blocks, indexes and filters. Write buffers take up to half as much again.
+    pub cache_bytes: usize,
+}
+
+/// Makes the settings of both databases, which share one cache.
+pub(crate) struct Tuning {
+    pub cache: Cache,
+    /// The size of the rows' write buffer. The others, and the WAL's limit, are in proportion.
+    buffer: usize,
+}
+
+impl Tuning {
+    pub fn new(options: &Options) -> Tuning {
+        Tuning {
+            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(4 * MIB), 0),
+            buffer: (options.cache_bytes / 8).clamp(2 * MIB, 32 * MIB),
+        }
+    }
+
+    pub fn state(&self) -> Result<rocksdb::Options> {
+        let mut options = database()?;
+        options.create_missing_column_families(true);
+        // The default mode silently drops everything after a flipped byte.
+        options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
+        options.set_track_and_verify_wals_in_manifest(true);
+        // Applied rows ride along with the next synced batch, instead of costing a system call each.
+        options.set_manual_wal_flush(true);
+        // Bounds the time that a restart takes.
+        options.set_max_total_wal_size(4 * self.buffer as u64);
+        options.set_max_background_jobs(cores().clamp(3, 6) as i32);
+        // Notices a WAL that lost its tail while a later one survived, which would not be a prefix.
+        Ok(options.get_options_from_string("track_and_verify_wals=true")?)
+    }
+
+    pub fn family(&self, family: Family) -> rocksdb::Options {
+        let mut options = rocksdb::Options::default();
+        let mut table = self.table();
+        options.set_compression_type(DBCompressionType::Lz4);
+        // A stall would hold up votes, so let flushes and compactions fall well behind first.
+        options.set_max_write_buffer_number(4);
+        options.set_level_zero_slowdown_writes_trigger(32);
+        options.set_level_zero_stop_writes_trigger(48);
+        options.set_target_file_size_base(self.buffer as u64);
+        options.set_max_bytes_for_level_base(4 * self.buffer as u64);
+        match family {
+            Family::Meta => options.set_write_buffer_size(self.buffer / 8),
+            Family::Votes => options.set_write_buffer_size(self.buffer / 2),
+            Family::Groups => {
+                options.set_write_buffer_size(self.buffer / 4);
+                // Ids are random and values tiny, so there is little to gain, and scans would pay.
+                options.set_compression_type(DBCompressionType::None);
+                filter(&mut options, &mut table);
+            }
+            Family::Rows => {
+                options.set_write_buffer_size(self.buffer);
+                options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
+                options.add_compact_on_deletion_collector_factory(4096, 3072, 0.5);
+                filter(&mut options, &mut table);
+                self.keep_large_values_apart(&mut options);
+            }
+        }
+        options.set_block_based_table_factory(&table);
+        options
+    }
+
+    /// Tables that are written once, and dropped oldest first.
+    pub fn log(&self) -> Result<rocksdb::Options> {
+        let mut options = database()?;
+        let mut table = self.table();
+        table.set_bloom_filter(14.0, false);
+        options.set_block_based_table_factory(&table);
+        options.set_compaction_style(DBCompactionStyle::Fifo);
+        options.set_compression_type(DBCompressionType::Lz4);
+        options.set_write_buffer_size(self.buffer / 2);
+        options.set_max_write_buffer_number(4);
+        options.set_ttl(crate::log::KEPT_FOR.as_secs());
+        // The real limit depends on the size of the rows, and is set once that is known.
+        Ok(options.get_options_from_string(format!(
+            "compaction_options_fifo={{max_table_files_size={};}}",
+            u64::MAX / 2
+        ))?)
+    }
+
+    /// Compaction then moves only references to message bodies.
+    fn keep_large_values_apart(&self, options: &mut rocksdb::Options) {
+        options.set_enable_blob_files(true);
+        options.set_min_blob_size(1024);
+        options.set_blob_file_size(2 * self.buffer as u64);
+        options.set_blob_compression_type(DBCompressionType::Lz4);
+        options.set_blob_cache(&self.cache);
+        options.set_enable_blob_gc(true);
+        options.set_blob_gc_force_threshold(0.3);
+    }
+
+    /// Indexes and filters are split up and live in the cache, so an idle group takes no memory.
+    fn table(&self) -> BlockBasedOptions {
+        let mut table = BlockBasedOptions::default();
+        table.set_block_cache(&self.cache);
+        table.set_cache_index_and_filter_blocks(true);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_pin_top_level_index_and_filter(true);
+        table.set_pin_l0_filter_and_index_blocks_in_cache(false);
+        table
+    }
+}
+
+fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
+    table.set_bloom_filter(10.0, false);
+    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_memtable_whole_key_filtering(true);
+}
+
+fn database() -> Result<rocksdb::Options> {
+    let mut options = rocksdb::Options::default();
+    options.create_if_missing(true);
+    // All tables stay open: a cache-only read of a closed one would find an empty value, not fail.
+    options.set_max_open_files(-1);
+    // Tables trickle out, or else a vote's fsync would queue behind a whole one.
+    options.set_bytes_per_sync(MIB as u64 / 2);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_enable_write_thread_adaptive_yield(false);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 * MIB);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options.get_options_from_string("allow_fallocate=false")?)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,150 @@
+//! One group at one moment.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_entity::{Rows, Visit};
+use quorate_protocol::{GroupId, Head, Slot};
+use rocksdb::Snapshot;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use crate::engine::{Engine, Reach, Reader};
+use crate::layout::{self, Family, Generation, ROW_PREFIX_LEN, State};
+use crate::{Error, Result};
+
+self_cell::self_cell!(
+    struct Moment {
+        owner: Arc<Engine>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+/// A snapshot of a group. While it is held, compaction keeps the old rows of *every* group.
+#[derive(Clone)]
+pub struct View {
+    moment: Arc<Moment>,
+    group: GroupId,
+    state: State,
+    reach: Reach,
+}
+
+/// What replicas that have applied equally far must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    pub applied: Slot,
+    /// Of every entry ever applied, in order, and of who the readers now are.
+    pub log: u64,
+    /// Of the rows as they are on disk, but for indexes, which each replica builds for itself.
+    pub rows: u64,
+}
+
+impl View {
+    pub(crate) fn new(engine: &Arc<Engine>, group: GroupId, reach: Reach) -> Result<View> {
+        let moment = Arc::new(Moment::new(engine.clone(), |engine| engine.db.snapshot()));
+        let state = engine.at(moment.borrow_dependent(), reach).state(group)?.unwrap_or_default();
+        Ok(View { moment, group, state, reach })
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    pub fn head(&self) -> Head {
+        self.state.head
+    }
+
+    /// The same moment, with another reach.
+    #[must_use]
+    pub fn reaching(&self, reach: Reach) -> View {
+        View { reach, ..self.clone() }
+    }
+
+    /// Reads the whole group.
+    pub fn checksum(&self) -> Result<Checksum> {
+        let mut rows = Xxh3Default::new();
+        self.scan_from(&[], &mut |row, value| {
+            if let Some(value) = quorate_entity::replicated_part(row, value) {
+                for part in [row, value] {
+                    rows.update(&(part.len() as u64).to_le_bytes());
+                    rows.update(part);
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        let State { head, digest, .. } = self.state;
+        Ok(Checksum {
+            applied: head.applied,
+            log: layout::chain(digest, &layout::encode(&head)),
+            rows: rows.digest(),
+        })
+    }
+
+    pub(crate) fn state(&self) -> State {
+        self.state
+    }
+
+    pub(crate) fn scan_from(&self, row: &[u8], visit: &mut Visit<'_>) -> Result<()> {
+        let rows = self.rows();
+        rows.scan_keys(rows.key(row)..layout::row_span(self.group, rows.generation).end, false, visit)
+    }
+
+    fn rows(&self) -> GroupRows<'_> {
+        let reader = self.moment.borrow_owner().at(self.moment.borrow_dependent(), self.reach);
+        GroupRows { reader, group: self.group, generation: self.state.generation }
+    }
+}
+
+impl Rows for View {
+    type Error = Error;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.rows().get(key)
+    }
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        self.rows().scan(range, reverse, visit)
+    }
+}
+
+/// A group's rows through any reader. Whoever holds the group's lock needs no snapshot.
+pub(crate) struct GroupRows<'a> {
+    pub reader: Reader<'a>,
+    pub group: GroupId,
+    pub generation: Generation,
+}
+
+impl GroupRows<'_> {
+    fn key(&self, row: &[u8]) -> Vec<u8> {
+        layout::row_key(self.group, self.generation, row)
+    }
+
+    fn scan_keys(&self, span: Range<Vec<u8>>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        self.reader
+            .scan(Family::Rows, span, reverse, &mut |key, value| Ok(visit(&key[ROW_PREFIX_LEN..], value)))
+    }
+
+    pub fn add_changes(&self, batch: &mut rocksdb::WriteBatch, changes: &quorate_entity::Changes) {
+        let family = self.reader.engine.family(Family::Rows);
+        for (row, value) in changes {
+            match value {
+                Some(value) => batch.put_cf(family, self.key(row), value),
+                None => batch.delete_cf(family, self.key(row)),
+            }
+        }
+    }
+}
+
+impl Rows for GroupRows<'_> {
+    type Error = Error;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.reader.get(Family::Rows, &self.key(key), Bytes::copy_from_slice)
+    }
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        self.scan_keys(self.key(range.start)..self.key(range.end), reverse, visit)
+    }
+}

@@ -1,0 +1,67 @@
+//! The synced way in: the protocol's batches.
+
+use std::ops::Range;
+
+use quorate_protocol::{Batch, Record, Shard};
+use rocksdb::WriteBatch;
+
+use crate::Result;
+use crate::engine::Engine;
+use crate::layout::{self, Family};
+
+/// Commits the batches as one, without syncing. Returns the shards that they forgot.
+pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
+    let mut write = WriteBatch::default();
+    let mut forgotten = Vec::new();
+    for record in batches.iter().flat_map(|batch| &batch.records) {
+        match record {
+            Record::Pledge(group, pledge) => {
+                engine.put(&mut write, Family::Groups, &layout::pledge_key(*group), pledge);
+            }
+            Record::Vote(group, vote) => {
+                engine.put(&mut write, Family::Votes, &layout::slot_key(*group, vote.slot), vote);
+            }
+            Record::Unvote(group, slot) => {
+                write.delete_cf(engine.family(Family::Votes), layout::slot_key(*group, *slot));
+            }
+            Record::Seat(shard, seat) => {
+                engine.put(&mut write, Family::Meta, &layout::seat_key(*shard), seat)
+            }
+            Record::Forget(shard) => {
+                forget(engine, &mut write, *shard);
+                forgotten.push(*shard);
+            }
+        }
+    }
+    if let Some(last) = batches.last() {
+        engine.put(&mut write, Family::Meta, layout::STAMP, &last.stamp);
+    }
+    // Or the index builder could put rows back into a group that it read before.
+    let _exclusive = (!forgotten.is_empty()).then(|| engine.lock_all());
+    engine.commit(write)?;
+    Ok(forgotten)
+}
+
+/// Tombstones hide only what is older than they are, so the shard may be acquired again at once.
+/// Deleting its files outright would be quicker, but would not be ordered with later writes.
+fn forget(engine: &Engine, write: &mut WriteBatch, shard: Shard) {
+    write.delete_cf(engine.family(Family::Meta), layout::seat_key(shard));
+    for family in Family::KEYED_BY_GROUP {
+        engine.delete_span(write, family, &shard_span(engine, shard));
+    }
+}
+
+/// Frees the space of a forgotten shard. It may take minutes.
+pub fn reclaim(engine: &Engine, shard: Shard) {
+    let span = shard_span(engine, shard);
+    let mut options = rocksdb::CompactOptions::default();
+    options.set_exclusive_manual_compaction(false);
+    for family in Family::KEYED_BY_GROUP {
+        engine.db.compact_range_cf_opt(engine.family(family), Some(&span.start), Some(&span.end), &options);
+    }
+}
+
+fn shard_span(engine: &Engine, shard: Shard) -> Range<Vec<u8>> {
+    let (first, last) = shard.bounds(engine.shards);
+    layout::group_span(first, last)
+}
