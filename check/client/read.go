@@ -1,0 +1,193 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quorate/check/history"
+)
+
+// Mode is how a View reads.
+type Mode string
+
+// The modes. The last two are transactions.
+const (
+	Strong    Mode = "strong"
+	Eventual  Mode = "eventual"
+	ReadOnly  Mode = "read-only transaction"
+	ReadWrite Mode = "transaction"
+)
+
+// View reads one group at one node, and adds all that it sees to Op.
+type View struct {
+	Node    *Node
+	Mode    Mode
+	Timeout time.Duration
+	Op      *history.Op
+	// Transaction is set by Begin, or else by a transaction's first read.
+	Transaction []byte
+}
+
+func transactionOptions(mode Mode) *pb.TransactionOptions {
+	if mode == ReadOnly {
+		return &pb.TransactionOptions{Mode: &pb.TransactionOptions_ReadOnly_{ReadOnly: &pb.TransactionOptions_ReadOnly{}}}
+	}
+	return &pb.TransactionOptions{Mode: &pb.TransactionOptions_ReadWrite_{ReadWrite: &pb.TransactionOptions_ReadWrite{}}}
+}
+
+func (v *View) options() *pb.ReadOptions {
+	switch {
+	case v.Mode == Strong:
+		return nil // The default.
+	case v.Mode == Eventual:
+		return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadConsistency_{ReadConsistency: pb.ReadOptions_EVENTUAL}}
+	case v.Transaction != nil:
+		return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_Transaction{Transaction: v.Transaction}}
+	}
+	return &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_NewTransaction{NewTransaction: transactionOptions(v.Mode)}}
+}
+
+func (v *View) adopt(transaction []byte) error {
+	if v.Transaction != nil || v.Mode == Strong || v.Mode == Eventual {
+		return nil
+	}
+	if len(transaction) == 0 {
+		return malformedf("A new transaction has no id.")
+	}
+	v.Transaction = transaction
+	return nil
+}
+
+// Begin starts the transaction with a call of its own.
+func (v *View) Begin() history.Answer {
+	return v.Node.call(v.Timeout, func(ctx context.Context) error {
+		reply, err := v.Node.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
+			ProjectId: project, TransactionOptions: transactionOptions(v.Mode)})
+		if err != nil {
+			return err
+		}
+		return v.adopt(reply.Transaction)
+	})
+}
+
+// Lookup reads distinct cells by key.
+func (v *View) Lookup(cells []string) history.Answer {
+	request := &pb.LookupRequest{ProjectId: project, ReadOptions: v.options()}
+	for _, cell := range cells {
+		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
+	}
+	return v.Node.call(v.Timeout, func(ctx context.Context) error {
+		reply, err := v.Node.api.Lookup(ctx, request)
+		if err != nil {
+			return err
+		}
+		if len(reply.Deferred) > 0 {
+			return status.Error(codes.Unavailable, "some keys were deferred")
+		}
+		if err := v.adopt(reply.Transaction); err != nil {
+			return err
+		}
+		return v.noteLookup(cells, reply)
+	})
+}
+
+func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
+	saw := history.Cells{}
+	for _, result := range reply.Missing {
+		cell, err := cellOf(v.Op.Group, result.GetEntity().GetKey())
+		if err != nil {
+			return err
+		}
+		saw[cell] = history.Absent
+	}
+	for _, result := range reply.Found {
+		row, err := decode(v.Op.Group, result.GetEntity())
+		if err != nil {
+			return err
+		}
+		saw[row.Cell] = row.Value
+		for _, id := range result.GetEntity().GetProperties()[logProperty].GetArrayValue().GetValues() {
+			v.Op.Log = append(v.Op.Log, id.GetIntegerValue())
+		}
+	}
+	unanswered := func(cell string) bool { _, answered := saw[cell]; return !answered }
+	if len(reply.Found)+len(reply.Missing) != len(cells) || slices.ContainsFunc(cells, unanswered) {
+		return malformedf("A lookup of %v returned %s.", cells, saw)
+	}
+	for cell, earlier := range v.Op.Reads {
+		if again, reread := saw[cell]; reread && again != earlier {
+			return malformedf("One transaction read %s as %d and then as %d.", cell, earlier, again)
+		}
+	}
+	maps.Copy(saw, v.Op.Reads)
+	v.Op.Reads = saw
+	return nil
+}
+
+// Query runs scan, and records it with its rows.
+func (v *View) Query(scan history.Scan) history.Answer {
+	request := &pb.RunQueryRequest{
+		ProjectId:   project,
+		PartitionId: &pb.PartitionId{ProjectId: project},
+		ReadOptions: v.options(),
+		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
+	}
+	return v.Node.call(v.Timeout, func(ctx context.Context) error {
+		reply, err := v.Node.api.RunQuery(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, result := range reply.GetBatch().GetEntityResults() {
+			row, err := decode(v.Op.Group, result.GetEntity())
+			if err != nil {
+				return err
+			}
+			scan.Rows = append(scan.Rows, row)
+		}
+		if reply.GetBatch().GetMoreResults() == pb.QueryResultBatch_NOT_FINISHED {
+			if len(scan.Rows) == 0 {
+				return status.Error(codes.Unavailable, "the first batch was empty")
+			}
+			scan.Limit = len(scan.Rows) // A first batch claims only to be a prefix.
+		}
+		v.Op.Scans = append(v.Op.Scans, scan)
+		return v.adopt(reply.Transaction)
+	})
+}
+
+func query(group string, scan history.Scan) *pb.Query {
+	filters := []*pb.Filter{
+		filter("__key__", pb.PropertyFilter_HAS_ANCESTOR, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: groupKey(group)}}),
+	}
+	if scan.Colour != 0 {
+		filters = append(filters, filter(colourProperty, pb.PropertyFilter_EQUAL, integer(scan.Colour)))
+	}
+	q := &pb.Query{
+		Kind: []*pb.KindExpression{{Name: itemKind}},
+		Filter: &pb.Filter{FilterType: &pb.Filter_CompositeFilter{
+			CompositeFilter: &pb.CompositeFilter{Op: pb.CompositeFilter_AND, Filters: filters}}},
+	}
+	if scan.Order != history.ByKey {
+		direction := pb.PropertyOrder_ASCENDING
+		if scan.Order == history.Descending {
+			direction = pb.PropertyOrder_DESCENDING
+		}
+		q.Order = []*pb.PropertyOrder{{Property: &pb.PropertyReference{Name: valueProperty}, Direction: direction}}
+	}
+	if scan.Limit > 0 {
+		q.Limit = wrapperspb.Int32(int32(scan.Limit))
+	}
+	return q
+}
+
+func filter(property string, op pb.PropertyFilter_Operator, value *pb.Value) *pb.Filter {
+	return &pb.Filter{FilterType: &pb.Filter_PropertyFilter{PropertyFilter: &pb.PropertyFilter{
+		Property: &pb.PropertyReference{Name: property}, Op: op, Value: value}}}
+}

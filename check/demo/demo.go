@@ -1,0 +1,119 @@
+// Package demo runs `quorate demo` and does harm to it, through the command
+// line alone.
+package demo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// commandLimit bounds a command, and the demo's start and stop.
+const commandLimit = 2 * time.Minute
+
+// Node is an entry of cluster.json.
+type Node struct {
+	Name, Region, Endpoint, Data string
+}
+
+// Demo is a running cluster.
+type Demo struct {
+	binary, dir string
+	process     *exec.Cmd
+	exited      chan struct{}
+}
+
+// Start runs a demo in dir with extra flags, and waits until it is ready.
+func Start(binary, dir string, flags []string) (*Demo, error) {
+	log, err := os.Create(dir + ".log")
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	d := &Demo{binary: binary, dir: dir, exited: make(chan struct{})}
+	d.process = exec.Command(binary, append([]string{"demo", "--dir", dir}, flags...)...)
+	d.process.Stdout, d.process.Stderr = log, log
+	// A group of its own, so that Ctrl-C ends the faults and leaves the cluster up for the audit.
+	d.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	if err := d.process.Start(); err != nil {
+		return nil, err
+	}
+	go func() {
+		_ = d.process.Wait() // Its log says why.
+		close(d.exited)
+	}()
+	for deadline := time.Now().Add(commandLimit); time.Now().Before(deadline); {
+		select {
+		case <-d.exited:
+			return nil, fmt.Errorf("the demo exited: see %s", log.Name())
+		case <-time.After(100 * time.Millisecond):
+		}
+		if _, err := d.Nodes(); err == nil {
+			return d, nil
+		}
+	}
+	d.Stop()
+	return nil, fmt.Errorf("the demo was not ready after %s: see %s", commandLimit, log.Name())
+}
+
+// Stop ends the demo and its nodes. Their folders and logs stay.
+func (d *Demo) Stop() {
+	_ = d.process.Process.Signal(syscall.SIGTERM) // Fails only if it has gone already.
+	select {
+	case <-d.exited:
+	case <-time.After(commandLimit):
+		_ = d.process.Process.Kill()
+	}
+}
+
+// Nodes reads cluster.json.
+func (d *Demo) Nodes() ([]Node, error) {
+	text, err := os.ReadFile(filepath.Join(d.dir, "cluster.json"))
+	if err != nil {
+		return nil, err
+	}
+	var cluster struct{ Nodes []Node }
+	err = json.Unmarshal(text, &cluster)
+	return cluster.Nodes, err
+}
+
+// Command runs a quorate command on this cluster.
+func (d *Demo) Command(command string, arguments ...string) error {
+	return run(d.binary, append([]string{command, "--dir", d.dir}, arguments...)...)
+}
+
+func run(program string, arguments ...string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, arguments...)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(program), strings.Join(arguments, " "), err, output)
+	}
+	return nil
+}
+
+var web = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// ready returns nil if the node says that it has recovered.
+func (n Node) ready() error {
+	reply, err := web.Get("http://" + n.Endpoint + "/readyz")
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode == http.StatusOK {
+		return nil
+	}
+	why, _ := io.ReadAll(io.LimitReader(reply.Body, 2000))
+	return errors.New(reply.Status + ": " + string(why))
+}

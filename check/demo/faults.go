@@ -1,0 +1,144 @@
+package demo
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// fault is a kind of harm. Those to the network last until the next heal, and
+// those to nodes undo themselves.
+type fault struct {
+	name   string
+	weight int
+	// strike reports whether it found something that it may harm.
+	strike func(*Storms) bool
+}
+
+var faults = []fault{
+	{"dark", 5, func(s *Storms) bool { return s.onRegion("dark") }},
+	{"slow", 3, func(s *Storms) bool { return s.onRegion("slow", pick(s.random, []string{"50", "200", "500", "1500"})) }},
+	{"bandwidth", 1, func(s *Storms) bool { return s.onRegion("bandwidth", pick(s.random, []string{"1", "5", "20"})) }},
+	{"cut", 4, func(s *Storms) bool { return s.cut() }},
+	{"one-way", 4, func(s *Storms) bool { return s.cut("--one-way") }},
+	{"split", 2, (*Storms).split},
+	{"loss", 1, (*Storms).loss},
+	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, "pause", "resume") }},
+	{"kill", 5, func(s *Storms) bool { return s.onNodes(1, "kill", "start") }},
+	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), "kill", "start") }},
+	{"wipe", 2, (*Storms).wipe},
+	{"old-disk", 4, (*Storms).oldDisk},
+}
+
+// FaultNames lists the kinds of fault.
+func FaultNames() []string {
+	var names []string
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+// lasting draws from 50 ms to 8 s, evenly in the logarithm, so that faults end
+// before, at and after whatever time-outs the store has.
+func (s *Storms) lasting() time.Duration {
+	return time.Duration(float64(50*time.Millisecond) * math.Pow(160, s.random.Float64()))
+}
+
+func (s *Storms) onRegion(fault string, arguments ...string) bool {
+	s.inject(append([]string{fault, pick(s.random, s.targets)}, arguments...)...)
+	return true
+}
+
+func (s *Storms) cut(flags ...string) bool {
+	target := pick(s.random, s.targets)
+	other := pick(s.random, slices.DeleteFunc(slices.Clone(s.regions), func(r string) bool { return r == target }))
+	s.inject(slices.Concat([]string{"cut"}, shuffled(s.random, []string{target, other}), flags)...)
+	return true
+}
+
+// split leaves two regions that hear each other, and nobody else.
+func (s *Storms) split() bool {
+	pair := shuffled(s.random, s.targets)[:2]
+	for _, inside := range pair {
+		for _, outside := range s.regions {
+			if !slices.Contains(pair, outside) {
+				s.inject("cut", inside, outside)
+			}
+		}
+	}
+	return true
+}
+
+func (s *Storms) loss() bool {
+	if len(s.targets) < len(s.regions) {
+		return false // It would hit the links between the healthy regions too.
+	}
+	s.inject("loss", pick(s.random, []string{"1", "5", "20"}))
+	return true
+}
+
+func (s *Storms) onNodes(most int, fault, undo string) bool {
+	nodes := s.idle(func(*member) bool { return true })
+	for _, m := range nodes[:min(most, len(nodes))] {
+		s.interrupt(m, fault, undo, s.lasting())
+	}
+	return len(nodes) > 0
+}
+
+// mayLoseDisk keeps to what is promised: a shard has one seat in each region,
+// so at most two regions may have a disk that is not yet recovered.
+func (s *Storms) mayLoseDisk(victim *member) bool {
+	others := map[string]bool{}
+	for _, m := range s.members {
+		if m.lost && !m.busy.Load() && m.ready() == nil {
+			m.lost = false
+		}
+		if m.lost && m.Region != victim.Region {
+			others[m.Region] = true
+		}
+	}
+	return len(others) < 2
+}
+
+func (s *Storms) wipe() bool {
+	nodes := s.idle(s.mayLoseDisk)
+	if len(nodes) == 0 {
+		return false
+	}
+	nodes[0].lost = true
+	s.interrupt(nodes[0], "wipe", "start", s.lasting())
+	return true
+}
+
+// oldDisk puts back a copy of a node's folder, or takes one for next time.
+func (s *Storms) oldDisk() bool {
+	nodes := s.idle(func(m *member) bool { return !m.copied || s.mayLoseDisk(m) })
+	if len(nodes) == 0 {
+		return false
+	}
+	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
+	saved := filepath.Join(s.demo.dir, m.Name+".older")
+	if m.copied = !m.copied; m.copied {
+		s.episode(m, func() {
+			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
+			s.note("copy the folder of %s", m.Name)
+			s.fail(run("cp", "-a", m.Data, saved))
+			s.inject("resume", m.Name)
+		})
+		return false
+	}
+	m.lost = true
+	lasts := s.lasting()
+	s.episode(m, func() {
+		s.inject("kill", m.Name)
+		s.note("give %s its older folder", m.Name)
+		s.fail(os.RemoveAll(m.Data))
+		s.fail(os.Rename(saved, m.Data))
+		sleep(lasts, s.calmed)
+		s.inject("start", m.Name)
+	})
+	return true
+}

@@ -1,0 +1,214 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/check/history"
+)
+
+// recoveryLimit is how long a node may take to be ready once all is healed.
+const recoveryLimit = 90 * time.Second
+
+// Storms draws faults at random, and lets them overlap.
+//
+// A wild storm may hit everything, and ends with a heal after which all
+// regions must answer. Every third storm hits only two regions, and the other
+// three must answer while those are still broken.
+type Storms struct {
+	demo    *Demo
+	length  time.Duration
+	kinds   []fault
+	random  *rand.Rand
+	log     io.Writer
+	members []*member
+	regions []string
+	// targets are the regions that this storm may harm.
+	targets []string
+	storms  int
+	// Faults counts what was injected, by kind. Undoing one is not counted.
+	Faults map[string]int
+
+	// episodes are the faults on nodes that have yet to be undone. Closing
+	// calmed undoes them at once.
+	episodes sync.WaitGroup
+	calmed   chan struct{}
+	failure  atomic.Pointer[error]
+}
+
+// member is a node, and what has been done to it.
+type member struct {
+	Node
+	// busy means that an episode has it: two at once could not both be undone.
+	busy atomic.Bool
+	// lost means that it lost its disk, and has not been seen ready since.
+	lost bool
+	// copied means that an older copy of its folder is at hand.
+	copied bool
+}
+
+// NewStorms prepares storms of the given length, of the named kinds of fault.
+func NewStorms(demo *Demo, seed uint64, length time.Duration, kinds []string, log io.Writer) (*Storms, error) {
+	s := &Storms{demo: demo, length: length, random: rand.New(rand.NewPCG(seed, 2)), log: log,
+		Faults: map[string]int{}, calmed: make(chan struct{})}
+	for _, name := range kinds {
+		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("unknown fault %q: choose from %s", name, strings.Join(FaultNames(), ","))
+		}
+		s.kinds = append(s.kinds, slices.Repeat(faults[i:i+1], faults[i].weight)...)
+	}
+	nodes, err := demo.Nodes()
+	for _, node := range nodes {
+		s.members = append(s.members, &member{Node: node})
+		if !slices.Contains(s.regions, node.Region) {
+			s.regions = append(s.regions, node.Region)
+		}
+	}
+	return s, err
+}
+
+// Storm implements exam.Weather.
+func (s *Storms) Storm(ctx context.Context) ([]string, error) {
+	s.storms++
+	s.targets = s.regions
+	minority := s.storms%3 == 0 && len(s.kinds) > 0
+	if minority {
+		s.targets = shuffled(s.random, s.regions)[:2]
+	}
+	s.note("storm %d, on %s", s.storms, strings.Join(s.targets, " "))
+	ctx, cancel := context.WithTimeout(ctx, s.length)
+	defer cancel()
+	// Some storms are dense; others leave time for leases to form between faults.
+	meanGap := s.length / time.Duration(8+s.random.IntN(30))
+	for s.failure.Load() == nil && sleep(time.Duration(s.random.ExpFloat64()*float64(meanGap)), ctx.Done()) {
+		if len(s.kinds) == 0 {
+			continue
+		}
+		if s.random.IntN(4) == 0 {
+			s.inject("heal")
+		} else if kind := pick(s.random, s.kinds); kind.strike(s) {
+			s.Faults[kind.name]++
+		}
+	}
+	if !minority {
+		return s.regions, s.Calm()
+	}
+	s.keepBroken()
+	s.note("audit by the other regions")
+	return slices.DeleteFunc(slices.Clone(s.regions), s.targeted), s.err()
+}
+
+// keepBroken leaves each target region dark, dead, or as the storm left it.
+func (s *Storms) keepBroken() {
+	for _, region := range s.targets {
+		switch s.random.IntN(3) {
+		case 0:
+			s.inject("dark", region)
+			s.Faults["dark"]++
+		case 1:
+			for _, m := range s.idle(func(m *member) bool { return m.Region == region }) {
+				s.interrupt(m, "kill", "start", math.MaxInt64)
+				s.Faults["kill"]++
+			}
+		}
+	}
+}
+
+// Calm implements exam.Weather.
+func (s *Storms) Calm() error {
+	s.inject("heal")
+	close(s.calmed)
+	s.episodes.Wait()
+	s.calmed = make(chan struct{})
+	if err := s.err(); err != nil {
+		return err
+	}
+	deadline := time.Now().Add(recoveryLimit)
+	for _, m := range s.members {
+		for err := m.ready(); err != nil; err = m.ready() {
+			if time.Now().After(deadline) {
+				return fmt.Errorf("BROKEN: nodes recover by themselves\n%s is not ready, %s after a heal: %w", m.Name, recoveryLimit, err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		m.lost = false
+	}
+	s.note("all ready")
+	return nil
+}
+
+func (s *Storms) targeted(region string) bool { return slices.Contains(s.targets, region) }
+
+// idle returns the nodes in target regions that match and are not busy, shuffled.
+func (s *Storms) idle(match func(*member) bool) []*member {
+	return slices.DeleteFunc(shuffled(s.random, s.members), func(m *member) bool {
+		return m.busy.Load() || !s.targeted(m.Region) || !match(m)
+	})
+}
+
+// episode runs beside the storm, with the node to itself.
+func (s *Storms) episode(m *member, run func()) {
+	m.busy.Store(true)
+	s.episodes.Go(func() {
+		run()
+		m.busy.Store(false)
+	})
+}
+
+func (s *Storms) interrupt(m *member, fault, undo string, lasts time.Duration) {
+	s.episode(m, func() {
+		s.inject(fault, m.Name)
+		sleep(lasts, s.calmed)
+		s.inject(undo, m.Name)
+	})
+}
+
+func (s *Storms) inject(fault ...string) {
+	s.note("%s", strings.Join(fault, " "))
+	s.fail(s.demo.Command("fault", fault...))
+}
+
+func (s *Storms) fail(err error) {
+	if err != nil {
+		s.failure.CompareAndSwap(nil, &err)
+	}
+}
+
+func (s *Storms) err() error {
+	if err := s.failure.Load(); err != nil {
+		return errors.Join(errors.New("a fault could not be injected or undone"), *err)
+	}
+	return nil
+}
+
+func (s *Storms) note(format string, args ...any) {
+	fmt.Fprintln(s.log, history.Clock(history.Now()), fmt.Sprintf(format, args...))
+}
+
+// sleep reports whether it slept for the whole time.
+func sleep(duration time.Duration, wake <-chan struct{}) bool {
+	select {
+	case <-wake:
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+func shuffled[T any](random *rand.Rand, items []T) []T {
+	items = slices.Clone(items)
+	random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}

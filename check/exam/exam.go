@@ -1,0 +1,171 @@
+// Package exam runs the check in rounds: faults under load, an audit of the
+// groups that retire, and a judgement of their records. Judged records are
+// dropped, so memory is bounded by a round and not by the run.
+package exam
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/check/history"
+	"quorate/check/judge"
+	"quorate/check/load"
+)
+
+const (
+	// auditors is how many groups are audited at once.
+	auditors = 400
+	// rereadsPerRound is how many groups of earlier rounds each round reads
+	// again. The last round reads them all.
+	rereadsPerRound = 200
+)
+
+// Weather is whatever does harm to the cluster.
+type Weather interface {
+	// Storm injects one round's faults. It returns the regions that must then
+	// make progress, while any others stay as broken as they are.
+	Storm(ctx context.Context) (healthy []string, err error)
+	// Calm undoes every fault, and waits until every node is ready.
+	Calm() error
+}
+
+// Finding is a violation, with the whole record of its group.
+type Finding struct {
+	*judge.Violation
+	Group  string
+	Record []*history.Op
+}
+
+// archived is a group that passed, and must keep what it had for ever.
+type archived struct {
+	group *load.Group
+	// final is nil if a write in doubt may still change the group.
+	final *history.Op
+}
+
+// Exam is one run of the check.
+type Exam struct {
+	Load    *load.Load
+	Weather Weather
+	// Length is the time after which no further round begins.
+	Length time.Duration
+	// Patience is how long a healthy region may fail to serve a request.
+	Patience time.Duration
+	// Progress is told the totals after each round.
+	Progress func(Totals)
+
+	mutex    sync.Mutex
+	Totals   Totals
+	Findings []Finding
+	archive  []archived
+	// stuck cuts an audit short: waiting for every other group would tell no more.
+	stuck atomic.Bool
+}
+
+// Run goes on until the time is up, ctx ends, or a round has findings.
+func (e *Exam) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, e.Length)
+	var clients sync.WaitGroup
+	clients.Go(func() { e.Load.Run(ctx) })
+	defer clients.Wait()
+	defer cancel()
+	for last := false; !last; {
+		healthy, err := e.Weather.Storm(ctx)
+		if err != nil {
+			return err
+		}
+		if last = ctx.Err() != nil; last {
+			clients.Wait()
+		}
+		auditor := load.Auditor{Load: e.Load, Regions: healthy, Patience: e.Patience}
+		e.reread(auditor, last)
+		forEach(e.Load.Retire(last), &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
+		e.Totals.Rounds++
+		e.Progress(e.Totals)
+		if len(e.Findings) > 0 {
+			break // Leave the cluster as it is, for whoever looks into it.
+		}
+		if err := e.Weather.Calm(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Exam) examine(auditor load.Auditor, group *load.Group) {
+	if failed := auditor.Audit(group); failed != nil {
+		e.reportStuck(group, failed)
+		return
+	}
+	violation := judge.Group(group.Ops(), false)
+	e.report(group, violation)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.Totals.Add(group.Ops())
+	if violation == nil {
+		e.archive = append(e.archive, archived{group, group.Forget()})
+	}
+}
+
+// reread checks that groups of earlier rounds have survived all faults since.
+func (e *Exam) reread(auditor load.Auditor, all bool) {
+	rand.Shuffle(len(e.archive), func(i, j int) { e.archive[i], e.archive[j] = e.archive[j], e.archive[i] })
+	sample := e.archive
+	if !all {
+		sample = sample[:min(len(sample), rereadsPerRound)]
+	}
+	forEach(sample, &e.stuck, func(old archived) {
+		switch read := auditor.Reread(old.group); {
+		case read.Success() == nil:
+			e.reportStuck(old.group, read)
+		case old.final == nil:
+			e.report(old.group, judge.Group(old.group.Ops(), false))
+		default:
+			e.report(old.group, judge.Unchanged(old.final, read))
+		}
+	})
+}
+
+func (e *Exam) reportStuck(group *load.Group, failed *history.Op) {
+	e.stuck.Store(true)
+	e.report(group, judge.Failed(failed))
+}
+
+func (e *Exam) report(group *load.Group, violation *judge.Violation) {
+	if violation != nil {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.Findings = append(e.Findings, Finding{violation, group.Name, group.Ops()})
+	}
+}
+
+func forEach[T any](items []T, stop *atomic.Bool, do func(T)) {
+	var running sync.WaitGroup
+	slots := make(chan struct{}, auditors)
+	for _, item := range items {
+		if slots <- struct{}{}; stop.Load() {
+			break
+		}
+		running.Go(func() {
+			do(item)
+			<-slots
+		})
+	}
+	running.Wait()
+}
+
+// Outside is the weather of a cluster that somebody else does harm to. It lasts
+// the whole run, after which these regions must answer.
+type Outside struct{ Survivors []string }
+
+// Storm waits for the end of the run.
+func (o Outside) Storm(ctx context.Context) ([]string, error) {
+	<-ctx.Done()
+	return o.Survivors, nil
+}
+
+// Calm has nothing to undo.
+func (Outside) Calm() error { return nil }

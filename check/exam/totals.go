@@ -1,0 +1,63 @@
+package exam
+
+import (
+	"fmt"
+
+	"quorate/check/history"
+)
+
+// Totals count what has been judged.
+type Totals struct {
+	Rounds, Groups int
+	// Reads and Snapshots count only those that were answered.
+	Reads, Snapshots            int
+	Committed, Refused, InDoubt int
+	// Resent and RolledBack count writes that also appear above.
+	Resent, RolledBack int
+	FailedReads        int
+}
+
+// Operations is the number that were held against the model.
+func (t Totals) Operations() int {
+	return t.Reads + t.Snapshots + t.Committed + t.Refused + t.InDoubt
+}
+
+func (t Totals) String() string {
+	return fmt.Sprintf("%d operations on %d groups: %d current reads, %d snapshot reads, %d commits, %d refused, %d in doubt "+
+		"(%d sent again, %d rolled back); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots,
+		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.FailedReads)
+}
+
+// Add counts one group's record.
+func (t *Totals) Add(ops []*history.Op) {
+	t.Groups++
+	for _, op := range ops {
+		switch succeeded := op.Success() != nil; {
+		case op.Kind == history.Write:
+			t.addWrite(op)
+		case !succeeded:
+			t.FailedReads++
+		case op.Kind == history.Read:
+			t.Reads++
+		default:
+			t.Snapshots++
+		}
+	}
+}
+
+func (t *Totals) addWrite(op *history.Op) {
+	switch denial := op.Denial(); {
+	case op.InDoubt():
+		t.InDoubt++
+	case denial == nil:
+		t.Committed++
+	default:
+		t.Refused++
+		if denial.Rollback {
+			t.RolledBack++
+		}
+	}
+	if len(op.Answers) > 1 && !op.Answers[0].Rollback && !op.Answers[1].Rollback {
+		t.Resent++
+	}
+}

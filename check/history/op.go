@@ -1,0 +1,129 @@
+// Package history is the record of what clients sent and what they got back.
+//
+// A group is seen as named cells that each hold one number. That is enough to
+// describe the check's own load and the mail benchmark's alike.
+package history
+
+import "time"
+
+// Kind says which promises an operation falls under.
+type Kind string
+
+const (
+	// Read is a current read: STRONG, or the reads of one transaction together.
+	Read Kind = "read"
+	// Snapshot is a read that may lag.
+	Snapshot Kind = "snapshot"
+	// Write is one commit, however many times it was sent.
+	Write Kind = "write"
+)
+
+// Values of a cell that say only whether it exists.
+const (
+	Absent  int64 = 0
+	Present int64 = -1
+)
+
+// Count is the cell that every write to a logged group increments. See Op.ID.
+const Count = "count"
+
+// Cells maps cells' names to their values.
+type Cells map[string]int64
+
+// Op is one operation on one group. Times are nanoseconds on one monotonic clock.
+type Op struct {
+	Group string `json:"group"`
+	Kind  Kind   `json:"kind"`
+	// How names the calls that were used. It is for people, not for the judge.
+	How  string `json:"how,omitempty"`
+	Call int64  `json:"call"`
+	// ID is set in a logged group, where every write also appends its ID to one
+	// list. The store thereby states its own order, and the judge need not search.
+	ID int64 `json:"id,omitempty"`
+	// Reads and Scans are what a read returned, or what a write depends on.
+	Reads Cells  `json:"reads,omitempty"`
+	Scans []Scan `json:"scans,omitempty"`
+	// Log is the group's list of IDs. It was read if Reads has Count.
+	Log     []int64  `json:"log,omitempty"`
+	Writes  Cells    `json:"writes,omitempty"`
+	Adds    Cells    `json:"adds,omitempty"`
+	Answers []Answer `json:"answers"`
+}
+
+// Answer is one reply, or the client's own time-out.
+type Answer struct {
+	At   int64  `json:"at"`
+	Node string `json:"node,omitempty"`
+	// Rollback marks the reply to a Rollback of the write's transaction.
+	Rollback bool   `json:"rollback,omitempty"`
+	Code     Code   `json:"code"`
+	Message  string `json:"message,omitempty"`
+	// Sums are the results of the write's increments.
+	Sums Cells `json:"sums,omitempty"`
+}
+
+// Code is a gRPC status, spelt as in gRPC's specification.
+type Code string
+
+// The codes that mean something to the judge.
+const (
+	OK                Code = "OK"
+	Aborted           Code = "ABORTED"
+	AlreadyExists     Code = "ALREADY_EXISTS"
+	NotFound          Code = "NOT_FOUND"
+	InvalidArgument   Code = "INVALID_ARGUMENT"
+	Unavailable       Code = "UNAVAILABLE"
+	DeadlineExceeded  Code = "DEADLINE_EXCEEDED"
+	ResourceExhausted Code = "RESOURCE_EXHAUSTED"
+	// Malformed is the client's word for a successful reply that makes no sense.
+	Malformed Code = "MALFORMED"
+)
+
+// Retryable reports whether the code is an error after which a client tries again.
+func (c Code) Retryable() bool {
+	return c == Aborted || c == Unavailable || c == DeadlineExceeded || c == ResourceExhausted
+}
+
+// Success returns the first answer that acknowledged the operation, or nil.
+func (op *Op) Success() *Answer {
+	return op.earliest(func(a *Answer) bool { return !a.Rollback && a.Code == OK })
+}
+
+// Denial returns the first answer that said the write will never commit, or nil.
+func (op *Op) Denial() *Answer {
+	return op.earliest(func(a *Answer) bool {
+		if a.Rollback {
+			return a.Code == OK
+		}
+		return a.Code == Aborted || a.Code == AlreadyExists || a.Code == NotFound
+	})
+}
+
+// InDoubt reports whether op is a write whose client never learnt its fate.
+func (op *Op) InDoubt() bool {
+	return op.Kind == Write && op.Success() == nil && op.Denial() == nil
+}
+
+// SawLog reports whether op is a successful read of its group's log.
+func (op *Op) SawLog() bool {
+	_, saw := op.Reads[Count]
+	return saw && op.Kind != Write && op.Success() != nil
+}
+
+func (op *Op) earliest(match func(*Answer) bool) *Answer {
+	var first *Answer
+	for i := range op.Answers {
+		if a := &op.Answers[i]; match(a) && (first == nil || a.At < first.At) {
+			first = a
+		}
+	}
+	return first
+}
+
+var start = time.Now()
+
+// Now reads a monotonic clock that was set to the wall clock once, so that a
+// record can be laid beside the nodes' logs and still survives a clock jump.
+func Now() int64 {
+	return start.UnixNano() + int64(time.Since(start))
+}

@@ -1,0 +1,66 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/check/history"
+)
+
+// checkConsistentAnswers holds the answers to one operation against each other.
+func checkConsistentAnswers(op *history.Op) *Violation {
+	success := op.Success()
+	if success != nil && op.Denial() != nil {
+		return committedThoughDenied(op)
+	}
+	for _, answer := range op.Answers {
+		if answer.Code == history.Malformed {
+			return broken(IntactData, answer.Message, op)
+		}
+		if answer.Code == history.OK && !answer.Rollback && !maps.Equal(answer.Sums, success.Sums) {
+			return broken(AtMostOnce, "The same commit gave two different results.", op)
+		}
+	}
+	return nil
+}
+
+func committedThoughDenied(op *history.Op, witnesses ...*history.Op) *Violation {
+	promise := AbortedIsFinal
+	if op.Denial().Rollback {
+		promise = HonestRollback
+	}
+	why := "The client was told that this write would never commit, and it did."
+	return broken(promise, why, append([]*history.Op{op}, witnesses...)...)
+}
+
+// checkRetryable refuses every error that a client would not know to retry,
+// except those that the request itself earned.
+func checkRetryable(op *history.Op) *Violation {
+	for _, answer := range op.Answers {
+		if !acceptable(op, answer) {
+			return broken(RetryableErrors, fmt.Sprintf("A valid request was answered with %s.", answer.Code), op)
+		}
+	}
+	return nil
+}
+
+func acceptable(op *history.Op, answer history.Answer) bool {
+	if answer.Rollback {
+		return true // Its failure only means "it did commit, or might".
+	}
+	switch answer.Code {
+	case history.AlreadyExists:
+		return requires(op, history.Absent)
+	case history.NotFound:
+		return requires(op, history.Present)
+	case history.InvalidArgument:
+		// Datastore's answer to a commit of a transaction that was rolled back.
+		return slices.ContainsFunc(op.Answers, func(a history.Answer) bool { return a.Rollback && a.Code == history.OK })
+	}
+	return answer.Code == history.OK || answer.Code.Retryable()
+}
+
+func requires(op *history.Op, value int64) bool {
+	return op.Kind == history.Write && slices.Contains(slices.Collect(maps.Values(op.Reads)), value)
+}

@@ -1,0 +1,89 @@
+// Package judge decides whether one group's record keeps the promises of
+// docs/guarantees.md. It sees nothing but the record.
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"quorate/check/history"
+)
+
+// Promise names what a violation broke.
+type Promise string
+
+// The promises, in the words of docs/guarantees.md.
+const (
+	Durable         Promise = "an acknowledged write is never lost"
+	OneOrder        Promise = "every replica applies the same writes in the same order"
+	Serializable    Promise = "transactions are strictly serializable"
+	CurrentReads    Promise = "a current read reflects every write acknowledged before it"
+	NoGoingBack     Promise = "once a current read has seen a write, every later one does"
+	CommittedPrefix Promise = "a read shows a committed prefix of the log"
+	RetryableErrors Promise = "failures are retryable errors"
+	AbortedIsFinal  Promise = "an aborted or refused transaction never commits"
+	AtMostOnce      Promise = "a commit applies once, however often it is sent"
+	HonestRollback  Promise = "Rollback succeeds only for a transaction that never commits"
+	IntactData      Promise = "what is read is what was written"
+	Progress        Promise = "a healthy majority makes progress"
+	// Undecided is no promise of the store's. A record that cannot be judged fails too.
+	Undecided Promise = "the record can be judged"
+)
+
+// Violation is a broken promise, with the few operations that show it.
+type Violation struct {
+	Promise  Promise
+	Why      string
+	Evidence []*history.Op
+}
+
+func broken(promise Promise, why string, evidence ...*history.Op) *Violation {
+	return &Violation{promise, why, evidence}
+}
+
+func (v *Violation) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "BROKEN: %s\n%s\n", v.Promise, v.Why)
+	for _, op := range v.Evidence {
+		fmt.Fprintf(&text, "  %s\n", op)
+	}
+	return text.String()
+}
+
+// Group judges all that was recorded of one group, and returns the first
+// violation or nil. Cells start absent, or unknown if the group was preloaded.
+func Group(ops []*history.Op, preloaded bool) *Violation {
+	var violation *Violation
+	if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.ID != 0 || op.SawLog() }) {
+		violation = replay(ops)
+	} else {
+		violation = search(ops, preloaded)
+	}
+	// A contradiction between answers explains whatever else was found, but a
+	// merely unretryable error must not hide a wrong answer.
+	for _, op := range ops {
+		if contradiction := checkConsistentAnswers(op); contradiction != nil {
+			return contradiction
+		}
+		if violation == nil {
+			violation = checkRetryable(op)
+		}
+	}
+	return violation
+}
+
+// Failed judges the last try of an operation that had to succeed, and did not.
+func Failed(op *history.Op) *Violation {
+	why := "This request failed again and again, in a region of a healthy majority."
+	return cmp.Or(checkConsistentAnswers(op), checkRetryable(op), broken(Progress, why, op))
+}
+
+// Unchanged judges a later read of a group to which nothing more can commit.
+func Unchanged(before, after *history.Op) *Violation {
+	if after.Reads.String() != before.Reads.String() || !slices.Equal(after.Log, before.Log) {
+		return broken(Durable, "The group changed while nobody wrote to it.", before, after)
+	}
+	return nil
+}

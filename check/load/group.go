@@ -1,0 +1,147 @@
+package load
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"quorate/check/history"
+)
+
+// class is a kind of group, and how it is used.
+type class struct {
+	name string
+	// share is the class's part of all traffic, and rate one group's actions a second.
+	share, rate float64
+	// writes is the part of its actions that write.
+	writes float64
+	// strangers is the part of its reads that come from anywhere, not from its
+	// users' regions. It is low where leases and local reads are to be exercised.
+	strangers float64
+	// moves is the chance, at each action, that its users move to other regions.
+	moves float64
+	// retire is the chance that a group is audited and replaced after a round.
+	retire float64
+	// logged groups state their own order. The others are judged by a search,
+	// and show that no promise rests on every write touching one entity.
+	logged bool
+	// inFlight and inDoubt bound a group's concurrency and its unresolved
+	// writes. A search is exponential in both.
+	inFlight, inDoubt int64
+}
+
+var classes = []class{
+	{name: "hot", share: 0.08, rate: 120, writes: 0.4, strangers: 1, retire: 1, logged: true, inFlight: 500, inDoubt: maxWrites},
+	{name: "home", share: 0.37, rate: 30, writes: 0.05, strangers: 0.002, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
+	{name: "roaming", share: 0.3, rate: 15, writes: 0.1, strangers: 0.03, moves: 0.01, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
+	{name: "plain", share: 0.2, rate: 8, writes: 0.15, strangers: 0.05, moves: 0.005, retire: 1, inFlight: 5, inDoubt: 2},
+	{name: "idle", share: 0.05, rate: 0.15, writes: 0.3, strangers: 0.1, retire: 0.15, logged: true, inFlight: 200, inDoubt: maxWrites},
+}
+
+// maxWrites retires a group early, so that its log stays a small entity.
+const maxWrites = 1000
+
+// tally is a counter that transactions both read and increment.
+const tally = "tally"
+
+// items are few, so that transactions really overlap.
+var items = []string{"item0", "item1", "item2", "item3", "item4", "item5", "item6", "item7"}
+
+// Group is one entity group, and the record of all that was done to it.
+type Group struct {
+	Name  string
+	class *class
+	// users are the two regions that its users are in: mostly the same one twice.
+	users                    atomic.Pointer[[2]string]
+	writes, inFlight, doubts atomic.Int64
+	actions                  sync.WaitGroup
+
+	mutex sync.Mutex
+	ops   []*history.Op
+	// lastAudit is the latest successful read of the whole group.
+	lastAudit *history.Op
+}
+
+func newGroup(run string, number int, class *class, regions []string) *Group {
+	g := &Group{Name: fmt.Sprintf("%s-%s-%d", run, class.name, number), class: class}
+	g.move(regions, rand.New(rand.NewPCG(uint64(number), 0)))
+	return g
+}
+
+func (g *Group) move(regions []string, random *rand.Rand) {
+	home := pick(random, regions)
+	second := home
+	if random.IntN(4) == 0 {
+		second = pick(random, regions)
+	}
+	g.users.Store(&[2]string{home, second})
+}
+
+func (g *Group) spent() bool {
+	return g.writes.Load() >= maxWrites || g.doubts.Load() >= g.class.inDoubt
+}
+
+func (g *Group) newRead(kind history.Kind, how string) *history.Op {
+	return &history.Op{Group: g.Name, Kind: kind, How: how, Call: history.Now()}
+}
+
+// newWrite sets the given items to values that no other write uses, or deletes
+// some. A value reads as the write's number, the item's, and a colour.
+func (g *Group) newWrite(random *rand.Rand, how string, cells []string) *history.Op {
+	number := g.writes.Add(1)
+	op := &history.Op{Group: g.Name, Kind: history.Write, How: how, Writes: history.Cells{}, Adds: history.Cells{}}
+	for _, cell := range cells {
+		op.Writes[cell] = number*100 + int64(slices.Index(items, cell))*10 + 1 + random.Int64N(history.Colours)
+	}
+	if g.class.logged {
+		op.ID, op.Adds[history.Count] = number, 1
+	}
+	return op
+}
+
+// allCells are the cells that an audit reads.
+func (g *Group) allCells() []string {
+	cells := append(slices.Clone(items), tally)
+	if g.class.logged {
+		cells = append(cells, history.Count)
+	}
+	return cells
+}
+
+func (g *Group) record(op *history.Op) {
+	if op.InDoubt() {
+		g.doubts.Add(1)
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.ops = append(g.ops, op)
+}
+
+// Ops returns the record of a group that has been retired.
+func (g *Group) Ops() []*history.Op { return g.ops }
+
+// Forget drops a record that has been judged, and returns the last audit, which
+// every later one must equal. If a write in doubt may yet commit, it keeps the
+// writes to judge that by, and returns nil.
+func (g *Group) Forget() *history.Op {
+	pending := func(op *history.Op) bool { return op.InDoubt() && !slices.Contains(g.lastAudit.Log, op.ID) }
+	if !slices.ContainsFunc(g.ops, pending) {
+		g.ops = nil
+		return g.lastAudit
+	}
+	g.ops = slices.Clone(slices.DeleteFunc(g.ops, func(op *history.Op) bool { return op.Kind != history.Write && op != g.lastAudit }))
+	return nil
+}
+
+func pick[T any](random *rand.Rand, from []T) T { return from[random.IntN(len(from))] }
+
+// someItems returns from one to most distinct items.
+func someItems(random *rand.Rand, most int) []string {
+	var cells []string
+	for _, i := range random.Perm(len(items))[:1+random.IntN(most)] {
+		cells = append(cells, items[i])
+	}
+	return cells
+}

@@ -1,0 +1,148 @@
+// Package load runs clients in every region, and records what they see.
+//
+// The load is open: it goes on arriving at a node that is paused or cut off,
+// which is where a stale answer would come from.
+package load
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"quorate/check/client"
+)
+
+// maxInFlight bounds the actions under way. More are skipped, not queued.
+const maxInFlight = 20_000
+
+// Options shape the load.
+type Options struct {
+	// Run starts every group's name. It must be new to the store.
+	Run  string
+	Seed uint64
+	// Rate is actions a second. An action is one to three operations.
+	Rate float64
+	// Optimistic says that the store may serve a read-write transaction from a
+	// snapshot, so that its reads are current only if it commits.
+	Optimistic bool
+}
+
+// Load is the clients, and the groups that they are using.
+type Load struct {
+	options  Options
+	regions  []string
+	nodes    atomic.Pointer[[]*client.Node]
+	inFlight atomic.Int64
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// live holds each class's groups; spent those that were replaced early.
+	live    [][]*Group
+	spent   []*Group
+	created int
+}
+
+// New prepares a load on the given nodes.
+func New(options Options, nodes []*client.Node) *Load {
+	l := &Load{options: options, random: rand.New(rand.NewPCG(options.Seed, 1))}
+	l.SetNodes(nodes)
+	for _, node := range nodes {
+		if !slices.Contains(l.regions, node.Region) {
+			l.regions = append(l.regions, node.Region)
+		}
+	}
+	for i := range classes {
+		groups := make([]*Group, int(math.Ceil(options.Rate*classes[i].share/classes[i].rate)))
+		for j := range groups {
+			groups[j] = l.newGroup(&classes[i])
+		}
+		l.live = append(l.live, groups)
+	}
+	return l
+}
+
+// SetNodes follows a change of membership. Every region must keep a node.
+func (l *Load) SetNodes(nodes []*client.Node) { l.nodes.Store(&nodes) }
+
+func (l *Load) newGroup(class *class) *Group {
+	l.created++
+	return newGroup(l.options.Run, l.created, class, l.regions)
+}
+
+// Run starts actions until ctx ends.
+func (l *Load) Run(ctx context.Context) {
+	ticker := time.NewTicker(4 * time.Millisecond)
+	defer ticker.Stop()
+	last, due := time.Now(), 0.0
+	for ctx.Err() == nil {
+		now := <-ticker.C
+		due += min(now.Sub(last).Seconds(), 0.1) * l.options.Rate
+		for last = now; due >= 1; due-- {
+			l.startAction()
+		}
+	}
+}
+
+func (l *Load) startAction() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	group := l.chooseGroup()
+	if group.inFlight.Load() >= group.class.inFlight || l.inFlight.Load() >= maxInFlight {
+		return
+	}
+	group.inFlight.Add(1)
+	l.inFlight.Add(1)
+	a := action{l, group, rand.New(rand.NewPCG(l.random.Uint64(), 0))}
+	group.actions.Go(func() {
+		a.run()
+		group.inFlight.Add(-1)
+		l.inFlight.Add(-1)
+	})
+}
+
+func (l *Load) chooseGroup() *Group {
+	class := 0
+	for draw := l.random.Float64(); class < len(classes)-1 && draw >= classes[class].share; class++ {
+		draw -= classes[class].share
+	}
+	slot := &l.live[class][l.random.IntN(len(l.live[class]))]
+	if (*slot).spent() {
+		l.spent = append(l.spent, *slot)
+		*slot = l.newGroup(&classes[class])
+	}
+	return *slot
+}
+
+// Retire replaces some groups, or all, with new ones, and returns them once
+// their last action has ended. The others live on into the next round.
+func (l *Load) Retire(all bool) []*Group {
+	l.mutex.Lock()
+	retired := l.spent
+	l.spent = nil
+	for _, groups := range l.live {
+		for i, group := range groups {
+			if all || l.random.Float64() < group.class.retire {
+				retired = append(retired, group)
+				groups[i] = l.newGroup(group.class)
+			}
+		}
+	}
+	l.mutex.Unlock()
+	for _, group := range retired {
+		group.actions.Wait()
+	}
+	return slices.DeleteFunc(retired, func(group *Group) bool { return len(group.ops) == 0 })
+}
+
+func (l *Load) nodeIn(region string, random *rand.Rand) *client.Node {
+	nodes := *l.nodes.Load()
+	for {
+		if node := pick(random, nodes); node.Region == region {
+			return node
+		}
+	}
+}

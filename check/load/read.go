@@ -1,0 +1,125 @@
+package load
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"quorate/check/client"
+	"quorate/check/history"
+)
+
+// Clients differ in patience. Most give up soon, so that requests keep
+// arriving at a stuck node; some outlast the store's own time-outs.
+const (
+	shortTimeout = 1500 * time.Millisecond
+	longTimeout  = 7 * time.Second
+)
+
+// action is what one client does next, to one group.
+type action struct {
+	load   *Load
+	group  *Group
+	random *rand.Rand
+}
+
+func (a action) run() {
+	class := a.group.class
+	if a.chance(class.moves) {
+		a.group.move(a.load.regions, a.random)
+	}
+	if a.chance(class.writes) {
+		a.write()
+	} else {
+		a.read()
+	}
+}
+
+func (a action) chance(probability float64) bool { return a.random.Float64() < probability }
+
+func (a action) timeout() time.Duration {
+	if a.chance(0.25) {
+		return longTimeout
+	}
+	return shortTimeout
+}
+
+// node returns a node where the group's users are, or with some chance any node.
+func (a action) node(anywhere float64) *client.Node {
+	if a.chance(anywhere) {
+		return a.load.nodeIn(pick(a.random, a.load.regions), a.random)
+	}
+	return a.load.nodeIn(a.group.users.Load()[a.random.IntN(2)], a.random)
+}
+
+func (a action) view(node *client.Node, mode client.Mode) *client.View {
+	kind := history.Read
+	if mode == client.Eventual || mode == client.ReadWrite && a.load.options.Optimistic {
+		kind = history.Snapshot
+	}
+	return &client.View{Node: node, Mode: mode, Timeout: a.timeout(), Op: a.group.newRead(kind, string(mode))}
+}
+
+// finish records a view's reads, with the answer to the last of them.
+func (a action) finish(view *client.View, answer history.Answer) bool {
+	view.Op.Answers = []history.Answer{answer}
+	// Only a log says which prefix a snapshot shows.
+	if view.Op.Kind != history.Snapshot || a.group.class.logged {
+		a.group.record(view.Op)
+	}
+	return answer.Code == history.OK
+}
+
+func (a action) read() {
+	switch draw := a.random.Float64(); {
+	case draw < 0.15 && a.group.class.logged:
+		view := a.view(a.node(0.7), client.Eventual)
+		a.finish(view, a.readSomething(view, len(items)))
+	case draw < 0.93:
+		view := a.view(a.node(a.group.class.strangers), client.Strong)
+		a.finish(view, a.readSomething(view, 3))
+	default:
+		view := a.view(a.node(a.group.class.strangers), client.ReadOnly)
+		if a.readInTransaction(view) {
+			view.Node.Rollback(view.Transaction, shortTimeout)
+		}
+	}
+}
+
+// readSomething makes one call: a query, or a lookup of at most so many items.
+func (a action) readSomething(view *client.View, most int) history.Answer {
+	switch draw := a.random.Float64(); {
+	case draw < 0.25:
+		return view.Query(history.Scan{
+			Colour: a.random.Int64N(history.Colours + 1),
+			Order:  pick(a.random, []history.Order{history.ByKey, history.Ascending, history.Descending}),
+			Limit:  a.random.IntN(4),
+		})
+	case draw < 0.26 && view.Transaction == nil:
+		return view.Lookup(a.group.allCells())
+	case draw < 0.35:
+		return view.Lookup(append(someItems(a.random, most), tally))
+	}
+	return view.Lookup(someItems(a.random, most))
+}
+
+// readInTransaction makes up to three calls, sometimes with time for others to
+// commit in between. All that they return must fit one state.
+func (a action) readInTransaction(view *client.View) bool {
+	if a.chance(0.3) {
+		if answer := view.Begin(); answer.Code != history.OK {
+			return a.finish(view, answer)
+		}
+	}
+	answer := a.readSomething(view, 2)
+	for calls := 1; calls < 3 && answer.Code == history.OK && a.chance(0.4); calls++ {
+		if a.chance(0.5) {
+			a.sleep(150 * time.Millisecond)
+		}
+		answer = a.readSomething(view, 2)
+	}
+	return a.finish(view, answer)
+}
+
+func (a action) sleep(atMost time.Duration) {
+	time.Sleep(time.Duration(a.random.Int64N(int64(atMost))))
+}

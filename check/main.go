@@ -1,0 +1,81 @@
+// Command quorate-check tries to break Quorate's promises from the outside.
+// docs/guarantees.md lists them, and says how each is checked.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+	"time"
+
+	"quorate/check/demo"
+)
+
+type options struct {
+	length, storm, patience time.Duration
+	seed                    uint64
+	rate                    float64
+	optimistic              bool
+	dir                     string
+
+	binary, readers, faults string
+	nodesPerRegion, port    int
+	// demoFlags are whatever follows "--".
+	demoFlags []string
+
+	endpoints, survivors string
+	judge                string
+}
+
+func parseFlags() options {
+	var o options
+	flag.DurationVar(&o.length, "length", 5*time.Minute, "how long to go on")
+	flag.DurationVar(&o.storm, "storm", 30*time.Second, "how long each round's faults go on")
+	flag.DurationVar(&o.patience, "patience", 20*time.Second, "how long a healthy majority may fail to serve a request")
+	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "draws the load and the faults; timing still varies")
+	flag.Float64Var(&o.rate, "rate", 2000, "client actions a second, in all regions together")
+	flag.BoolVar(&o.optimistic, "optimistic-reads", false, "the store lets transactions read optimistically")
+	flag.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's folder, which is kept if the check fails")
+	flag.StringVar(&o.binary, "binary", "target/release/quorate", "the program to examine")
+	flag.StringVar(&o.readers, "readers", "adaptive", "the demo's reader policy: adaptive, all or none")
+	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
+	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
+	flag.IntVar(&o.port, "port", 27000, "the demo's first port")
+	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")
+	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
+	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")
+	flag.Parse()
+	o.demoFlags = flag.Args()
+	return o
+}
+
+func main() {
+	o := parseFlags()
+	debug.SetGCPercent(300) // The cores are better spent on the nodes.
+	// The first signal ends the run early, with an audit. The second ends it at once.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	var err error
+	switch {
+	case o.judge != "":
+		err = judgeFile(o.judge)
+	case o.rate <= 0 || o.storm <= 0:
+		err = errors.New("--rate and --storm must be above zero")
+	case o.endpoints != "":
+		err = inFolder(o, func(r run) error { return r.examineEndpoints(ctx) })
+	default:
+		err = inFolder(o, func(r run) error { return r.examineDemo(ctx) })
+	}
+	if err != nil {
+		fmt.Println("FAILED:", err)
+		os.Exit(1)
+	}
+	fmt.Println("PASSED")
+}

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"quorate/check/client"
+	"quorate/check/demo"
+	"quorate/check/exam"
+	"quorate/check/history"
+	"quorate/check/judge"
+	"quorate/check/load"
+)
+
+// run is one examination of a live cluster.
+type run struct {
+	options
+	folder string
+}
+
+// inFolder gives a run a folder, and keeps that only if the run fails.
+func inFolder(o options, examine func(run) error) error {
+	folder, err := os.MkdirTemp(o.dir, "quorate-check-")
+	if err != nil {
+		return err
+	}
+	fmt.Printf("seed %d, %s at %.0f actions a second, in %s\n", o.seed, o.length, o.rate, folder)
+	if err := examine(run{o, folder}); err != nil {
+		return fmt.Errorf("%w\nThe records and logs are in %s", err, folder)
+	}
+	return os.RemoveAll(folder)
+}
+
+func (r run) examineEndpoints(ctx context.Context) error {
+	var nodes []demo.Node
+	var regions []string
+	for entry := range strings.SplitSeq(r.endpoints, ",") {
+		region, endpoint, found := strings.Cut(entry, "=")
+		if !found {
+			return fmt.Errorf("the endpoint %q is not REGION=HOST:PORT", entry)
+		}
+		nodes = append(nodes, demo.Node{Name: entry, Region: region, Endpoint: endpoint})
+		if !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	survivors := regions
+	if r.survivors != "" {
+		survivors = strings.Split(r.survivors, ",")
+	}
+	for _, region := range survivors {
+		if !slices.Contains(regions, region) {
+			return fmt.Errorf("the survivor %q has no endpoint", region)
+		}
+	}
+	return r.examine(ctx, nodes, exam.Outside{Survivors: survivors})
+}
+
+func (r run) examineDemo(ctx context.Context) error {
+	flags := append([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers,
+		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion)}, r.demoFlags...)
+	if r.optimistic {
+		flags = append(flags, "--optimistic-reads")
+	}
+	cluster, err := demo.Start(r.binary, filepath.Join(r.folder, "demo"), flags)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	log, err := os.Create(filepath.Join(r.folder, "faults.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
+	storms, err := demo.NewStorms(cluster, r.seed, r.storm, kinds, log)
+	if err != nil {
+		return err
+	}
+	nodes, err := cluster.Nodes()
+	if err != nil {
+		return err
+	}
+	err = r.examine(ctx, nodes, storms)
+	total := 0
+	for _, count := range storms.Faults {
+		total += count
+	}
+	fmt.Printf("%d faults: %s\n", total, strings.TrimPrefix(fmt.Sprint(storms.Faults), "map"))
+	return err
+}
+
+func (r run) examine(ctx context.Context, nodes []demo.Node, weather exam.Weather) error {
+	var clients []*client.Node
+	for _, node := range nodes {
+		connection, err := client.Dial(node.Name, node.Region, node.Endpoint)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		clients = append(clients, connection)
+	}
+	start := time.Now()
+	name := strconv.FormatInt(start.UnixMilli(), 36)
+	e := exam.Exam{
+		Load:    load.New(load.Options{Run: name, Seed: r.seed, Rate: r.rate, Optimistic: r.optimistic}, clients),
+		Weather: weather, Length: r.length, Patience: r.patience,
+		Progress: func(t exam.Totals) {
+			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
+		},
+	}
+	err := e.Run(ctx)
+	fmt.Printf("%.0f s, %s\n", time.Since(start).Seconds(), e.Totals)
+	return errors.Join(err, report(e.Findings, e.Totals, r.folder))
+}
+
+func judgeFile(path string) error {
+	file, err := history.Load(path)
+	if err != nil {
+		return err
+	}
+	var totals exam.Totals
+	var findings []exam.Finding
+	for group, ops := range file.Groups {
+		totals.Add(ops)
+		if violation := judge.Group(ops, file.Preloaded); violation != nil {
+			findings = append(findings, exam.Finding{Violation: violation, Group: group, Record: ops})
+		}
+	}
+	fmt.Println(totals)
+	return report(findings, totals, "")
+}
+
+// report prints the shortest case of each broken promise, and saves its
+// group's record if there is a folder.
+func report(findings []exam.Finding, totals exam.Totals, folder string) error {
+	slices.SortFunc(findings, func(a, b exam.Finding) int { return len(a.Record) - len(b.Record) })
+	cases := map[judge.Promise]int{}
+	var err error
+	for _, finding := range findings {
+		if cases[finding.Promise]++; cases[finding.Promise] > 1 {
+			continue
+		}
+		fmt.Printf("\nGroup %s\n%s", finding.Group, finding.Violation)
+		if folder != "" {
+			err = errors.Join(err, history.Save(filepath.Join(folder, finding.Group+".jsonl"), finding.Record))
+		}
+	}
+	for promise, count := range cases {
+		err = errors.Join(err, fmt.Errorf("%d groups break %q", count, promise))
+	}
+	if err == nil && totals.Operations() == 0 {
+		return errors.New("there was nothing to judge")
+	}
+	return err
+}
