@@ -1,1 +1,11 @@
-//! Cloud Datastore v1 over gRPC and HTTP, and the operator's endpoints.
+//! A node's client port: Cloud Datastore v1 over gRPC and HTTP, and the operator's endpoints.
+//!
+//! A call passes through `port` (sockets, limits, framing) to `datastore` (what each method means),
+//! which keeps open transactions in `transaction`. Every other path is one of `routes`.
+
+mod datastore;
+mod port;
+mod routes;
+mod transaction;
+
+pub use port::serve;

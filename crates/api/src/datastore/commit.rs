@@ -1,0 +1,173 @@
+//! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
+
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
+use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
+use quorate_entity::{Commit, Committed, Mutation, Observed, pb};
+use quorate_protocol::{GroupId, TxnId};
+use tonic::Status;
+
+use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
+use super::{Call, errors, ids, invalid};
+use crate::transaction::{Fate, Handle, Open, unguessable};
+
+const GROUPS_AT_ONCE: usize = 256;
+
+impl Call<'_> {
+    pub(super) async fn commit(&self, request: pb::CommitRequest) -> Result<pb::CommitResponse, Status> {
+        let transactional = self.check_mode(&request)?;
+        let id = self.handle.map_or_else(|| TxnId(unguessable()), |handle| handle.id);
+        let validate = |(place, mutation)| Mutation::new(self.scope, mutation, || ids::derive(id, place));
+        let mutations: Result<Vec<Mutation>, _> =
+            request.mutations.into_iter().enumerate().map(validate).collect();
+        let mutations = mutations.map_err(invalid)?;
+        Mutation::check_repeats(&mutations, transactional).map_err(invalid)?;
+
+        let allocated: Vec<_> = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
+        let group = mutations.first().map(|mutation| mutation.group);
+        let in_one_group = mutations.iter().all(|mutation| Some(mutation.group) == group);
+        let (mut results, version) = match (self.handle, group) {
+            _ if !in_one_group && transactional => return Err(errors::several_groups()),
+            _ if !in_one_group => (self.commit_groups(mutations).await?, None),
+            (Some(handle), _) => results_of(self.commit_transaction(handle, group, mutations).await?),
+            (None, Some(group)) => results_of(Some(self.commit_blind(id, group, mutations).await?)),
+            (None, None) => results_of(None),
+        };
+        results.iter_mut().zip(allocated).for_each(|(result, key)| result.key = key);
+        let commit_time =
+            transactional.then(|| quorate_entity::timestamp(version.unwrap_or(self.node.stamp())));
+        Ok(pb::CommitResponse { mutation_results: results, index_updates: 0, commit_time })
+    }
+
+    /// Whether the commit is transactional.
+    fn check_mode(&self, request: &pb::CommitRequest) -> Result<bool, Status> {
+        let read_only = match (Mode::try_from(request.mode), &request.transaction_selector) {
+            (Ok(Mode::NonTransactional), None) => return Ok(false),
+            (Ok(Mode::Transactional | Mode::Unspecified), Some(selector)) => match selector {
+                TransactionSelector::SingleUseTransaction(options) => is_read_only(options.clone())?,
+                TransactionSelector::Transaction(_) => self.handle.is_some_and(|handle| handle.read_only),
+            },
+            _ => {
+                return Err(Status::invalid_argument(
+                    "a commit is either TRANSACTIONAL and has a transaction, or NON_TRANSACTIONAL and has none.",
+                ));
+            }
+        };
+        if read_only && !request.mutations.is_empty() {
+            return Err(Status::invalid_argument(
+                "a read-only transaction cannot write. Nothing was written.",
+            ));
+        }
+        Ok(true)
+    }
+
+    /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
+    async fn commit_transaction(
+        &self,
+        handle: Handle,
+        written: Option<GroupId>,
+        mutations: Vec<Mutation>,
+    ) -> Result<Option<Committed>, Status> {
+        let Some((open, group)) = self.seal(handle, written)? else {
+            return self.commit_again(handle, written).await;
+        };
+        self.release(&open);
+        let Some(group) = group else { return Ok(None) };
+        let txn =
+            Commit::new(handle.id, handle.begun, self.node.stamp(), open.observed, mutations).into_txn();
+        match self.node.commit(group, txn, self.deadline).await {
+            Ok(outcome) => {
+                self.learn(handle, group, &outcome);
+                errors::verdict(outcome).map(Some)
+            }
+            Err(error) if error.may_take_effect() => Err(errors::failed(error, MAY_STILL_COMMIT)),
+            Err(error) => {
+                self.transactions.lock().record(handle.id, Fate::Abandoned);
+                Err(errors::failed(error, "Nothing was written. Run the transaction again."))
+            }
+        }
+    }
+
+    /// Closes the transaction if it is open here, and says whose log must decide it, if any.
+    fn seal(
+        &self,
+        handle: Handle,
+        written: Option<GroupId>,
+    ) -> Result<Option<(Open, Option<GroupId>)>, Status> {
+        let mut transactions = self.transactions.lock();
+        let Some(open) = transactions.touch(handle.id, self.node.stamp()) else { return Ok(None) };
+        if written.zip(open.group).is_some_and(|(written, read)| written != read) {
+            return Err(errors::several_groups());
+        }
+        // Reads of one current state need no check. Optimistic ones may have been stale.
+        let group = written.or(open.group.filter(|_| open.pin.is_some_and(|pin| pin.is_optimistic())));
+        Ok(transactions.close(handle.id, group.map_or(Fate::Finished, Fate::Sent)).map(|open| (open, group)))
+    }
+
+    async fn commit_again(
+        &self,
+        handle: Handle,
+        written: Option<GroupId>,
+    ) -> Result<Option<Committed>, Status> {
+        match (self.fate(handle), written) {
+            (Some(Fate::Sent(group) | Fate::Refused(group)), _) | (None, Some(group)) => {
+                errors::verdict(self.cancel(handle, group).await?).map(Some)
+            }
+            (Some(Fate::Finished), None) => Ok(None),
+            (Some(Fate::Finished), Some(_)) => Err(errors::ended("committed")),
+            (Some(Fate::RolledBack), _) => Err(errors::ended("rolled back")),
+            (Some(Fate::Abandoned), _) | (None, None) => Err(errors::not_open()),
+        }
+    }
+
+    /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
+    async fn commit_blind(
+        &self,
+        id: TxnId,
+        group: GroupId,
+        mutations: Vec<Mutation>,
+    ) -> Result<Committed, Status> {
+        let now = self.node.stamp();
+        let txn = Commit::new(id, now, now, Observed::default(), mutations).into_txn();
+        match self.node.commit(group, txn, self.deadline).await {
+            Ok(outcome) => errors::verdict(outcome),
+            Err(error) if error.may_take_effect() => Err(errors::failed(
+                error,
+                "The write may still commit, and if you send it again it may apply twice.",
+            )),
+            Err(error) => Err(errors::failed_harmlessly(error)),
+        }
+    }
+
+    /// Each group commits or fails on its own. After a failure, no more are begun.
+    async fn commit_groups(&self, mutations: Vec<Mutation>) -> Result<Vec<pb::MutationResult>, Status> {
+        let mut results = vec![pb::MutationResult::default(); mutations.len()];
+        let mut groups: BTreeMap<GroupId, (Vec<usize>, Vec<Mutation>)> = BTreeMap::new();
+        for (place, mutation) in mutations.into_iter().enumerate() {
+            groups.entry(mutation.group).or_default().extend([(place, mutation)]);
+        }
+        let commits = stream::iter(groups).map(|(group, (places, mutations))| async move {
+            self.commit_blind(TxnId(unguessable()), group, mutations)
+                .await
+                .map(|committed| (places, committed))
+        });
+        let mut commits = commits.buffer_unordered(GROUPS_AT_ONCE);
+        while let Some((places, committed)) = commits.next().await.transpose().map_err(partly_done)? {
+            places.into_iter().zip(committed.results()).for_each(|(place, result)| results[place] = result);
+        }
+        Ok(results)
+    }
+}
+
+fn results_of(committed: Option<Committed>) -> (Vec<pb::MutationResult>, Option<u64>) {
+    committed.map_or_else(Default::default, |committed| (committed.results(), Some(committed.version)))
+}
+
+fn partly_done(failure: Status) -> Status {
+    let message = format!(
+        "this commit spans entity groups, and the others may have been written, or still may be. In one of them: {}",
+        failure.message()
+    );
+    Status::new(failure.code(), message)
+}

@@ -1,0 +1,86 @@
+//! Failures, in the codes that make the official clients do the right thing.
+//!
+//! They run a transaction again on `ABORTED`, so that is only for one that certainly never commits.
+//! They send a call again on `UNAVAILABLE`, and not on `RESOURCE_EXHAUSTED`, so shed load is the former.
+
+use quorate_entity::{Committed, Invalid, Outcome};
+use quorate_node::Error;
+use tonic::{Code, Status};
+
+pub fn invalid(invalid: Invalid) -> Status {
+    match invalid {
+        Invalid::Argument(why) => Status::invalid_argument(why),
+        Invalid::Unsupported(why) => Status::unimplemented(why),
+    }
+}
+
+pub fn aborted(why: impl std::fmt::Display) -> Status {
+    Status::aborted(format!("{why}. Nothing was written. Run the transaction again."))
+}
+
+pub fn not_open() -> Status {
+    aborted("the transaction has expired, or the node that held it was lost")
+}
+
+pub fn ended(how: &str) -> Status {
+    Status::invalid_argument(format!("the transaction has already been {how}. Begin a new one."))
+}
+
+pub fn several_groups() -> Status {
+    Status::unimplemented(
+        "a transaction over several entity groups is not supported yet. Nothing was written. \
+         Give the entities a common ancestor, or use one transaction for each group.",
+    )
+}
+
+pub fn read_time() -> Status {
+    Status::unimplemented(
+        "read_time is not supported yet. To see one group at one moment, use a read-only transaction without it.",
+    )
+}
+
+pub fn gql() -> Status {
+    Status::unimplemented("GQL is not supported yet. Build the query with your client's query builder.")
+}
+
+pub fn explain() -> Status {
+    Status::unimplemented("query explain is not supported yet. Run the query without explain_options.")
+}
+
+/// The node's own account of a failure, followed by `advice`.
+pub fn failed(error: Error, advice: &str) -> Status {
+    let code = match error {
+        Error::Invalid(why) => return invalid(why),
+        Error::PinLost => return aborted(error),
+        Error::Overloaded { .. } | Error::Unavailable { .. } => Code::Unavailable,
+        Error::Deadline { .. } => Code::DeadlineExceeded,
+    };
+    Status::new(code, format!("{error}. {advice}"))
+}
+
+pub fn failed_harmlessly(error: Error) -> Status {
+    failed(error, "This call did nothing. Try again.")
+}
+
+/// What the log decided.
+pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
+    Err(match outcome {
+        Outcome::Committed(committed) => return Ok(committed),
+        Outcome::Aborted { why } => aborted(why),
+        Outcome::Cancelled => aborted("the transaction was cancelled before it could commit"),
+        Outcome::AlreadyExists { key } => Status::already_exists(format!(
+            "entity already exists: {key}. Nothing was written. To replace it, use upsert."
+        )),
+        Outcome::NotFound { key } => Status::not_found(format!(
+            "no entity to update: {key}. Nothing was written. To create it, use upsert."
+        )),
+        Outcome::Conflict { key } => Status::failed_precondition(format!(
+            "{key} is not at the version that the mutation names. Nothing was written. Read it again."
+        )),
+        Outcome::Invalid(why) => invalid(why),
+        Outcome::Forgotten => Status::unknown(
+            "the transaction is too old for its outcome to be known. It may have committed earlier, \
+             and cannot any more. Read the entities to find out.",
+        ),
+    })
+}

@@ -1,0 +1,114 @@
+//! How a transaction begins, and how it ends other than by committing.
+
+use bytes::Bytes;
+use quorate_entity::pb::transaction_options::Mode;
+use quorate_entity::{Commit, Outcome, pb};
+use quorate_protocol::GroupId;
+use tonic::Status;
+
+use super::{Call, errors};
+use crate::transaction::{Fate, Handle, Open};
+
+/// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
+/// would make a group forget the outcomes that it keeps.
+const MOST_SKEW: u64 = 60_000_000;
+
+pub const MAY_STILL_COMMIT: &str =
+    "The write may still commit. Send the same commit again; it applies at most once.";
+
+/// Whether the options ask for a read-only transaction.
+pub fn is_read_only(options: pb::TransactionOptions) -> Result<bool, Status> {
+    match options.mode {
+        Some(Mode::ReadOnly(only)) if only.read_time.is_some() => Err(errors::read_time()),
+        mode => Ok(matches!(mode, Some(Mode::ReadOnly(_)))),
+    }
+}
+
+impl Call<'_> {
+    pub(super) fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
+        let (handle, bytes) =
+            Handle::issue(self.database, self.node.id(), self.node.stamp(), is_read_only(options)?);
+        self.transactions.lock().begin(handle.id, handle.begun)?;
+        Ok((handle, bytes))
+    }
+
+    /// Ends a transaction, if it is open here.
+    pub(super) fn close(&self, handle: Handle, fate: Fate) -> bool {
+        let open = self.transactions.lock().close(handle.id, fate);
+        open.inspect(|open| self.release(open)).is_some()
+    }
+
+    pub(super) fn release(&self, open: &Open) {
+        if let Some(pin) = open.pin {
+            self.node.unpin(pin);
+        }
+    }
+
+    pub(super) fn fate(&self, handle: Handle) -> Option<Fate> {
+        self.transactions.lock().fate(handle.id)
+    }
+
+    /// Clients run a transaction again if this succeeds, so it does only for one that never commits.
+    pub(super) async fn rollback(&self) -> Result<pb::RollbackResponse, Status> {
+        let handle = self.handle.expect("a rollback names a transaction");
+        if self.close(handle, Fate::RolledBack) || handle.read_only {
+            return Ok(pb::RollbackResponse {});
+        }
+        let committed = match self.fate(handle) {
+            Some(Fate::Refused(_) | Fate::Abandoned | Fate::RolledBack) => false,
+            Some(Fate::Finished) => true,
+            Some(Fate::Sent(group)) => match self.cancel(handle, group).await? {
+                Outcome::Committed(_) => true,
+                Outcome::Forgotten => return Err(cannot_tell()),
+                _ => false,
+            },
+            None => return Err(cannot_tell()),
+        };
+        if committed { Err(errors::ended("committed")) } else { Ok(pb::RollbackResponse {}) }
+    }
+
+    /// Asks the log about a transaction that is not open here. If the log has not seen it, it never will
+    /// take it, so the answer is final whatever the home is doing.
+    pub(super) async fn cancel(&self, handle: Handle, group: GroupId) -> Result<Outcome, Status> {
+        if handle.begun > self.node.stamp() + MOST_SKEW {
+            return Err(cannot_tell());
+        }
+        let cancellation = Commit::cancel(handle.id, handle.begun).into_txn();
+        let outcome = self.node.commit(group, cancellation, self.deadline).await;
+        let outcome = outcome.map_err(|error| errors::failed(error, MAY_STILL_COMMIT))?;
+        self.learn(handle, group, &outcome);
+        Ok(outcome)
+    }
+
+    pub(super) fn learn(&self, handle: Handle, group: GroupId, outcome: &Outcome) {
+        let fate = match outcome {
+            Outcome::Committed(_) | Outcome::Forgotten => Fate::Sent(group),
+            _ => Fate::Refused(group),
+        };
+        self.transactions.lock().record(handle.id, fate);
+    }
+
+    /// Why a read cannot be made in a transaction that is not open here.
+    pub(super) async fn refuse_read(&self, handle: Handle, group: GroupId) -> Status {
+        match self.fate(handle) {
+            Some(Fate::Sent(_) | Fate::Finished) => errors::ended("asked to commit"),
+            Some(Fate::RolledBack) => errors::ended("rolled back"),
+            Some(Fate::Refused(_) | Fate::Abandoned) => errors::not_open(),
+            None if handle.read_only => errors::not_open(),
+            // Its home may only be out of reach, so it takes the log to make ABORTED certain.
+            None => match self.cancel(handle, group).await {
+                Ok(Outcome::Committed(_) | Outcome::Forgotten) => errors::ended("asked to commit"),
+                Ok(_) => errors::not_open(),
+                Err(status) => status,
+            },
+        }
+    }
+}
+
+/// Not `UNAVAILABLE`: clients would ask again for as long as the home is away.
+fn cannot_tell() -> Status {
+    Status::failed_precondition(
+        "the node that held this transaction is out of reach, or no longer knows it. If you never sent its commit, \
+         nothing was written. If you did, send the same commit again to learn the outcome.",
+    )
+}

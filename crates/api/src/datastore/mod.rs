@@ -1,0 +1,95 @@
+//! What each Datastore method means, whichever protocol carried it.
+
+mod commit;
+mod errors;
+mod forward;
+mod ids;
+mod lifecycle;
+mod read;
+mod request;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorate_entity::{Scope, pb};
+use quorate_node::Node;
+use tonic::Status;
+
+use crate::port::Message;
+use crate::transaction::{Handle, Table};
+pub use errors::invalid;
+use request::Request;
+pub use request::{Method, PROJECT_FIELD};
+
+pub struct Datastore {
+    node: Arc<Node>,
+    transactions: Mutex<Table>,
+}
+
+/// One call, and what all methods need to know of it.
+struct Call<'a> {
+    node: &'a Node,
+    transactions: &'a Mutex<Table>,
+    /// The project and the database.
+    database: [&'a str; 2],
+    scope: Scope<'a>,
+    /// The transaction that the request names.
+    handle: Option<Handle>,
+    deadline: Instant,
+}
+
+impl Datastore {
+    pub fn start(node: Arc<Node>) -> Arc<Datastore> {
+        let datastore = Arc::new(Datastore { node, transactions: Mutex::default() });
+        forward::listen(&datastore);
+        datastore
+    }
+
+    /// Call it every second.
+    pub fn expire_transactions(&self) {
+        let pins = self.transactions.lock().expire(self.node.stamp());
+        pins.into_iter().for_each(|pin| self.node.unpin(pin));
+    }
+
+    pub async fn call(&self, method: Method, bytes: Bytes, deadline: Instant) -> Result<Message, Status> {
+        let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
+        let (request, [project, database]) = Request::decode(method, bytes.clone())?;
+        let database = [project.as_str(), database.as_str()];
+        let call = Call {
+            node: &self.node,
+            transactions: &self.transactions,
+            database,
+            scope: Scope::new(database[0], database[1]).map_err(invalid)?,
+            handle: request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?,
+            deadline,
+        };
+        if let Some(home) = call.distant_home()
+            && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
+        {
+            return answer;
+        }
+        call.answer(request).await
+    }
+}
+
+impl Call<'_> {
+    async fn answer(&self, request: Request) -> Result<Message, Status> {
+        let (reads, options) = match request {
+            Request::Lookup(request) => self.plan_lookup(request)?,
+            Request::RunQuery(request) => self.plan_query(request)?,
+            Request::RunAggregationQuery(request) => self.plan_aggregation(request)?,
+            Request::BeginTransaction(request) => {
+                let (_, transaction) = self.begin(request.transaction_options.unwrap_or_default())?;
+                return Ok(Message::of(&pb::BeginTransactionResponse { transaction }));
+            }
+            // Boxed, so that a read's task is no larger than it needs to be.
+            Request::Commit(request) => return Ok(Message::of(&Box::pin(self.commit(request)).await?)),
+            Request::Rollback(_) => return Ok(Message::of(&Box::pin(self.rollback()).await?)),
+            Request::AllocateIds(request) => return Ok(Message::of(&self.allocate_ids(request)?)),
+            Request::ReserveIds(request) => return Ok(Message::of(&self.reserve_ids(request)?)),
+        };
+        self.read(reads, options).await
+    }
+}

@@ -1,0 +1,106 @@
+//! Datastore's eight methods, and what their requests have in common.
+
+use std::mem::take;
+
+use bytes::Bytes;
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::pb::commit_request::TransactionSelector;
+use quorate_entity::pb::read_options::ConsistencyType;
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+/// The number of `project_id`, in every request.
+pub const PROJECT_FIELD: u32 = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Method {
+    Lookup,
+    RunQuery,
+    RunAggregationQuery,
+    BeginTransaction,
+    Commit,
+    Rollback,
+    AllocateIds,
+    ReserveIds,
+}
+
+impl Method {
+    /// Takes gRPC's spelling and HTTP's.
+    pub fn named(name: &str) -> Result<Method, Status> {
+        Ok(match name {
+            "Lookup" | "lookup" => Method::Lookup,
+            "RunQuery" | "runQuery" => Method::RunQuery,
+            "RunAggregationQuery" | "runAggregationQuery" => Method::RunAggregationQuery,
+            "BeginTransaction" | "beginTransaction" => Method::BeginTransaction,
+            "Commit" | "commit" => Method::Commit,
+            "Rollback" | "rollback" => Method::Rollback,
+            "AllocateIds" | "allocateIds" => Method::AllocateIds,
+            "ReserveIds" | "reserveIds" => Method::ReserveIds,
+            _ => return Err(Status::unimplemented("that is not a method of google.datastore.v1.Datastore.")),
+        })
+    }
+
+    pub fn writes(self) -> bool {
+        self == Method::Commit
+    }
+}
+
+pub enum Request {
+    Lookup(pb::LookupRequest),
+    RunQuery(pb::RunQueryRequest),
+    RunAggregationQuery(pb::RunAggregationQueryRequest),
+    BeginTransaction(pb::BeginTransactionRequest),
+    Commit(pb::CommitRequest),
+    Rollback(pb::RollbackRequest),
+    AllocateIds(pb::AllocateIdsRequest),
+    ReserveIds(pb::ReserveIdsRequest),
+}
+
+impl Request {
+    /// The request, and the project and database that it names.
+    pub fn decode(method: Method, bytes: Bytes) -> Result<(Request, [String; 2]), Status> {
+        let malformed =
+            |error| Status::invalid_argument(format!("this is not a {method:?} request: {error}."));
+        macro_rules! decode {
+            ($($name:ident: $kind:ident),*) => {
+                match method {
+                    $(Method::$name => {
+                        let mut request = pb::$kind::decode(bytes).map_err(malformed)?;
+                        let database = [take(&mut request.project_id), take(&mut request.database_id)];
+                        Ok((Request::$name(request), database))
+                    })*
+                }
+            };
+        }
+        decode!(
+            Lookup: LookupRequest,
+            RunQuery: RunQueryRequest,
+            RunAggregationQuery: RunAggregationQueryRequest,
+            BeginTransaction: BeginTransactionRequest,
+            Commit: CommitRequest,
+            Rollback: RollbackRequest,
+            AllocateIds: AllocateIdsRequest,
+            ReserveIds: ReserveIdsRequest
+        )
+    }
+
+    /// The transaction that it belongs to, if an earlier call began one.
+    pub fn transaction(&self) -> Option<&Bytes> {
+        let options = match self {
+            Request::Lookup(request) => &request.read_options,
+            Request::RunQuery(request) => &request.read_options,
+            Request::RunAggregationQuery(request) => &request.read_options,
+            Request::Rollback(request) => return Some(&request.transaction),
+            Request::Commit(pb::CommitRequest {
+                transaction_selector: Some(TransactionSelector::Transaction(bytes)),
+                ..
+            }) => return Some(bytes),
+            _ => return None,
+        };
+        match options.as_ref()?.consistency_type.as_ref()? {
+            ConsistencyType::Transaction(bytes) => Some(bytes),
+            _ => None,
+        }
+    }
+}

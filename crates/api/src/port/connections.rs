@@ -1,0 +1,213 @@
+//! Who is connected and what each holds, so that no client can use up what the others need.
+
+use std::future::Future;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::task::AbortHandle;
+
+/// Bytes of requests and replies that all connections may hold together, beyond their reserves.
+const SHARED_BYTES: usize = 256 << 20;
+/// Bytes that a connection may hold whatever the others do.
+const RESERVED_BYTES: usize = 128 << 10;
+/// What a call is reckoned to hold before its body: headers, task and stream.
+const CALL_BYTES: usize = 2 << 10;
+/// How long a connection may hold memory without finishing a call.
+const STALL: Duration = Duration::from_secs(120);
+/// The same, while memory is short.
+const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
+
+pub struct Connections {
+    most: usize,
+    open: Mutex<Open>,
+    held: AtomicUsize,
+    started: Instant,
+    /// Seconds since `started`, as of the last sweep: precise enough, and calls need not read a clock.
+    now: AtomicU64,
+}
+
+#[derive(Default)]
+struct Open {
+    next: u64,
+    by_age: FxHashMap<u64, (Arc<Connection>, AbortHandle)>,
+}
+
+pub struct Connection {
+    all: Arc<Connections>,
+    held: AtomicUsize,
+    /// When it last finished a call, or was seen to hold nothing.
+    moved: AtomicU64,
+    /// Whether it has ever made a call that was answered with success.
+    proven: AtomicBool,
+}
+
+/// One call's share of the memory, given back when it is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    bytes: usize,
+}
+
+/// The connection holds more than the node can spare.
+#[derive(Debug)]
+pub struct Full;
+
+impl Connections {
+    pub fn new(most: usize) -> Arc<Connections> {
+        Arc::new(Connections {
+            most,
+            open: Mutex::default(),
+            held: AtomicUsize::new(0),
+            started: Instant::now(),
+            now: AtomicU64::new(0),
+        })
+    }
+
+    /// Runs a new connection. Refusing newcomers at the limit would let idle sockets lock everybody
+    /// out, so the least useful one makes room: the oldest that has done nothing, if there is one.
+    pub fn spawn<F>(self: &Arc<Self>, serve: impl FnOnce(Arc<Connection>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let connection = Arc::new(Connection {
+            all: self.clone(),
+            held: AtomicUsize::new(0),
+            moved: AtomicU64::new(self.now.load(Relaxed)),
+            proven: AtomicBool::new(false),
+        });
+        let mut open = self.open.lock();
+        if open.by_age.len() >= self.most {
+            open.close_least_useful();
+        }
+        let (age, all, served) = (open.next, self.clone(), serve(connection.clone()));
+        open.next += 1;
+        let task = tokio::spawn(async move {
+            served.await;
+            all.open.lock().by_age.remove(&age);
+        });
+        open.by_age.insert(age, (connection, task.abort_handle()));
+    }
+
+    /// Closes the connections that sit on memory. Call it every second.
+    pub fn sweep(&self) {
+        self.sweep_at(self.started.elapsed().as_secs());
+    }
+
+    fn sweep_at(&self, now: u64) {
+        self.now.store(now, Relaxed);
+        let short = self.held.load(Relaxed) > SHARED_BYTES / 2;
+        self.open.lock().by_age.retain(|_, (connection, task)| {
+            let held = connection.held.load(Relaxed);
+            if held == 0 {
+                connection.moved.store(now, Relaxed);
+            }
+            let patience = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
+            let stalled = now > connection.moved.load(Relaxed) + patience.as_secs();
+            if stalled {
+                task.abort();
+            }
+            !stalled
+        });
+    }
+
+    pub fn close_all(&self) {
+        self.open.lock().by_age.drain().for_each(|(_, (_, task))| task.abort());
+    }
+}
+
+impl Open {
+    fn close_least_useful(&mut self) {
+        let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, AbortHandle))| {
+            let proven = connection.proven.load(Relaxed);
+            (proven, proven && connection.held.load(Relaxed) > 0, age)
+        };
+        let least = self.by_age.iter().map(worth).min();
+        if let Some((_, task)) = least.and_then(|(_, _, age)| self.by_age.remove(&age)) {
+            task.abort();
+        }
+    }
+}
+
+impl Connection {
+    pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {
+        let mut charge = Charge { connection: self, bytes: 0 };
+        charge.add(CALL_BYTES)?;
+        Ok(charge)
+    }
+}
+
+impl Charge {
+    /// The bytes are charged even if it says that they are too many: they are already in memory.
+    pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
+        self.bytes += bytes;
+        let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
+        let all = self.connection.all.held.fetch_add(bytes, Relaxed) + bytes;
+        let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= SHARED_BYTES);
+        if fits { Ok(()) } else { Err(Full) }
+    }
+
+    pub fn succeeded(&self) {
+        let connection = &self.connection;
+        connection.proven.store(true, Relaxed);
+        connection.moved.store(connection.all.now.load(Relaxed), Relaxed);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.connection.held.fetch_sub(self.bytes, Relaxed);
+        self.connection.all.held.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn connect(all: &Arc<Connections>) -> Arc<Connection> {
+        let mut made = None;
+        all.spawn(|connection| {
+            made = Some(connection);
+            std::future::pending()
+        });
+        made.unwrap()
+    }
+
+    fn is_open(all: &Connections, connection: &Arc<Connection>) -> bool {
+        all.open.lock().by_age.values().any(|(open, _)| Arc::ptr_eq(open, connection))
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_idle_connections_displaces_only_itself() {
+        let all = Connections::new(4);
+        let useful = connect(&all);
+        useful.clone().admit_call().unwrap().succeeded();
+        let flood: Vec<_> = (0..100).map(|_| connect(&all)).collect();
+        assert!(is_open(&all, &useful));
+        assert_eq!(flood.iter().filter(|idle| is_open(&all, idle)).count(), 3);
+        assert!(is_open(&all, &flood[99]));
+    }
+
+    #[tokio::test]
+    async fn hoarders_leave_others_their_reserve_and_are_closed() {
+        let all = Connections::new(8);
+        let hoarders = [connect(&all), connect(&all)];
+        let hoard = hoarders.clone().map(|hoarder| {
+            let mut charge = hoarder.admit_call().unwrap();
+            assert!(charge.add(SHARED_BYTES / 2).is_err());
+            charge
+        });
+        let modest = connect(&all);
+        let mut call = modest.clone().admit_call().unwrap();
+        assert!(call.add(RESERVED_BYTES / 2).is_ok());
+
+        all.sweep_at(STALL_WHEN_SHORT.as_secs() + 1);
+        assert!(is_open(&all, &modest));
+        assert!(!hoarders.iter().any(|hoarder| is_open(&all, hoarder)));
+        drop(hoard);
+        assert!(call.add(10 << 20).is_ok());
+    }
+}

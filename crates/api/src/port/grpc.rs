@@ -1,0 +1,139 @@
+//! gRPC's framing. Every Datastore call is one message each way, so this is all of it that we need,
+//! and replies reach the socket as the bytes that storage gave us (journal/client-port.md).
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use http::header::CONTENT_TYPE;
+use http::{HeaderMap, HeaderValue, Response};
+use http_body::Frame;
+use tonic::Status;
+
+/// Before each message: whether it is compressed, and its length.
+pub const HEADER: usize = 5;
+
+pub fn is_grpc(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+}
+
+/// How long the client says that it will wait.
+pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
+    let text = headers.get("grpc-timeout")?.to_str().ok()?;
+    let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(digits.parse().ok()?)
+}
+
+pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
+    match (body.try_get_u8(), body.try_get_u32()) {
+        (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),
+        (Ok(1), _) => {
+            Err(Status::unimplemented("compressed requests are not supported. Turn compression off."))
+        }
+        _ => Err(Status::invalid_argument("the request is not exactly one gRPC message.")),
+    }
+}
+
+/// An encoded reply, with room in front for the frame header so that it need not be copied.
+pub struct Message(Vec<u8>);
+
+impl Message {
+    pub fn build(capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Message {
+        let mut framed = Vec::with_capacity(HEADER + capacity);
+        framed.extend_from_slice(&[0; HEADER]);
+        write(&mut framed);
+        let length = (framed.len() - HEADER) as u32;
+        framed[1..HEADER].copy_from_slice(&length.to_be_bytes());
+        Message(framed)
+    }
+
+    pub fn of(reply: &impl prost::Message) -> Message {
+        Message::build(reply.encoded_len(), |out| reply.encode_raw(out))
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0[HEADER..]
+    }
+
+    pub fn into_framed(self) -> Vec<u8> {
+        self.0
+    }
+}
+
+/// One framed message and the trailers that say "OK", or nothing at all after a refusal.
+pub struct Body {
+    framed: Option<Bytes>,
+    ended: bool,
+}
+
+pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
+    let mut response = match answer {
+        Ok(framed) => Response::new(Body { framed: Some(framed), ended: false }),
+        Err(status) => status.into_http::<()>().map(|()| Body { framed: None, ended: true }),
+    };
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    response
+}
+
+impl http_body::Body for Body {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        if let Some(framed) = self.framed.take() {
+            return Poll::Ready(Some(Ok(Frame::data(framed))));
+        }
+        if std::mem::replace(&mut self.ended, true) {
+            return Poll::Ready(None);
+        }
+        let mut trailers = HeaderMap::with_capacity(1);
+        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+        Poll::Ready(Some(Ok(Frame::trailers(trailers))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.ended
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_are_parsed_and_nonsense_is_ignored() {
+        let parse = |text| timeout(&HeaderMap::from_iter([("grpc-timeout".parse().unwrap(), text)]));
+        assert_eq!(parse(HeaderValue::from_static("250m")), Some(Duration::from_millis(250)));
+        assert_eq!(
+            parse(HeaderValue::from_static("99999999H")),
+            Some(Duration::from_secs(99_999_999 * 3600))
+        );
+        for nonsense in ["", "S", "5", "-1S", "5x", "99999999999999999999S"] {
+            assert_eq!(parse(HeaderValue::from_static(nonsense)), None);
+        }
+    }
+
+    #[test]
+    fn only_one_whole_message_is_taken() {
+        let framed = Message::build(0, |out| out.extend(b"abc")).into_framed();
+        assert_eq!(unframe(framed.clone().into()).unwrap(), "abc");
+        assert!(unframe(framed.repeat(2).into()).is_err());
+        for cut in 0..framed.len() {
+            assert!(unframe(Bytes::copy_from_slice(&framed[..cut])).is_err());
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! `grpc.health.v1.Health/Check`, which says what `/readyz` says.
+
+use bytes::Bytes;
+use quorate_node::Node;
+use tonic::Status;
+
+use super::grpc::Message;
+
+pub const PATH: &str = "/grpc.health.v1.Health/Check";
+
+const SERVING: i32 = 1;
+const NOT_SERVING: i32 = 2;
+
+/// The request is one string and the reply one number, which is how prost encodes those types.
+pub fn check(node: &Node, request: Bytes) -> Result<Message, Status> {
+    match <String as prost::Message>::decode(request).as_deref() {
+        Ok("" | "google.datastore.v1.Datastore") => {
+            Ok(Message::of(&if node.readiness().is_ok() { SERVING } else { NOT_SERVING }))
+        }
+        _ => Err(Status::not_found("the only service here is google.datastore.v1.Datastore.")),
+    }
+}

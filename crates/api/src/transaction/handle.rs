@@ -1,0 +1,92 @@
+//! The bytes by which a client names its transaction.
+
+use bytes::Bytes;
+use quorate_protocol::{NodeId, TxnId};
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+const VERSION: u8 = 1;
+const CHECK_BYTES: usize = 8;
+
+/// What the bytes say: all that another node needs to find the home, or to do without it.
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    version: u8,
+    home: NodeId,
+    begun: u64,
+    read_only: bool,
+    secret: [u8; 16],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Handle {
+    /// A hash of the bytes, the project and the database: in any other project they name another
+    /// transaction, so forging the check gains nothing.
+    pub id: TxnId,
+    pub home: NodeId,
+    /// The home's stamp when it began.
+    pub begun: u64,
+    pub read_only: bool,
+}
+
+pub fn unguessable() -> [u8; 16] {
+    rand::random()
+}
+
+impl Handle {
+    pub fn issue(database: [&str; 2], home: NodeId, begun: u64, read_only: bool) -> (Handle, Bytes) {
+        let contents = Contents { version: VERSION, home, begun, read_only, secret: unguessable() };
+        let mut bytes = postcard::to_extend(&contents, Vec::with_capacity(48)).expect("a vector grows");
+        let (id, check) = digest(database, &bytes);
+        bytes.extend(check);
+        (Handle { id, home, begun, read_only }, bytes.into())
+    }
+
+    pub fn parse(database: [&str; 2], bytes: &[u8]) -> Result<Handle, Status> {
+        let parsed = bytes.split_last_chunk().and_then(|(encoded, given)| {
+            let Contents { version, home, begun, read_only, .. } = postcard::from_bytes(encoded).ok()?;
+            let (id, check) = digest(database, encoded);
+            (version == VERSION && check == *given).then_some(Handle { id, home, begun, read_only })
+        });
+        parsed.ok_or_else(|| {
+            Status::invalid_argument(
+                "this is not a transaction of this project and database. Nothing was done. \
+                 Use the id that BeginTransaction gave you.",
+            )
+        })
+    }
+}
+
+fn digest(database: [&str; 2], encoded: &[u8]) -> (TxnId, [u8; CHECK_BYTES]) {
+    let mut hasher = blake3::Hasher::new();
+    for part in [database[0].as_bytes(), database[1].as_bytes(), encoded] {
+        hasher.update(&(part.len() as u32).to_le_bytes()).update(part);
+    }
+    let (mut id, mut check) = ([0; 16], [0; CHECK_BYTES]);
+    let hash = *hasher.finalize().as_bytes();
+    id.copy_from_slice(&hash[..16]);
+    check.copy_from_slice(&hash[16..][..CHECK_BYTES]);
+    (TxnId(id), check)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::Seat;
+
+    use super::*;
+
+    #[test]
+    fn a_handle_is_good_only_whole_and_in_its_own_database() {
+        let (handle, bytes) = Handle::issue(["mail", ""], NodeId { seat: Seat::ALL[3], number: 7 }, 99, true);
+        assert_eq!(Handle::parse(["mail", ""], &bytes).unwrap(), handle);
+        for other in [["chat", ""], ["mail", "archive"], ["mai", "l"]] {
+            assert!(Handle::parse(other, &bytes).is_err());
+        }
+        for at in 0..bytes.len() {
+            let mut damaged = bytes.to_vec();
+            damaged[at] ^= 1;
+            assert!(Handle::parse(["mail", ""], &damaged).is_err());
+            assert!(Handle::parse(["mail", ""], &bytes[..at]).is_err());
+        }
+    }
+}

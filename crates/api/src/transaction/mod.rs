@@ -1,0 +1,10 @@
+//! What a node remembers of transactions. No I/O: `datastore` acts on what this says.
+//!
+//! A transaction lives at its *home*, the node that began it. Only the home ever puts its mutations
+//! in a log, and only once. Anybody may put a cancellation there. See journal/transactions-at-home.md.
+
+mod handle;
+mod table;
+
+pub use handle::{Handle, unguessable};
+pub use table::{Fate, Open, Table};
