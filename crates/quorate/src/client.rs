@@ -1,0 +1,133 @@
+//! How every command that talks to a running node finds it, and proves who is asking.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use quorate_lab::{DEFAULT_DIR, NodeInfo, NodeState};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use ureq::Agent;
+use ureq::http::{Method, Request, Response, header};
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+const MOST_REPLY_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Target {
+    /// Any node's client address [default: a node of the demo in --dir]
+    #[arg(long, value_name = "HOST:PORT", env = "QUORATE_ENDPOINT", global = true)]
+    endpoint: Option<String>,
+    /// The folder of a running demo
+    #[arg(long, default_value = DEFAULT_DIR, global = true)]
+    dir: PathBuf,
+    /// The demo's node or region to ask [default: the first that is running]
+    #[arg(long, value_name = "NAME", global = true)]
+    via: Option<String>,
+    /// A token from `quorate token` [default: a secure demo's own]
+    #[arg(long, env = "QUORATE_TOKEN", hide_env_values = true, global = true)]
+    token: Option<String>,
+    /// Use TLS, and trust this certificate authority [default: a secure demo's own]
+    #[arg(long, value_name = "PEM", env = "QUORATE_CA", global = true)]
+    ca: Option<PathBuf>,
+}
+
+/// A connection to one node.
+pub struct Client {
+    agent: Agent,
+    origin: String,
+    token: Option<String>,
+}
+
+impl Target {
+    pub fn connect(&self) -> Result<Client> {
+        let (mut token, mut ca) = (self.token.clone(), self.ca.clone());
+        let endpoint = match &self.endpoint {
+            Some(endpoint) => endpoint.clone(),
+            None => {
+                if let Ok(root) = std::fs::read_to_string(self.dir.join("root.token")) {
+                    token.get_or_insert(root.trim().to_owned());
+                    ca.get_or_insert(self.dir.join("ca.pem"));
+                }
+                self.demo_endpoint()?
+            }
+        };
+        let origin = match (endpoint.contains("://"), ca.is_some() || token.is_some()) {
+            (true, _) => endpoint,
+            (false, true) => format!("https://{endpoint}"),
+            (false, false) => format!("http://{endpoint}"),
+        };
+        let agent = Agent::config_builder()
+            .proxy(None)
+            .http_status_as_error(false)
+            .timeout_connect(Some(Duration::from_secs(10)))
+            .timeout_recv_response(Some(Duration::from_secs(600)))
+            .tls_config(ca.as_deref().map(trusting).transpose()?.unwrap_or_default());
+        Ok(Client { agent: agent.build().into(), origin, token })
+    }
+
+    fn demo_endpoint(&self) -> Result<String> {
+        #[derive(Deserialize)]
+        struct Listing {
+            nodes: Vec<NodeInfo>,
+        }
+
+        let listing = std::fs::read(self.dir.join("cluster.json")).with_context(|| {
+            format!("no demo runs in {}. Start one with `quorate demo`, or give --dir or --endpoint", self.dir.display())
+        })?;
+        let Listing { nodes } = serde_json::from_slice(&listing).context("cannot read cluster.json")?;
+        let named = |node: &NodeInfo, via: &String| node.name == *via || node.region.to_string() == *via;
+        let mut running = nodes.into_iter().filter(|node| node.state == NodeState::Running);
+        let node = running.find(|node| self.via.as_ref().is_none_or(|via| named(node, via)));
+        Ok(node.context("no such node of the demo is running")?.endpoint)
+    }
+}
+
+fn trusting(ca: &Path) -> Result<TlsConfig> {
+    let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
+    let root = Certificate::from_pem(&pem).with_context(|| format!("{} is no certificate", ca.display()))?;
+    Ok(TlsConfig::builder().root_certs(RootCerts::new_with_certs(&[root])).build())
+}
+
+impl Client {
+    pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        from_json(self.send(Method::GET, path, "application/json", Vec::new())?)
+    }
+
+    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        from_json(self.send(Method::POST, path, "application/json", serde_json::to_vec(body)?)?)
+    }
+
+    /// Calls a Datastore method, such as `lookup`.
+    pub fn datastore<T: prost::Message + Default>(
+        &self,
+        project: &str,
+        method: &str,
+        request: &impl prost::Message,
+    ) -> Result<T> {
+        let path = format!("/v1/projects/{project}:{method}");
+        let response = self.send(Method::POST, &path, quorate_api::PROTOBUF, request.encode_to_vec())?;
+        if !response.status().is_success() {
+            bail!(<quorate_api::RpcStatus as prost::Message>::decode(&response.body()[..])?);
+        }
+        T::decode(&response.body()[..]).context("cannot read the node's answer")
+    }
+
+    fn send(&self, method: Method, path: &str, kind: &str, body: Vec<u8>) -> Result<Response<Vec<u8>>> {
+        let mut request = Request::builder().method(method).uri(format!("{}{path}", self.origin));
+        if let Some(token) = &self.token {
+            request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
+        }
+        let response = self.agent.run(request.header(header::CONTENT_TYPE, kind).body(body)?);
+        let (head, mut body) = response.with_context(|| format!("no answer from {}", self.origin))?.into_parts();
+        Ok(Response::from_parts(head, body.with_config().limit(MOST_REPLY_BYTES).read_to_vec()?))
+    }
+}
+
+fn from_json<T: DeserializeOwned>(response: Response<Vec<u8>>) -> Result<T> {
+    if response.status().is_success() {
+        return serde_json::from_slice(response.body()).context("cannot read the node's answer");
+    }
+    Err(anyhow!("{} ({})", String::from_utf8_lossy(response.body()).trim(), response.status()))
+}
