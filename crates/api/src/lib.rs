@@ -8,4 +8,4 @@ mod port;
 mod routes;
 mod transaction;
 
-pub use port::serve;
+pub use port::{PROTOBUF, RpcStatus, serve};

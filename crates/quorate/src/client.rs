@@ -74,7 +74,10 @@ impl Target {
         }
 
         let listing = std::fs::read(self.dir.join("cluster.json")).with_context(|| {
-            format!("no demo runs in {}. Start one with `quorate demo`, or give --dir or --endpoint", self.dir.display())
+            format!(
+                "no demo runs in {}. Start one with `quorate demo`, or give --dir or --endpoint",
+                self.dir.display()
+            )
         })?;
         let Listing { nodes } = serde_json::from_slice(&listing).context("cannot read cluster.json")?;
         let named = |node: &NodeInfo, via: &String| node.name == *via || node.region.to_string() == *via;
@@ -120,7 +123,8 @@ impl Client {
             request = request.header(header::AUTHORIZATION, format!("Bearer {token}"));
         }
         let response = self.agent.run(request.header(header::CONTENT_TYPE, kind).body(body)?);
-        let (head, mut body) = response.with_context(|| format!("no answer from {}", self.origin))?.into_parts();
+        let (head, mut body) =
+            response.with_context(|| format!("no answer from {}", self.origin))?.into_parts();
         Ok(Response::from_parts(head, body.with_config().limit(MOST_REPLY_BYTES).read_to_vec()?))
     }
 }

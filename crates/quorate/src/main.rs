@@ -1,6 +1,8 @@
 //! The one binary: commands, flags and output. Each family of commands has a file of its own.
 
+mod client;
 mod completions;
+mod data;
 mod demo;
 mod fault;
 
@@ -27,6 +29,10 @@ struct Cli {
 enum Command {
     Demo(demo::Args),
     Fault(fault::Args),
+    Get(data::Get),
+    Put(data::Put),
+    Delete(data::Delete),
+    Query(data::Query),
     Completions(completions::Args),
 }
 
@@ -34,6 +40,10 @@ fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
+        Command::Get(args) => data::get(args),
+        Command::Put(args) => data::put(args),
+        Command::Delete(args) => data::delete(args),
+        Command::Query(args) => data::query(&args),
         Command::Completions(args) => completions::run(&args),
     };
     match result {

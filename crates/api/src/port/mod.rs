@@ -25,6 +25,7 @@ use tokio::time::{interval, sleep, timeout};
 use connections::{Connection, Connections};
 use dispatch::Dispatcher;
 pub use grpc::Message;
+pub use rest::{PROTOBUF, RpcStatus};
 
 const MOST_CONNECTIONS: u64 = 8192;
 const MOST_HEADER_BYTES: usize = 16 << 10;

@@ -11,15 +11,21 @@ use tonic::{Code, Status};
 use crate::datastore::Method;
 
 pub const PREFIX: &str = "/v1/projects/";
-const PROTOBUF: &str = "application/x-protobuf";
+pub const PROTOBUF: &str = "application/x-protobuf";
 
 /// `google.rpc.Status`, which is how errors travel here.
 #[derive(Message)]
-struct RpcStatus {
+pub struct RpcStatus {
     #[prost(int32, tag = "1")]
     code: i32,
     #[prost(string, tag = "2")]
     message: String,
+}
+
+impl std::fmt::Display for RpcStatus {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{:?}: {}", Code::from(self.code), self.message)
+    }
 }
 
 /// The project and the method that a request's path names.

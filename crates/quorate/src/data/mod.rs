@@ -53,7 +53,9 @@ pub struct Delete {
 
 /// List the entities under a key.
 #[derive(clap::Args)]
-#[command(after_help = "Example: quorate query User/ada Message --where folder=inbox --order -time --limit 20")]
+#[command(
+    after_help = "Example: quorate query User/ada Message --where folder=inbox --order -time --limit 20"
+)]
 pub struct Query {
     /// Such as User/ada
     ancestor: String,
@@ -121,10 +123,15 @@ impl Common {
 
     fn print(&self, found: pb::EntityResult) -> Result<()> {
         let entity = found.entity.unwrap_or_default();
-        let (key, properties) = (entity.key.as_ref().map(show_key).unwrap_or_default(), properties_to_json(&entity));
+        let (key, properties) =
+            (entity.key.as_ref().map(show_key).unwrap_or_default(), properties_to_json(&entity));
         let mut out = std::io::stdout().lock();
         if self.json {
-            return Ok(writeln!(out, "{}", json!({ "key": key, "version": found.version, "properties": properties }))?);
+            return Ok(writeln!(
+                out,
+                "{}",
+                json!({ "key": key, "version": found.version, "properties": properties })
+            )?);
         }
         writeln!(out, "{key}")?;
         let width = properties.keys().map(|name| name.chars().count()).max().unwrap_or(0);
@@ -133,7 +140,8 @@ impl Common {
 
     /// Applies the operations, each to the key beside it, and says that they were `done`.
     fn commit(&self, operations: Vec<(pb::Key, Operation)>, done: &str) -> Result<()> {
-        let mutate = |(key, operation)| (key, pb::Mutation { operation: Some(operation), ..Default::default() });
+        let mutate =
+            |(key, operation)| (key, pb::Mutation { operation: Some(operation), ..Default::default() });
         let (keys, mutations): (Vec<pb::Key>, _) = operations.into_iter().map(mutate).unzip();
         let request = pb::CommitRequest {
             database_id: self.partition().database_id,
@@ -141,10 +149,15 @@ impl Common {
             mutations,
             ..Default::default()
         };
-        let response: pb::CommitResponse = self.target.connect()?.datastore(&self.project, "commit", &request)?;
+        let response: pb::CommitResponse =
+            self.target.connect()?.datastore(&self.project, "commit", &request)?;
         for (key, result) in keys.into_iter().zip(response.mutation_results) {
             let key = show_key(&result.key.unwrap_or(key));
-            let line = if self.json { json!({ "key": key, "version": result.version }).to_string() } else { format!("{done} {key}") };
+            let line = if self.json {
+                json!({ "key": key, "version": result.version }).to_string()
+            } else {
+                format!("{done} {key}")
+            };
             writeln!(std::io::stdout(), "{line}")?;
         }
         Ok(())
@@ -163,7 +176,8 @@ pub fn get(Get { keys, freshness, common }: Get) -> Result<()> {
     while !request.keys.is_empty() {
         let response: pb::LookupResponse = client.datastore(&common.project, "lookup", &request)?;
         response.found.into_iter().try_for_each(|found| common.print(found))?;
-        missing.extend(response.missing.into_iter().filter_map(|result| Some(show_key(&result.entity?.key?))));
+        missing
+            .extend(response.missing.into_iter().filter_map(|result| Some(show_key(&result.entity?.key?))));
         request.keys = response.deferred;
     }
     ensure!(missing.is_empty(), "there is no {} in project {}", missing.join(" or "), common.project);
@@ -224,9 +238,13 @@ impl Query {
         }
         let all = pb::CompositeFilter { op: pb::composite_filter::Operator::And.into(), filters };
         let order = self.order.iter().map(|name| {
-            let (name, direction) =
-                name.strip_prefix('-').map_or((name.as_str(), Direction::Ascending), |name| (name, Direction::Descending));
-            pb::PropertyOrder { property: Some(pb::PropertyReference { name: name.into() }), direction: direction.into() }
+            let (name, direction) = name
+                .strip_prefix('-')
+                .map_or((name.as_str(), Direction::Ascending), |name| (name, Direction::Descending));
+            pb::PropertyOrder {
+                property: Some(pb::PropertyReference { name: name.into() }),
+                direction: direction.into(),
+            }
         });
         Ok(pb::Query {
             kind: self.kind.iter().map(|name| pb::KindExpression { name: name.clone() }).collect(),

@@ -25,7 +25,9 @@ pub fn parse_key(text: &str, partition: &pb::PartitionId) -> Result<pb::Key> {
     let unquote = |part: &str| serde_json::from_str(part).unwrap_or_else(|_| part.to_owned());
     let element = |pair: &[&str]| PathElement {
         kind: unquote(pair[0]),
-        id_type: pair.get(1).map(|part| part.parse().map_or_else(|_| IdType::Name(unquote(part)), IdType::Id)),
+        id_type: pair
+            .get(1)
+            .map(|part| part.parse().map_or_else(|_| IdType::Name(unquote(part)), IdType::Id)),
     };
     Ok(pb::Key { partition_id: Some(partition.clone()), path: parts.chunks(2).map(element).collect() })
 }
@@ -129,7 +131,8 @@ pub fn parse_filter(text: &str, partition: &pb::PartitionId) -> Result<pb::Filte
         let (name, rest) = text.split_at(at);
         OPERATORS.iter().find_map(|&(sign, operator)| Some((name, operator, rest.strip_prefix(sign)?)))
     });
-    let (name, operator, value) = parsed.with_context(|| format!("{text:?} is not a filter such as size>=1000"))?;
+    let (name, operator, value) =
+        parsed.with_context(|| format!("{text:?} is not a filter such as size>=1000"))?;
     Ok(filter(name.trim(), operator, parse_value(value.trim(), partition)?))
 }
 
