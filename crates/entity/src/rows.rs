@@ -61,3 +61,27 @@ pub(crate) fn within<'a, V>(
     let mut entries = map.range::<[u8], _>((Included(range.start), Excluded(range.end)));
     std::iter::from_fn(move || if reverse { entries.next_back() } else { entries.next() })
 }
+
+/// [`Rows::scan`] for a range that may be empty, and a visitor that may fail.
+pub(crate) fn try_scan<R: Rows>(
+    rows: &R,
+    range: &Range<Vec<u8>>,
+    reverse: bool,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
+) -> Result<(), R::Error> {
+    let mut result = Ok(());
+    if !range.is_empty() {
+        rows.scan(&range.start[..]..&range.end[..], reverse, &mut |key, value| {
+            visit(key, value).unwrap_or_else(|error| {
+                result = Err(error);
+                ControlFlow::Break(())
+            })
+        })?;
+    }
+    result
+}
+
+/// Goes on while `more` holds.
+pub(crate) fn go_on(more: bool) -> ControlFlow<()> {
+    if more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+}

@@ -1,0 +1,132 @@
+//! Declared indexes, and Datastore's `index.yaml`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Held, Index, Sort, State};
+use crate::Invalid;
+use crate::error::require;
+use crate::key::check_name;
+use crate::query::KEY_PROPERTY;
+
+const MOST_INDEXES: usize = 200;
+const MOST_PROPERTIES: usize = 100;
+
+/// The indexes that every group is to have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub indexes: BTreeSet<Index>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    indexes: Option<Vec<Declaration>>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Declaration {
+    kind: String,
+    /// Every index lies within a group, so this changes nothing.
+    #[serde(default)]
+    ancestor: serde_norway::Value,
+    properties: Vec<Property>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Property {
+    name: String,
+    #[serde(default)]
+    direction: Direction,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Direction {
+    #[default]
+    #[serde(alias = "ascending")]
+    Asc,
+    #[serde(alias = "descending")]
+    Desc,
+}
+
+impl Catalog {
+    pub fn from_yaml(text: &str) -> Result<Catalog, Invalid> {
+        let file: Option<File> = serde_norway::from_str(text)
+            .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
+        let declared = file.unwrap_or_default().indexes.unwrap_or_default();
+        require!(declared.len() <= MOST_INDEXES, "there are more than {MOST_INDEXES} indexes");
+        Ok(Catalog { indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()? })
+    }
+
+    pub fn to_yaml(&self) -> String {
+        let declare = |index: &Index| Declaration {
+            kind: index.kind.clone(),
+            ancestor: true.into(),
+            properties: (index.declared_columns())
+                .map(|sort| Property {
+                    name: sort.property.clone(),
+                    direction: if sort.descending { Direction::Desc } else { Direction::Asc },
+                })
+                .collect(),
+        };
+        let file = File { indexes: Some(self.indexes.iter().map(declare).collect()) };
+        serde_norway::to_string(&file).expect("strings and lists can be written as YAML")
+    }
+
+    /// A group with no entities has every index already.
+    pub(crate) fn at_birth(&self) -> Vec<Held> {
+        let held = |(number, index): (u32, &Index)| Held {
+            number,
+            index: index.clone(),
+            declared: true,
+            state: State::Ready,
+        };
+        (0..).zip(&self.indexes).map(held).collect()
+    }
+}
+
+impl TryFrom<Declaration> for Index {
+    type Error = Invalid;
+
+    fn try_from(Declaration { kind, properties, .. }: Declaration) -> Result<Index, Invalid> {
+        check_name("an index's kind", &kind)?;
+        require!(
+            (1..=MOST_PROPERTIES).contains(&properties.len()),
+            "an index of {kind} must have 1 to {MOST_PROPERTIES} properties"
+        );
+        let mut columns: Vec<Sort> = Vec::new();
+        for Property { name, direction } in properties {
+            check_name("an index's property", &name)?;
+            require!(
+                columns.iter().all(|sort| sort.property != KEY_PROPERTY),
+                "{KEY_PROPERTY} must come last in an index"
+            );
+            columns.push(Sort { property: name, descending: direction == Direction::Desc });
+        }
+        if columns.iter().all(|sort| sort.property != KEY_PROPERTY) {
+            columns.push(Sort::ascending(KEY_PROPERTY));
+        }
+        Ok(Index { kind, depth: 0, columns })
+    }
+}
+
+impl Index {
+    /// Without the ascending key that ends an index unless it says otherwise.
+    fn declared_columns(&self) -> impl Iterator<Item = &Sort> {
+        self.columns.iter().filter(|sort| self.columns.len() == 1 || **sort != Sort::ascending(KEY_PROPERTY))
+    }
+}
+
+/// `Message(folder, time desc)`
+impl fmt::Display for Index {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let column = |sort: &Sort| format!("{}{}", sort.property, if sort.descending { " desc" } else { "" });
+        write!(f, "{}({})", self.kind, self.declared_columns().map(column).collect::<Vec<_>>().join(", "))
+    }
+}

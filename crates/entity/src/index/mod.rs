@@ -1,0 +1,68 @@
+//! Composite indexes. They are local to a replica and to a group, and only ever change speed.
+//!
+//! A group's head lists the indexes that it has, with their definitions. So its rows explain
+//! themselves, and stay right when they are copied to a replica that has another catalog.
+
+mod catalog;
+mod row;
+mod upkeep;
+
+pub use catalog::Catalog;
+pub use row::{Row, revise};
+use serde::{Deserialize, Serialize};
+pub use upkeep::upkeep;
+
+/// How many indexes a group may get by asking, beyond those that are declared.
+const MOST_AUTOMATIC: usize = 8;
+
+/// An order in which the entities of one kind are kept.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Index {
+    pub(crate) kind: String,
+    /// It serves queries whose ancestor is this far below the root.
+    pub(crate) depth: u8,
+    /// The last, and only the last, is `__key__`.
+    pub(crate) columns: Vec<Sort>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Sort {
+    pub property: String,
+    pub descending: bool,
+}
+
+impl Sort {
+    pub fn ascending(property: &str) -> Sort {
+        Sort { property: property.to_owned(), descending: false }
+    }
+}
+
+/// An index as one group has it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Held {
+    /// Names its rows.
+    pub number: u32,
+    pub index: Index,
+    /// It is here because the catalog lists it, and goes when the catalog no longer does.
+    declared: bool,
+    pub state: State,
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum State {
+    /// Writes keep it up already, but entities from this row on may be missing.
+    Building { next: Vec<u8> },
+    /// The only state in which queries use it.
+    Ready,
+    /// Its rows, from this one on, are yet to be deleted.
+    Clearing { next: Vec<u8>, unfit: bool },
+    /// Some entity's arrays multiply into too many rows. The write cannot be refused for that, as
+    /// other replicas may lack the index. This mark keeps it from being built again and again.
+    Unfit,
+}
+
+/// Whether asking for `index` would lead to anything.
+pub fn has_room_for(held: &[Held], index: &Index) -> bool {
+    held.iter().all(|held| held.index != *index)
+        && held.iter().filter(|held| !held.declared).count() < MOST_AUTOMATIC
+}

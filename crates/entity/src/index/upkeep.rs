@@ -1,0 +1,99 @@
+//! Building and dropping a group's indexes, in steps short enough for writes to go on between them.
+
+use super::{Catalog, Held, Index, State, has_room_for, row};
+use crate::head::Head;
+use crate::ordered::Edge;
+use crate::rows::{go_on, try_scan};
+use crate::{Changes, Rows, layout};
+
+const STEP_ROWS: usize = 256;
+const STEP_BYTES: usize = 1 << 20;
+
+/// One step towards a group having the catalog's indexes and `wanted`, and no dropped ones, or
+/// `None` if nothing is left to do. Nothing else may write the group between taking `rows` and
+/// writing the changes.
+pub fn upkeep<R: Rows>(
+    rows: &R,
+    catalog: &Catalog,
+    wanted: Option<&Index>,
+) -> Result<Option<Changes>, R::Error> {
+    let Some(mut head) = Head::load(rows)? else { return Ok(None) };
+    let before = head.encode();
+    enlist(&mut head.indexes, catalog, wanted);
+
+    let mut changes = Changes::new();
+    for place in 0..head.indexes.len() {
+        let held = &mut head.indexes[place];
+        match &held.state {
+            State::Ready | State::Unfit => continue,
+            State::Building { next } => build(rows, next.clone(), held, &mut changes)?,
+            &State::Clearing { ref next, unfit } => match clear(rows, held.number, next, &mut changes)? {
+                Some(next) => held.state = State::Clearing { next, unfit },
+                None if unfit => held.state = State::Unfit,
+                None => drop(head.indexes.remove(place)),
+            },
+        }
+        break;
+    }
+    let after = head.encode();
+    Ok((after != before).then(|| {
+        changes.insert(layout::HEAD.to_vec(), Some(after));
+        changes
+    }))
+}
+
+/// Marks the indexes that are to go, and lists those that are to come.
+fn enlist(indexes: &mut Vec<Held>, catalog: &Catalog, wanted: Option<&Index>) {
+    for held in indexes.iter_mut() {
+        let declared = catalog.indexes.contains(&held.index);
+        if held.declared && !declared {
+            held.state = State::Clearing { next: Vec::new(), unfit: false };
+        }
+        held.declared = declared;
+    }
+    for (index, declared) in
+        catalog.indexes.iter().map(|index| (index, true)).chain(wanted.map(|index| (index, false)))
+    {
+        let is_new = indexes.iter().all(|held| held.index != *index);
+        if is_new && (declared || has_room_for(indexes, index)) {
+            let number = (0..u32::MAX).find(|&number| indexes.iter().all(|held| held.number != number));
+            let state = State::Building { next: Vec::new() };
+            indexes.extend(number.map(|number| Held { number, index: index.clone(), declared, state }));
+        }
+    }
+}
+
+fn build<R: Rows>(rows: &R, from: Vec<u8>, held: &mut Held, changes: &mut Changes) -> Result<(), R::Error> {
+    let kind = layout::kind_prefix(&held.index.kind);
+    let (mut seen, mut bytes) = (0, 0);
+    held.state = State::Ready;
+    try_scan(rows, &(from.max(kind.clone())..Edge::LAST.under(&kind)), false, |key, entity| {
+        if seen == STEP_ROWS || bytes >= STEP_BYTES || changes.len() >= 4 * STEP_ROWS {
+            held.state = State::Building { next: key.to_vec() };
+        } else {
+            row::add(held, layout::split_entity_row(key)?.1, entity, changes)?;
+            (seen, bytes) = (seen + 1, bytes + entity.len());
+        }
+        Ok(go_on(held.state == State::Ready))
+    })
+}
+
+/// Returns where to go on, if rows are left.
+fn clear<R: Rows>(
+    rows: &R,
+    number: u32,
+    from: &[u8],
+    changes: &mut Changes,
+) -> Result<Option<Vec<u8>>, R::Error> {
+    let prefix = layout::index_prefix(number);
+    let mut next = None;
+    try_scan(rows, &(from.max(&prefix).to_vec()..Edge::LAST.under(&prefix)), false, |key, _| {
+        if changes.len() == STEP_ROWS {
+            next = Some(key.to_vec());
+        } else {
+            changes.insert(key.to_vec(), None);
+        }
+        Ok(go_on(next.is_none()))
+    })?;
+    Ok(next)
+}

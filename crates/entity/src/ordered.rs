@@ -1,0 +1,156 @@
+//! Byte strings that sort as the values do in Datastore.
+//!
+//! No encoding is a prefix of another, so they can be joined into tuples, and inverting the bits
+//! reverses the order. None begins with `0x00` or `0xff`, inverted or not, so a tuple followed by
+//! `0xff` lies just past every longer tuple that starts with it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::pb::key::{PathElement, path_element::IdType};
+use crate::pb::value::ValueType;
+use crate::value::micros;
+
+const NULL: u8 = 0x10;
+const INTEGER: u8 = 0x20;
+const BOOLEAN: u8 = 0x30;
+const TEXT: u8 = 0x40;
+const DOUBLE: u8 = 0x50;
+const POINT: u8 = 0x60;
+pub const KEY: u8 = 0x70;
+
+/// Ends a text, and a path.
+pub const END: u8 = 0;
+const ESCAPE: u8 = 1;
+const ID: u8 = 1;
+const NAME: u8 = 2;
+
+/// Integers and timestamps are one type here, as are strings and blobs. Arrays and entities have no
+/// place in the order: only what they hold has.
+pub fn value(value: &ValueType) -> Option<Vec<u8>> {
+    let mut out = Vec::with_capacity(24);
+    match value {
+        ValueType::NullValue(_) => out.push(NULL),
+        ValueType::IntegerValue(number) => integer(tagged(&mut out, INTEGER), *number),
+        ValueType::TimestampValue(time) => integer(tagged(&mut out, INTEGER), micros(time)),
+        ValueType::BooleanValue(flag) => out.extend([BOOLEAN, u8::from(*flag)]),
+        ValueType::StringValue(string) => text(tagged(&mut out, TEXT), string.as_bytes()),
+        ValueType::BlobValue(blob) => text(tagged(&mut out, TEXT), blob),
+        ValueType::DoubleValue(number) => double(tagged(&mut out, DOUBLE), *number),
+        ValueType::GeoPointValue(point) => {
+            double(tagged(&mut out, POINT), point.latitude);
+            double(&mut out, point.longitude);
+        }
+        ValueType::KeyValue(key) => {
+            partition(tagged(&mut out, KEY), key);
+            elements(&mut out, &key.path);
+            out.push(END);
+        }
+        ValueType::EntityValue(_) | ValueType::ArrayValue(_) => return None,
+    }
+    Some(out)
+}
+
+fn tagged(out: &mut Vec<u8>, tag: u8) -> &mut Vec<u8> {
+    out.push(tag);
+    out
+}
+
+pub fn text(out: &mut Vec<u8>, text: &[u8]) {
+    for &byte in text {
+        match byte {
+            END | ESCAPE => out.extend([ESCAPE, byte + 1]),
+            _ => out.push(byte),
+        }
+    }
+    out.push(END);
+}
+
+/// A byte that gives the sign and the length, then only the bytes that matter.
+pub fn integer(out: &mut Vec<u8>, number: i64) {
+    let magnitude = if number < 0 { !number } else { number };
+    let length = 8 - (magnitude.leading_zeros() / 8) as u8;
+    out.push(if number < 0 { 0x7f - length } else { 0x80 + length });
+    out.extend_from_slice(&number.to_be_bytes()[usize::from(8 - length)..]);
+}
+
+/// NaN comes first, and the two zeros are equal.
+fn double(out: &mut Vec<u8>, number: f64) {
+    let bits = (number + 0.0).to_bits();
+    let rank = if bits >> 63 == 1 { !bits } else { bits | 1 << 63 };
+    out.extend(if number.is_nan() { 0 } else { rank }.to_be_bytes());
+}
+
+pub fn partition(out: &mut Vec<u8>, key: &crate::pb::Key) {
+    if let Some(partition) = &key.partition_id {
+        for part in [&partition.project_id, &partition.database_id, &partition.namespace_id] {
+            text(out, part.as_bytes());
+        }
+    }
+}
+
+/// The elements of a complete path, without an [`END`]: a prefix of every descendant's.
+pub fn elements(out: &mut Vec<u8>, path: &[PathElement]) {
+    for element in path {
+        text(out, element.kind.as_bytes());
+        match &element.id_type {
+            Some(IdType::Id(id)) => integer(tagged(out, ID), *id),
+            Some(IdType::Name(name)) => text(tagged(out, NAME), name.as_bytes()),
+            None => {}
+        }
+    }
+}
+
+/// The first `count` of the encoded `elements`, if there are that many.
+pub fn first_elements(elements: &[u8], count: u8) -> Option<&[u8]> {
+    let mut rest = elements;
+    for _ in 0..count {
+        rest = match past_text(rest)? {
+            [ID, length @ 0x80..=0xff, digits @ ..] => digits.get(usize::from(length - 0x80)..)?,
+            [ID, length, digits @ ..] => digits.get(usize::from(0x7f - length)..)?,
+            [NAME, name @ ..] => past_text(name)?,
+            _ => return None,
+        };
+    }
+    Some(&elements[..elements.len() - rest.len()])
+}
+
+/// What follows the text that `bytes` begin with.
+pub fn past_text(bytes: &[u8]) -> Option<&[u8]> {
+    Some(&bytes[bytes.iter().position(|&byte| byte == END)? + 1..])
+}
+
+/// Appends an encoding so that it sorts in the given direction.
+pub fn directed(out: &mut Vec<u8>, encoded: &[u8], descending: bool) {
+    let flip = if descending { 0xff } else { 0 };
+    out.extend(encoded.iter().map(|byte| byte ^ flip));
+}
+
+/// A cut in the order: just before all tuples that start with `at`, or just past them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edge {
+    pub at: Vec<u8>,
+    pub past: bool,
+}
+
+impl Edge {
+    pub const FIRST: Edge = Edge { at: Vec::new(), past: false };
+    pub const LAST: Edge = Edge { at: Vec::new(), past: true };
+
+    pub fn before(at: &[u8]) -> Edge {
+        Edge { at: at.to_vec(), past: false }
+    }
+
+    pub fn past(at: &[u8]) -> Edge {
+        Edge { at: at.to_vec(), past: true }
+    }
+
+    /// The same cut among inverted tuples.
+    pub fn inverted(&self) -> Edge {
+        Edge { at: self.at.iter().map(|byte| !byte).collect(), past: !self.past }
+    }
+
+    /// The least byte string that lies beyond the cut, among tuples that follow `prefix`.
+    pub fn under(&self, prefix: &[u8]) -> Vec<u8> {
+        [prefix, &self.at, if self.past { &[0xff] } else { &[] }].concat()
+    }
+}

@@ -1,0 +1,165 @@
+//! Count, sum and average over a query's results.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+use quorate_protocol::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::filter::property_name;
+use super::{Listing, Order, Searcher};
+use crate::error::{refuse, require};
+use crate::ordered::Edge;
+use crate::pb::aggregation_query::{QueryType, aggregation::Operator};
+use crate::pb::query_result_batch::MoreResultsType;
+use crate::pb::value::ValueType;
+use crate::rows::go_on;
+use crate::stored::Stored;
+use crate::value::{check_property_name, plain};
+use crate::{Corrupt, Invalid, Rows, Scope, pb};
+
+const MOST_MEASURES: usize = 5;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Aggregation {
+    pub over: Listing,
+    /// By alias.
+    measures: BTreeMap<String, Measure>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Measure {
+    Count { up_to: Option<usize> },
+    Sum(String),
+    Average(String),
+}
+
+impl Aggregation {
+    pub fn parse(
+        scope: Scope,
+        partition: Option<&pb::PartitionId>,
+        request: pb::AggregationQuery,
+    ) -> Result<(GroupId, Aggregation), Invalid> {
+        let Some(QueryType::NestedQuery(query)) = request.query_type else {
+            refuse!("an aggregation has no query")
+        };
+        let (group, mut over) = Listing::parse(scope, partition, query, None)?;
+        // It is over entities: the arrays of a projection could multiply without bound.
+        over.query.columns.iter_mut().for_each(|column| column.spread = false);
+
+        require!(
+            (1..=MOST_MEASURES).contains(&request.aggregations.len()),
+            "an aggregation query must have 1 to {MOST_MEASURES} aggregations"
+        );
+        let mut measures = BTreeMap::new();
+        let mut unnamed = 0;
+        for pb::aggregation_query::Aggregation { mut alias, operator } in request.aggregations {
+            if alias.is_empty() {
+                unnamed += 1;
+                alias = format!("property_{unnamed}");
+            }
+            check_property_name(&alias)?;
+            require!(
+                measures.insert(alias, Measure::parse(operator)?).is_none(),
+                "two aggregations have the same alias"
+            );
+        }
+        let needed = measures.values().try_fold(0, |most: usize, measure| match measure {
+            Measure::Count { up_to } => up_to.map(|up_to| up_to.max(most)),
+            _ => None,
+        });
+        over.limit = over.limit.into_iter().chain(needed).min();
+        Ok((group, Aggregation { over, measures }))
+    }
+
+    /// Returns an encoded `RunAggregationQueryResponse`, and the edge at which it stopped early, if it did.
+    pub fn run<R: Rows>(&self, searcher: &mut Searcher<R>) -> Result<(Vec<u8>, Option<Edge>), R::Error> {
+        let Listing { query, offset, limit, .. } = &self.over;
+        let needs = self.over.needs();
+        let order = if *offset == 0 && limit.is_none() { Order::Any } else { Order::Kept };
+        let mut totals = vec![Total::default(); self.measures.len()];
+        let mut stopped = (needs == 0).then(|| query.start.clone());
+        let mut seen = 0;
+        if needs > 0 {
+            searcher.each(query, order, needs, &mut |hit| {
+                seen += 1;
+                if seen > *offset {
+                    let entity = Stored::parse(hit.row)?;
+                    self.measures
+                        .values()
+                        .zip(&mut totals)
+                        .try_for_each(|(measure, total)| total.add(measure, entity))?;
+                }
+                stopped = (seen == needs).then(|| Edge::past(hit.identity));
+                Ok(go_on(stopped.is_none()))
+            })?;
+        }
+        let results = self
+            .measures
+            .iter()
+            .zip(totals)
+            .map(|((alias, measure), total)| (alias.clone(), plain(total.result(measure))));
+        let batch = pb::AggregationResultBatch {
+            aggregation_results: vec![pb::AggregationResult { aggregate_properties: results.collect() }],
+            more_results: MoreResultsType::NoMoreResults.into(),
+            read_time: None,
+        };
+        Ok((
+            pb::RunAggregationQueryResponse { batch: Some(batch), ..Default::default() }.encode_to_vec(),
+            stopped,
+        ))
+    }
+}
+
+impl Measure {
+    fn parse(operator: Option<Operator>) -> Result<Measure, Invalid> {
+        Ok(match operator {
+            Some(Operator::Count(count)) => match count.up_to.map(usize::try_from).transpose() {
+                Ok(up_to) => Measure::Count { up_to },
+                Err(_) => refuse!("a count's bound cannot be negative"),
+            },
+            Some(Operator::Sum(sum)) => Measure::Sum(property_name(sum.property.as_ref())?.to_owned()),
+            Some(Operator::Avg(average)) => {
+                Measure::Average(property_name(average.property.as_ref())?.to_owned())
+            }
+            None => refuse!("an aggregation must be a count, a sum or an average"),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Total {
+    count: usize,
+    integers: i128,
+    doubles: Option<f64>,
+}
+
+impl Total {
+    fn add(&mut self, measure: &Measure, entity: Stored) -> Result<(), Corrupt> {
+        let (Measure::Sum(property) | Measure::Average(property)) = measure else {
+            self.count += 1;
+            return Ok(());
+        };
+        entity.each_indexed(property, &mut |value| {
+            match value.value_type {
+                Some(ValueType::IntegerValue(integer)) => self.integers += i128::from(integer),
+                Some(ValueType::DoubleValue(double)) => *self.doubles.get_or_insert(0.0) += double,
+                _ => return,
+            }
+            self.count += 1;
+        })
+    }
+
+    fn result(self, measure: &Measure) -> ValueType {
+        let sum = self.integers as f64 + self.doubles.unwrap_or(0.0);
+        match (measure, i64::try_from(self.integers), self.doubles) {
+            (Measure::Count { up_to }, ..) => {
+                ValueType::IntegerValue(self.count.min(up_to.unwrap_or(usize::MAX)) as i64)
+            }
+            (Measure::Sum(_), Ok(whole), None) => ValueType::IntegerValue(whole),
+            (Measure::Sum(_), ..) => ValueType::DoubleValue(sum),
+            (Measure::Average(_), ..) if self.count == 0 => ValueType::NullValue(0),
+            (Measure::Average(_), ..) => ValueType::DoubleValue(sum / self.count as f64),
+        }
+    }
+}

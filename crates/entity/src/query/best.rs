@@ -1,0 +1,62 @@
+//! The first few results among many that come in any order, in bounded memory.
+
+use std::collections::BTreeMap;
+
+use super::matcher::Position;
+
+const MOST_RESULTS: usize = 16_384;
+const MOST_BYTES: usize = 16 << 20;
+/// A larger entity is read again if it makes it to the end.
+const MOST_COPIED_BYTES: usize = 2048;
+
+pub struct Best {
+    capacity: usize,
+    bytes: usize,
+    /// By identity.
+    pub results: BTreeMap<Vec<u8>, Candidate>,
+}
+
+pub struct Candidate {
+    pub position: Vec<u8>,
+    /// The key of the entity's row, and perhaps its value.
+    pub key: Vec<u8>,
+    pub copy: Option<Vec<u8>>,
+}
+
+impl Candidate {
+    fn size(&self) -> usize {
+        2 * self.position.len() + self.key.len() + self.copy.as_ref().map_or(0, Vec::len)
+    }
+}
+
+impl Best {
+    pub fn new(needs: usize) -> Best {
+        Best { capacity: needs.clamp(1, MOST_RESULTS), bytes: 0, results: BTreeMap::new() }
+    }
+
+    /// Results may have been turned away.
+    pub fn is_full(&self) -> bool {
+        self.results.len() >= self.capacity
+    }
+
+    /// Nothing at this position or later can get in any more.
+    pub fn excludes(&self, position: &[u8]) -> bool {
+        self.is_full() && self.results.last_key_value().is_some_and(|(_, last)| position > &last.position[..])
+    }
+
+    /// `key` is that of the entity's row, in two parts.
+    pub fn offer(&mut self, position: &Position, key: [&[u8]; 2], entity: &[u8]) {
+        let identity = &position.bytes[..position.identity];
+        if self.results.get(identity).is_some_and(|rival| rival.position <= position.bytes) {
+            return;
+        }
+        let copy = (entity.len() <= MOST_COPIED_BYTES).then(|| entity.to_vec());
+        let candidate = Candidate { position: position.bytes.clone(), key: key.concat(), copy };
+        self.bytes += candidate.size();
+        self.bytes -= self.results.insert(identity.to_vec(), candidate).map_or(0, |rival| rival.size());
+        while self.results.len() > self.capacity || (self.bytes > MOST_BYTES && self.results.len() > 1) {
+            self.bytes -= self.results.pop_last().map_or(0, |(_, last)| last.size());
+            self.capacity = self.results.len();
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! One batch of a query's results, as an encoded response.
+
+use std::borrow::Cow;
+
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use super::cursor::Seal;
+use super::search::Hit;
+use super::{KEY_PROPERTY, Order, Query, Searcher};
+use crate::mask::{Mask, masked};
+use crate::ordered::{self, Edge};
+use crate::pb::entity_result::ResultType;
+use crate::pb::query_result_batch::MoreResultsType as More;
+use crate::read::FULL_REPLY;
+use crate::rows::go_on;
+use crate::stored::{self, Stored};
+use crate::{Corrupt, Rows, layout, pb, wire};
+
+/// What one batch returns and skips at most. Clients ask for the rest by themselves.
+const MOST_RETURNED: usize = 1000;
+const MOST_SKIPPED: usize = 10_000;
+
+// The field of `RunQueryResponse`, and those of `QueryResultBatch`.
+const BATCH: u32 = 1;
+const RESULT_TYPE: u32 = 1;
+const RESULTS: u32 = 2;
+const SKIPPED_CURSOR: u32 = 3;
+const END_CURSOR: u32 = 4;
+const MORE_RESULTS: u32 = 5;
+const SKIPPED: u32 = 6;
+const SNAPSHOT_VERSION: u32 = 7;
+
+/// A query, and which of its results to return in which form.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub query: Query,
+    pub(super) shape: Shape,
+    pub(super) seal: Seal,
+    pub(super) offset: usize,
+    pub(super) limit: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Shape {
+    Whole(Option<Mask>),
+    /// The key, and one value of each of these properties.
+    Projected(Vec<String>),
+}
+
+impl Shape {
+    pub fn projected(&self) -> &[String] {
+        match self {
+            Shape::Whole(_) => &[],
+            Shape::Projected(names) => names,
+        }
+    }
+
+    fn result_type(&self) -> ResultType {
+        match self {
+            Shape::Whole(_) => ResultType::Full,
+            Shape::Projected(names) if names.is_empty() => ResultType::KeyOnly,
+            Shape::Projected(_) => ResultType::Projection,
+        }
+    }
+}
+
+impl Listing {
+    /// How many results it skips and returns at most.
+    pub fn needs(&self) -> usize {
+        self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
+    }
+
+    /// Returns an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
+    pub fn run<R: Rows>(
+        &self,
+        searcher: &mut Searcher<R>,
+        version: u64,
+    ) -> Result<(Vec<u8>, Option<Edge>), R::Error> {
+        let most = self.needs().min(if self.offset > MOST_SKIPPED {
+            MOST_SKIPPED
+        } else {
+            self.offset + MOST_RETURNED
+        });
+        let mut batch = Vec::with_capacity(most.min(32) * 512);
+        let mut cursor = Vec::new();
+        let mut edge = self.query.start.clone();
+        let mut seen = 0;
+        if most > 0 {
+            searcher.each(&self.query, Order::Kept, most, &mut |hit| {
+                seen += 1;
+                hit.identity.clone_into(&mut edge.at);
+                edge.past = true;
+                if seen > self.offset {
+                    cursor.clear();
+                    wire::put_bytes(&mut cursor, stored::CURSOR, &[&self.seal.header(true), hit.identity]);
+                    wire::put_bytes(&mut batch, RESULTS, &[&self.result(&hit)?, &cursor]);
+                } else if seen == self.offset {
+                    wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&self.seal.header(true), hit.identity]);
+                }
+                Ok(go_on(seen < most && batch.len() < FULL_REPLY))
+            })?;
+        }
+        let stopped = seen == most || batch.len() >= FULL_REPLY;
+        let more = match stopped {
+            true if seen == self.needs() => More::MoreResultsAfterLimit,
+            true => More::NotFinished,
+            false if self.query.end != Edge::LAST => More::MoreResultsAfterCursor,
+            false => More::NoMoreResults,
+        };
+        let end_cursor = [&self.seal.header(edge.past)[..], &edge.at];
+        if (1..self.offset).contains(&seen) {
+            wire::put_bytes(&mut batch, SKIPPED_CURSOR, &end_cursor);
+        }
+        wire::put_bytes(&mut batch, END_CURSOR, &end_cursor);
+        wire::put_number(&mut batch, SKIPPED, seen.min(self.offset) as u64);
+        wire::put_number(&mut batch, RESULT_TYPE, self.shape.result_type() as u64);
+        wire::put_number(&mut batch, MORE_RESULTS, more as u64);
+        wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
+        let mut response = Vec::new();
+        wire::put_bytes(&mut response, BATCH, &[&batch]);
+        Ok((response, stopped.then_some(edge)))
+    }
+
+    /// An encoded `EntityResult`, without its cursor.
+    fn result<'a>(&self, hit: &Hit<'a>) -> Result<Cow<'a, [u8]>, Corrupt> {
+        let entity = match &self.shape {
+            Shape::Whole(mask) => return masked(mask.as_ref(), hit.row),
+            Shape::Projected(names) if names.is_empty() => stored::key_only(Stored::parse(hit.row)?.key()?),
+            Shape::Projected(names) => self.project(names, hit)?.encode_to_vec(),
+        };
+        let mut result = Vec::new();
+        wire::put_bytes(&mut result, stored::ENTITY, &[&entity]);
+        Ok(Cow::Owned(result))
+    }
+
+    /// Finds, column by column, the entity's value that the position was made of.
+    fn project(&self, names: &[String], hit: &Hit) -> Result<pb::Entity, Corrupt> {
+        const DAMAGED: Corrupt = Corrupt("a projected entity");
+        let stored = Stored::parse(hit.row)?;
+        let key = pb::Key::decode(stored.key()?).map_err(|_| DAMAGED)?;
+        let path_length = layout::path(&key).len();
+        let mut entity = pb::Entity { key: Some(key), ..Default::default() };
+        let mut rest = hit.position;
+        for sort in self.query.columns.iter().map(|column| &column.sort) {
+            let mut length = (sort.property == KEY_PROPERTY).then_some(path_length);
+            stored.each_indexed(&sort.property, &mut |value| {
+                let mut directed = Vec::new();
+                let encoded = value.value_type.as_ref().and_then(ordered::value).unwrap_or_default();
+                ordered::directed(&mut directed, &encoded, sort.descending);
+                if length.is_none() && rest.starts_with(&directed) {
+                    length = Some(directed.len());
+                    if names.contains(&sort.property) {
+                        entity.properties.insert(sort.property.clone(), value.clone());
+                    }
+                }
+            })?;
+            rest = length.and_then(|length| rest.get(length..)).ok_or(DAMAGED)?;
+        }
+        Ok(entity)
+    }
+}

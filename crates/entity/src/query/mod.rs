@@ -1,0 +1,109 @@
+//! Ancestor queries.
+//!
+//! Every result has a **position**: its sort values and its key, encoded so that positions sort as
+//! bytes. `matcher` alone says which positions an entity has. Indexes only suggest where to look,
+//! which is why a query has the same results with any of them or none.
+
+mod aggregation;
+mod best;
+mod cursor;
+mod filter;
+mod listing;
+mod matcher;
+mod parse;
+mod plan;
+mod search;
+
+pub use aggregation::Aggregation;
+pub use listing::Listing;
+pub use search::{Order, Searcher};
+use serde::{Deserialize, Serialize};
+
+use crate::index::Sort;
+use crate::ordered::Edge;
+
+pub const KEY_PROPERTY: &str = "__key__";
+
+/// Which entities, and in which order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    pub kind: Option<String>,
+    /// What the paths under the ancestor begin with, and how far the ancestor is below the root.
+    lineage: Vec<u8>,
+    depth: u8,
+    /// An entity must satisfy one of these.
+    clauses: Vec<Clause>,
+    /// What a position is made of. One of them is the key.
+    columns: Vec<Column>,
+    /// Of results that agree in this many columns, only the first counts. 0 keeps them all.
+    distinct: usize,
+    start: Edge,
+    end: Edge,
+}
+
+/// Conditions that must all hold.
+type Clause = Vec<Condition>;
+
+/// Each equality may be met by any of a property's values. One value must meet all its inequalities.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Condition {
+    property: String,
+    test: Test,
+    value: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Test {
+    Equal,
+    NotEqual,
+    Below,
+    AtMost,
+    Above,
+    AtLeast,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Column {
+    sort: Sort,
+    /// An array gives a result for each value, as in a projection. Otherwise only its first counts.
+    spread: bool,
+}
+
+impl Condition {
+    fn admits(&self, value: &[u8]) -> bool {
+        let order = value.cmp(&self.value);
+        match self.test {
+            Test::Equal => order.is_eq(),
+            Test::NotEqual => order.is_ne(),
+            Test::Below => order.is_lt(),
+            Test::AtMost => order.is_le(),
+            Test::Above => order.is_gt(),
+            Test::AtLeast => order.is_ge(),
+        }
+    }
+}
+
+fn conditions_on<'a>(
+    clause: &'a [Condition],
+    property: &'a str,
+) -> impl Iterator<Item = &'a Condition> + Clone {
+    clause.iter().filter(move |condition| condition.property == property)
+}
+
+fn has_inequality(clause: &[Condition], property: &str) -> bool {
+    conditions_on(clause, property).any(|condition| condition.test != Test::Equal)
+}
+
+impl Query {
+    /// All that decided the results of a run that `stopped` early, or did not. That includes those
+    /// that were not distinct, since one of them comes forward when the first is deleted.
+    pub fn read_up_to(&self, stopped: Option<Edge>) -> Query {
+        let mut query = Query { distinct: 0, ..self.clone() };
+        query.end = stopped.unwrap_or(query.end);
+        query
+    }
+
+    fn is_spread(&self) -> bool {
+        self.columns.iter().any(|column| column.spread)
+    }
+}

@@ -1,0 +1,210 @@
+//! Which rows to scan. A plan may find too much, which the matcher drops, but never too little.
+
+use std::ops::{ControlFlow, Range};
+
+use super::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality};
+use crate::index::{Held, Sort, State};
+use crate::ordered::{self, Edge};
+use crate::rows::try_scan;
+use crate::{Index, Rows, layout};
+
+/// One scan.
+pub struct Source {
+    pub range: Range<Vec<u8>>,
+    /// What follows this much of a row's key is its position, if the source is `ordered`.
+    pub prefix: usize,
+    pub over: Over,
+    /// The scan meets each result at its position, and so in order.
+    pub ordered: bool,
+    /// An entity that has only one row here is a result, without a look at it.
+    pub exact: bool,
+}
+
+pub enum Over {
+    Entities {
+        reverse: bool,
+    },
+    /// `kind` is what the entities' own rows begin with.
+    Index {
+        kind: Vec<u8>,
+        key_descending: bool,
+    },
+}
+
+impl Query {
+    pub(super) fn plan<R: Rows>(&self, rows: &R, indexes: &[Held]) -> Result<Vec<Source>, R::Error> {
+        let Some(kind) = &self.kind else {
+            return Ok(kinds(rows)?
+                .iter()
+                .map(|kind| self.over_entities(kind, self.only_clause()))
+                .collect());
+        };
+        let kind = layout::kind_prefix(kind);
+        let each_clause = self.clauses.iter().map(|clause| {
+            if conditions_on(clause, KEY_PROPERTY).any(|condition| condition.test == Test::Equal) {
+                return Some(self.over_entities(&kind, Some(clause)));
+            }
+            let fitting =
+                indexes.iter().filter(|held| held.state == State::Ready && self.fits(&held.index, clause));
+            fitting
+                .max_by_key(|held| held.index.columns.len())
+                .map(|held| self.over_index(&kind, held, clause))
+        });
+        Ok(each_clause
+            .collect::<Option<_>>()
+            .unwrap_or_else(|| vec![self.over_entities(&kind, self.only_clause())]))
+    }
+
+    fn only_clause(&self) -> Option<&[Condition]> {
+        self.clauses.first().filter(|_| self.clauses.len() == 1).map(Vec::as_slice)
+    }
+
+    fn sorts(&self) -> impl Iterator<Item = &Sort> {
+        self.columns.iter().map(|column| &column.sort)
+    }
+
+    /// An index fits if it has some of the clause's equalities, and then exactly the query's order.
+    fn fits(&self, index: &Index, clause: &[Condition]) -> bool {
+        let Some(fixed) = index.columns.len().checked_sub(self.columns.len()) else { return false };
+        let (equal, order) = index.columns.split_at(fixed);
+        (Some(&index.kind), index.depth) == (self.kind.as_ref(), self.depth)
+            && self.sorts().eq(order)
+            && equal.iter().all(|sort| equality(clause, &sort.property).is_some())
+    }
+
+    /// The best index for each clause, where there is one that beats the entities' own order.
+    pub(super) fn ideal_indexes(&self) -> impl Iterator<Item = Index> {
+        self.clauses.iter().filter_map(|clause| {
+            let leads =
+                |property: &String| self.sorts().next().is_some_and(|first| first.property == *property);
+            let equal = clause
+                .iter()
+                .filter(|condition| condition.test == Test::Equal)
+                .map(|condition| &condition.property);
+            let mut columns: Vec<_> =
+                equal.filter(|property| !leads(property)).map(|property| Sort::ascending(property)).collect();
+            columns.dedup();
+            columns.extend(self.sorts().cloned());
+            let key = columns.iter().position(|sort| sort.property == KEY_PROPERTY)?;
+            (key > 0 && key + 1 == columns.len()).then_some(Index {
+                kind: self.kind.clone()?,
+                depth: self.depth,
+                columns,
+            })
+        })
+    }
+
+    /// `clause` narrows the scan, if all that it is to find satisfy it.
+    fn over_entities(&self, kind: &[u8], clause: Option<&[Condition]>) -> Source {
+        let mut span = Span::all(kind);
+        span.narrow(&Edge::before(&self.lineage), &Edge::past(&self.lineage), false);
+        for condition in conditions_on(clause.unwrap_or_default(), KEY_PROPERTY) {
+            span.restrict(condition, false);
+        }
+        let (ordered, reverse) = match &self.columns[..] {
+            [by_key] => (true, by_key.sort.descending),
+            _ => (false, false),
+        };
+        if ordered {
+            span.narrow(&self.start, &self.end, reverse);
+        }
+        let exact = ordered && self.only_clause().is_some_and(<[_]>::is_empty);
+        Source { range: span.range, prefix: kind.len(), over: Over::Entities { reverse }, ordered, exact }
+    }
+
+    fn over_index(&self, kind: &[u8], held: &Held, clause: &[Condition]) -> Source {
+        let (equal, order) = held.index.columns.split_at(held.index.columns.len() - self.columns.len());
+        let mut prefix = layout::index_prefix(held.number);
+        prefix.extend_from_slice(&self.lineage);
+        let mut unchecked: Vec<&Condition> = clause.iter().collect();
+        for (sort, condition) in
+            equal.iter().filter_map(|sort| Some((sort, equality(clause, &sort.property)?)))
+        {
+            ordered::directed(&mut prefix, &condition.value, sort.descending);
+            unchecked.retain(|other| *other != condition);
+        }
+        let mut span = Span::all(&prefix);
+        span.narrow(&self.start, &self.end, false);
+        if let Some(Sort { property, descending }) = order.first() {
+            // An array sorts by a value in its range, which need not be the one that is equal.
+            let sorts_by_equal =
+                !has_inequality(clause, property) && conditions_on(clause, property).count() == 1;
+            for condition in
+                conditions_on(clause, property).filter(|on| on.test != Test::Equal || sorts_by_equal)
+            {
+                if span.restrict(condition, *descending) {
+                    unchecked.retain(|other| *other != condition);
+                }
+            }
+        }
+        let key_descending = order.last().is_some_and(|by_key| by_key.descending);
+        Source {
+            range: span.range,
+            prefix: prefix.len(),
+            over: Over::Index { kind: kind.to_vec(), key_descending },
+            ordered: true,
+            exact: unchecked.is_empty() && self.clauses.len() == 1,
+        }
+    }
+}
+
+fn equality<'a>(clause: &'a [Condition], property: &'a str) -> Option<&'a Condition> {
+    conditions_on(clause, property).find(|condition| condition.test == Test::Equal)
+}
+
+/// The prefix of each kind that the group has, found by hopping from one to the next.
+fn kinds<R: Rows>(rows: &R) -> Result<Vec<Vec<u8>>, R::Error> {
+    let mut kinds: Vec<Vec<u8>> = Vec::new();
+    let mut rest = Span::all(&[layout::ENTITY]).range;
+    loop {
+        let mut next = None;
+        try_scan(rows, &rest, false, |row, _| {
+            next = Some(layout::split_entity_row(row)?.0.to_vec());
+            Ok(ControlFlow::Break(()))
+        })?;
+        let Some(kind) = next else { return Ok(kinds) };
+        // A kind's prefix ends in a zero, so with a one instead it lies past all of its rows.
+        rest.start = [&kind[..kind.len() - 1], &[ordered::END + 1]].concat();
+        kinds.push(kind);
+    }
+}
+
+/// A range of the rows under one prefix.
+struct Span<'a> {
+    prefix: &'a [u8],
+    range: Range<Vec<u8>>,
+}
+
+impl<'a> Span<'a> {
+    fn all(prefix: &'a [u8]) -> Span<'a> {
+        Span { prefix, range: prefix.to_vec()..Edge::LAST.under(prefix) }
+    }
+
+    /// Keeps what lies between two edges, which are given for the opposite order if `inverted`.
+    fn narrow(&mut self, from: &Edge, to: &Edge, inverted: bool) {
+        if inverted {
+            return self.narrow(&to.inverted(), &from.inverted(), false);
+        }
+        if *from != Edge::FIRST {
+            self.range.start = from.under(self.prefix).max(std::mem::take(&mut self.range.start));
+        }
+        if *to != Edge::LAST {
+            self.range.end = to.under(self.prefix).min(std::mem::take(&mut self.range.end));
+        }
+    }
+
+    /// Keeps what satisfies a condition on the first column, and says whether a range can do that.
+    fn restrict(&mut self, condition: &Condition, descending: bool) -> bool {
+        let value = &condition.value;
+        let (from, to) = match condition.test {
+            Test::NotEqual => return false,
+            Test::Equal => (Edge::before(value), Edge::past(value)),
+            Test::Below => (Edge::FIRST, Edge::before(value)),
+            Test::AtMost => (Edge::FIRST, Edge::past(value)),
+            Test::Above => (Edge::past(value), Edge::LAST),
+            Test::AtLeast => (Edge::before(value), Edge::LAST),
+        };
+        self.narrow(&from, &to, descending);
+        true
+    }
+}

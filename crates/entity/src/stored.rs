@@ -1,0 +1,131 @@
+//! An entity as its row holds it: an encoded `EntityResult`, which a reply takes as it is.
+
+use bytes::Bytes;
+use prost::Message;
+
+use crate::pb::value::ValueType;
+use crate::value::{micros, timestamp};
+use crate::wire::{self, Field};
+use crate::{Corrupt, ordered, pb};
+
+// The fields of `EntityResult`.
+pub const ENTITY: u32 = 1;
+pub const CURSOR: u32 = 3;
+pub const VERSION: u32 = 4;
+const UPDATE_TIME: u32 = 5;
+const CREATE_TIME: u32 = 6;
+// The fields of `Entity`.
+const KEY: u32 = 1;
+const PROPERTIES: u32 = 3;
+
+const DAMAGED: Corrupt = Corrupt("an entity");
+
+#[derive(Clone, Copy)]
+pub struct Stored<'a> {
+    /// An encoded `Entity`.
+    pub entity: &'a [u8],
+    /// Also the time of its last change, in microseconds.
+    pub version: u64,
+    create_time: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    pub fn encode(entity: &[u8], version: u64, created: u64) -> Bytes {
+        let mut row = Vec::with_capacity(entity.len() + 48);
+        wire::put_bytes(&mut row, ENTITY, &[entity]);
+        wire::put_number(&mut row, VERSION, version);
+        prost::encoding::message::encode(UPDATE_TIME, &timestamp(version), &mut row);
+        prost::encoding::message::encode(CREATE_TIME, &timestamp(created), &mut row);
+        row.into()
+    }
+
+    pub fn parse(row: &'a [u8]) -> Result<Stored<'a>, Corrupt> {
+        let mut fields = wire::fields(row);
+        match [fields.next(), fields.next(), fields.nth(1)] {
+            [
+                Some((ENTITY, Field::Bytes(entity))),
+                Some((VERSION, Field::Number(version))),
+                Some((CREATE_TIME, Field::Bytes(create_time))),
+            ] => Ok(Stored { entity, version, create_time }),
+            _ => Err(DAMAGED),
+        }
+    }
+
+    pub fn created(self) -> Result<u64, Corrupt> {
+        let time = prost_types::Timestamp::decode(self.create_time).map_err(|_| DAMAGED)?;
+        micros(&time).try_into().map_err(|_| DAMAGED)
+    }
+
+    pub fn decode(self) -> Result<pb::Entity, Corrupt> {
+        decode(self.entity)
+    }
+
+    /// An encoded `Key`.
+    pub fn key(self) -> Result<&'a [u8], Corrupt> {
+        wire::delimited(self.entity, KEY).next().ok_or(DAMAGED)
+    }
+
+    /// What queries see under `name`: its indexed values in order, each once.
+    pub fn ordered(self, name: &str) -> Result<Vec<Vec<u8>>, Corrupt> {
+        let mut values = Vec::new();
+        self.each_indexed(name, &mut |value| {
+            values.extend(value.value_type.as_ref().and_then(ordered::value))
+        })?;
+        values.sort_unstable();
+        values.dedup();
+        Ok(values)
+    }
+
+    /// Visits the indexed values under `name`, where a dot may lead into an embedded entity or be
+    /// part of a property's name. No other property is decoded.
+    pub fn each_indexed(self, name: &str, visit: &mut dyn FnMut(&pb::Value)) -> Result<(), Corrupt> {
+        for property in wire::delimited(self.entity, PROPERTIES) {
+            let mut fields = wire::fields(property);
+            let (Some((1, Field::Bytes(own))), Some((2, Field::Bytes(value)))) =
+                (fields.next(), fields.next())
+            else {
+                return Err(DAMAGED);
+            };
+            if let Some(rest) = beyond(name.as_bytes(), own) {
+                descend(&pb::Value::decode(value).map_err(|_| DAMAGED)?, rest, visit);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn decode(entity: &[u8]) -> Result<pb::Entity, Corrupt> {
+    pb::Entity::decode(entity).map_err(|_| DAMAGED)
+}
+
+/// An encoded `Entity` that has only this encoded `Key`.
+pub fn key_only(key: &[u8]) -> Vec<u8> {
+    let mut entity = Vec::new();
+    wire::put_bytes(&mut entity, KEY, &[key]);
+    entity
+}
+
+/// What is left of a dotted name after the property `own`, if it leads through it.
+fn beyond<'a>(name: &'a [u8], own: &[u8]) -> Option<&'a [u8]> {
+    match name.strip_prefix(own)? {
+        [] => Some(&[]),
+        [b'.', rest @ ..] if !rest.is_empty() => Some(rest),
+        _ => None,
+    }
+}
+
+fn descend(value: &pb::Value, rest: &[u8], visit: &mut dyn FnMut(&pb::Value)) {
+    match &value.value_type {
+        _ if value.exclude_from_indexes => {}
+        Some(ValueType::ArrayValue(array)) => array.values.iter().for_each(|item| descend(item, rest, visit)),
+        Some(ValueType::EntityValue(entity)) => {
+            for (own, inner) in &entity.properties {
+                if let Some(rest) = beyond(rest, own.as_bytes()) {
+                    descend(inner, rest, visit);
+                }
+            }
+        }
+        Some(_) if rest.is_empty() => visit(value),
+        _ => {}
+    }
+}

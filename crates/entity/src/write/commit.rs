@@ -1,0 +1,62 @@
+//! A transaction as the log holds it: what it saw and what it wants, not yet decided.
+
+use quorate_protocol::{Footprint, Txn, TxnId};
+use serde::{Deserialize, Serialize};
+
+use super::mutation::{Change, Mutation};
+use crate::{Corrupt, Observed, head, layout};
+
+const FORMAT: u8 = 1;
+
+/// Stamps are microseconds since 1970.
+#[derive(Clone, Debug)]
+pub struct Commit {
+    id: TxnId,
+    body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Body {
+    pub begun: u64,
+    /// `None` cancels the transaction.
+    pub work: Option<Work>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Work {
+    pub now: u64,
+    pub observed: Observed,
+    pub changes: Vec<Change>,
+}
+
+impl Commit {
+    /// Every copy of one `id`, and its cancellation, must have the same `begun`: its outcome is
+    /// filed under both. Versions and update times follow `now`. All mutations are in one group.
+    pub fn new(id: TxnId, begun: u64, now: u64, observed: Observed, mutations: Vec<Mutation>) -> Commit {
+        let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
+        Commit { id, body: Body { begun, work: Some(Work { now, observed, changes }) } }
+    }
+
+    /// Makes sure that the transaction never commits, or else learns its outcome.
+    pub fn cancel(id: TxnId, begun: u64) -> Commit {
+        Commit { id, body: Body { begun, work: None } }
+    }
+
+    pub fn into_txn(self) -> Txn {
+        let changes = self.body.work.as_ref().map_or(&[][..], |work| &work.changes);
+        let touched = changes.iter().flat_map(|change| {
+            let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
+            [layout::footprint(&change.row), layout::footprint(kind)]
+        });
+        let size = changes.iter().map(|change| change.entity.len() + 96).sum::<usize>() + 64;
+        Txn { id: self.id, writes: Footprint::of(touched), body: head::encode(FORMAT, &self.body, size) }
+    }
+}
+
+impl Body {
+    /// A replica that cannot read a transaction stops applying that group. Were it to refuse the
+    /// transaction instead, it would part from the replicas that run a newer release.
+    pub fn decode(txn: &Txn) -> Result<Body, Corrupt> {
+        head::decode(FORMAT, &txn.body, "a transaction in the log")
+    }
+}

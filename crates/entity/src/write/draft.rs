@@ -1,0 +1,103 @@
+//! One transaction's mutations, worked out aside, because a later one may yet fail them all.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use prost::Message;
+
+use super::Outcome;
+use super::mutation::{Change, Precondition, Verb};
+use super::outcome::Effect;
+use crate::head::Head;
+use crate::stored::{self, Stored};
+use crate::{Corrupt, Rows, pb, value};
+
+/// An entity's row before and after a transaction.
+pub struct Revision {
+    pub before: Option<Bytes>,
+    pub after: Option<Bytes>,
+}
+
+pub struct Draft<'a> {
+    /// What the transaction's writes will have.
+    pub version: u64,
+    now: u64,
+    pub revisions: BTreeMap<&'a [u8], Revision>,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(head: &Head, now: u64) -> Draft<'a> {
+        Draft { version: now.max(head.version.saturating_add(1)), now, revisions: BTreeMap::new() }
+    }
+
+    /// The inner error is the outcome of the whole transaction.
+    pub fn add<R: Rows>(
+        &mut self,
+        rows: &R,
+        head: &Head,
+        change: &'a Change,
+    ) -> Result<Result<Effect, Outcome>, R::Error> {
+        let row = match self.revisions.get(&change.row[..]) {
+            Some(revision) => revision.after.clone(),
+            None => rows.get(&change.row)?,
+        };
+        let current = row.as_deref().map(Stored::parse).transpose()?;
+        let created = current.map(Stored::created).transpose()?.unwrap_or(self.version);
+        let age = |version| self.version.saturating_sub(version);
+
+        if let Some(precondition) =
+            change.precondition.filter(|&precondition| !holds(precondition, current, head))
+        {
+            if precondition.fatal {
+                return Ok(Err(Outcome::Conflict { key: change.describe()? }));
+            }
+            let ages = current.map(|current| (age(created), age(current.version)));
+            return Ok(Ok(Effect { ages, conflict: true, transformed: Vec::new() }));
+        }
+        let mut effect = Effect::default();
+        let after = match (change.verb, current) {
+            (Verb::Insert, Some(_)) => return Ok(Err(Outcome::AlreadyExists { key: change.describe()? })),
+            (Verb::Update, None) => return Ok(Err(Outcome::NotFound { key: change.describe()? })),
+            (Verb::Delete, None) => return Ok(Ok(effect)),
+            (Verb::Delete, Some(_)) => None,
+            _ if change.mask.is_none() && change.transforms.is_empty() => {
+                Some(Stored::encode(&change.entity, self.version, created))
+            }
+            _ => match value::encode_within_limits(&self.edit(change, current, &mut effect)?) {
+                Ok(entity) => Some(Stored::encode(&entity, self.version, created)),
+                Err(invalid) => return Ok(Err(Outcome::Invalid(invalid))),
+            },
+        };
+        effect.ages = after.as_ref().map(|_| (age(created), 0));
+        self.revisions.entry(&change.row).or_insert(Revision { before: row, after: None }).after = after;
+        Ok(Ok(effect))
+    }
+
+    fn edit(
+        &self,
+        change: &Change,
+        current: Option<Stored>,
+        effect: &mut Effect,
+    ) -> Result<pb::Entity, Corrupt> {
+        let mut entity = stored::decode(&change.entity)?;
+        if let Some(mask) = &change.mask {
+            let given =
+                std::mem::replace(&mut entity, current.map(Stored::decode).transpose()?.unwrap_or_default());
+            mask.copy(&given, &mut entity);
+            entity.key = given.key;
+        }
+        for transform in &change.transforms {
+            effect.transformed.push(transform.apply(&mut entity, self.now)?.encode_to_vec().into());
+        }
+        Ok(entity)
+    }
+}
+
+/// A missing entity has version 0, and also that of any snapshot in which it is sure to be missing.
+fn holds(precondition: Precondition, current: Option<Stored>, head: &Head) -> bool {
+    let Precondition { version, may_be_missing, .. } = precondition;
+    match current {
+        Some(current) => current.version == version,
+        None => may_be_missing && (version == 0 || (head.missing_since..=head.version).contains(&version)),
+    }
+}

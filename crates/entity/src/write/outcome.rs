@@ -1,0 +1,81 @@
+//! What the log decided about a transaction.
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::{Corrupt, Invalid, head, pb, timestamp};
+
+const FORMAT: u8 = 1;
+
+/// All but `Committed` and `Forgotten` mean that the transaction never had any effect, and never will.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Committed(Committed),
+    /// `why` is a clause: "another transaction changed User/ada after this one read it".
+    Aborted {
+        why: String,
+    },
+    AlreadyExists {
+        key: String,
+    },
+    NotFound {
+        key: String,
+    },
+    /// A precondition failed whose strategy was `FAIL`.
+    Conflict {
+        key: String,
+    },
+    /// A mask or a transform would have taken an entity beyond a limit.
+    Invalid(Invalid),
+    Cancelled,
+    /// It is older than the outcomes that the group keeps. This copy had no effect; an earlier one may have.
+    Forgotten,
+}
+
+impl Outcome {
+    pub fn decode(bytes: &[u8]) -> Result<Outcome, Corrupt> {
+        head::decode(FORMAT, bytes, "an outcome")
+    }
+
+    pub(super) fn encode(&self) -> Bytes {
+        head::encode(FORMAT, self, 48)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Committed {
+    /// Also the commit's time, in microseconds since 1970.
+    pub version: u64,
+    pub(super) effects: Vec<Effect>,
+}
+
+/// What one mutation did. Times count back from the commit's version, which keeps them short.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Effect {
+    /// Since the entity was created, and since it was changed, if it exists afterwards.
+    pub ages: Option<(u64, u64)>,
+    pub conflict: bool,
+    /// Encoded `Value`s.
+    pub transformed: Vec<Bytes>,
+}
+
+impl Committed {
+    /// One for each mutation, without `key`.
+    pub fn results(&self) -> Vec<pb::MutationResult> {
+        let at = |age| self.version.saturating_sub(age);
+        let result = |effect: &Effect| pb::MutationResult {
+            key: None,
+            version: at(effect.ages.map_or(0, |(_, changed)| changed)) as i64,
+            create_time: effect.ages.map(|(created, _)| timestamp(at(created))),
+            update_time: effect.ages.map(|(_, changed)| timestamp(at(changed))),
+            conflict_detected: effect.conflict,
+            transform_results: effect
+                .transformed
+                .iter()
+                .flat_map(|value| pb::Value::decode(&value[..]))
+                .collect(),
+        };
+        self.effects.iter().map(result).collect()
+    }
+}

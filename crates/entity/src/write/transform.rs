@@ -1,0 +1,178 @@
+//! Changes to a property that are worked out in log order, and so need no read.
+
+use std::cmp::Ordering;
+use std::collections::HashSet;
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{refuse, require};
+use crate::mask::PropertyPath;
+use crate::pb::property_transform::{ServerValue, TransformType};
+use crate::pb::value::ValueType::{self, ArrayValue, DoubleValue, EntityValue, IntegerValue};
+use crate::value::{normalize, plain, timestamp};
+use crate::{Corrupt, Invalid, Scope, pb};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transform {
+    path: PropertyPath,
+    action: Action,
+    /// An encoded `Value`.
+    operand: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Action {
+    SetToNow,
+    Increment,
+    Maximum,
+    Minimum,
+    Append,
+    Remove,
+}
+
+impl Transform {
+    pub fn parse(scope: Scope, transform: pb::PropertyTransform) -> Result<Transform, Invalid> {
+        let (action, mut operand) = match transform.transform_type {
+            Some(TransformType::SetToServerValue(what)) if what == ServerValue::RequestTime as i32 => {
+                (Action::SetToNow, null())
+            }
+            Some(TransformType::Increment(by)) => (Action::Increment, by),
+            Some(TransformType::Maximum(other)) => (Action::Maximum, other),
+            Some(TransformType::Minimum(other)) => (Action::Minimum, other),
+            Some(TransformType::AppendMissingElements(items)) => (Action::Append, plain(ArrayValue(items))),
+            Some(TransformType::RemoveAllFromArray(items)) => (Action::Remove, plain(ArrayValue(items))),
+            _ => refuse!("a property transform does not say what to do"),
+        };
+        if matches!(action, Action::Increment | Action::Maximum | Action::Minimum) {
+            require!(number(&operand).is_some(), "{action:?} needs an integer or a double");
+        }
+        normalize(scope, &mut operand)?;
+        Ok(Transform {
+            path: PropertyPath::parse(&transform.property)?,
+            action,
+            operand: operand.encode_to_vec().into(),
+        })
+    }
+
+    /// Returns the transform's result.
+    pub fn apply(&self, entity: &mut pb::Entity, now: u64) -> Result<pb::Value, Corrupt> {
+        let operand = pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))?;
+        let value = self.path.entry(entity);
+        let result = match (self.action, number(value), number(&operand)) {
+            (Action::Append | Action::Remove, ..) => {
+                *value = plain(edit_array(self.action, items(std::mem::take(value)), items(operand)));
+                return Ok(null());
+            }
+            (Action::SetToNow, ..) => Some(ValueType::TimestampValue(timestamp(now - now % 1000))),
+            (Action::Increment, Some(old), Some(by)) => Some(old.add(by).into()),
+            (Action::Maximum, Some(old), Some(other)) => Some(old.extreme(other, Ordering::Greater).into()),
+            (Action::Minimum, Some(old), Some(other)) => Some(old.extreme(other, Ordering::Less).into()),
+            _ => operand.value_type,
+        };
+        // A counter that was kept out of the indexes stays out.
+        let exclude_from_indexes = value.exclude_from_indexes || operand.exclude_from_indexes;
+        *value = pb::Value { value_type: result, exclude_from_indexes, meaning: 0 };
+        Ok(value.clone())
+    }
+}
+
+fn null() -> pb::Value {
+    plain(ValueType::NullValue(0))
+}
+
+fn items(value: pb::Value) -> Vec<pb::Value> {
+    match value.value_type {
+        Some(ArrayValue(array)) => array.values,
+        _ => Vec::new(),
+    }
+}
+
+fn edit_array(action: Action, mut values: Vec<pb::Value>, given: Vec<pb::Value>) -> ValueType {
+    let identity = |value: &pb::Value| canonical(value.clone()).encode_to_vec();
+    if action == Action::Append {
+        let mut present: HashSet<_> = values.iter().map(identity).collect();
+        values.extend(given.into_iter().filter(|value| present.insert(identity(value))));
+    } else {
+        let unwanted: HashSet<_> = given.iter().map(identity).collect();
+        values.retain(|value| !unwanted.contains(&identity(value)));
+    }
+    ArrayValue(pb::ArrayValue { values })
+}
+
+/// One form for all values that count as the same element, such as 3 and 3.0.
+fn canonical(value: pb::Value) -> pb::Value {
+    let value_type = value.value_type.map(|content| match content {
+        DoubleValue(double) if double.is_nan() => DoubleValue(f64::NAN),
+        DoubleValue(double) if Number::Integer(double as i64).compare(Number::Double(double)).is_eq() => {
+            IntegerValue(double as i64)
+        }
+        ArrayValue(array) => {
+            ArrayValue(pb::ArrayValue { values: array.values.into_iter().map(canonical).collect() })
+        }
+        EntityValue(mut entity) => {
+            entity.properties.values_mut().for_each(|inner| *inner = canonical(std::mem::take(inner)));
+            EntityValue(entity)
+        }
+        other => other,
+    });
+    pb::Value { value_type, ..Default::default() }
+}
+
+#[derive(Clone, Copy)]
+enum Number {
+    Integer(i64),
+    Double(f64),
+}
+
+fn number(value: &pb::Value) -> Option<Number> {
+    match value.value_type {
+        Some(IntegerValue(integer)) => Some(Number::Integer(integer)),
+        Some(DoubleValue(double)) => Some(Number::Double(double)),
+        _ => None,
+    }
+}
+
+impl Number {
+    fn double(self) -> f64 {
+        match self {
+            Number::Integer(integer) => integer as f64,
+            Number::Double(double) => double,
+        }
+    }
+
+    fn add(self, other: Number) -> Number {
+        match (self, other) {
+            (Number::Integer(ours), Number::Integer(theirs)) => Number::Integer(ours.saturating_add(theirs)),
+            _ => Number::Double(self.double() + other.double()),
+        }
+    }
+
+    /// `other` if it lies on that `side` of this one. NaN beats everything.
+    fn extreme(self, other: Number, side: Ordering) -> Number {
+        let replace = !self.double().is_nan() && (other.double().is_nan() || other.compare(self) == side);
+        if replace { other } else { self }
+    }
+
+    /// Exact, even where a double cannot hold the integer.
+    fn compare(self, other: Number) -> Ordering {
+        let whole = |number| match number {
+            Number::Integer(integer) => i128::from(integer),
+            Number::Double(double) => double as i128,
+        };
+        let roughly = self.double().partial_cmp(&other.double()).unwrap_or(Ordering::Less);
+        roughly.then(whole(self).cmp(&whole(other)))
+    }
+}
+
+impl From<Number> for ValueType {
+    fn from(number: Number) -> ValueType {
+        match number {
+            Number::Integer(integer) => IntegerValue(integer),
+            // Processors disagree about the bits of the NaN that they produce, and replicas must not.
+            Number::Double(double) if double.is_nan() => DoubleValue(f64::from_bits(0x7ff8 << 48)),
+            Number::Double(double) => DoubleValue(double),
+        }
+    }
+}
