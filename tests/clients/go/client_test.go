@@ -1,0 +1,147 @@
+// Google's unmodified Go client against the demo at DATASTORE_EMULATOR_HOST.
+package clients
+
+import (
+	"context"
+	"crypto/rand"
+	"os"
+	"slices"
+	"testing"
+
+	"cloud.google.com/go/datastore"
+	"google.golang.org/api/iterator"
+	"google.golang.org/api/option"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+type counter struct{ N int }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// connect gives a client, and the key of a new counter that stands at 0.
+func connect(t *testing.T, options ...option.ClientOption) (*datastore.Client, *datastore.Key) {
+	client, err := datastore.NewClient(t.Context(), "demo", options...)
+	check(t, err)
+	t.Cleanup(func() { client.Close() })
+	key, err := client.Put(t.Context(), datastore.NameKey("Counter", rand.Text(), nil), &counter{})
+	check(t, err)
+	return client, key
+}
+
+// increment runs a transaction, and gives the number of times that the client ran it and the final count.
+func increment(t *testing.T, client *datastore.Client, key *datastore.Key, duringFirstRun func()) [2]int {
+	var runs int
+	var value counter
+	_, err := client.RunInTransaction(t.Context(), func(tx *datastore.Transaction) error {
+		if err := tx.Get(key, &value); err != nil {
+			return err
+		}
+		if runs++; runs == 1 {
+			duringFirstRun()
+		}
+		_, err := tx.Put(key, &counter{value.N + 1})
+		return err
+	})
+	check(t, err)
+	check(t, client.Get(t.Context(), key, &value))
+	return [2]int{runs, value.N}
+}
+
+func TestTransaction(t *testing.T) {
+	client, key := connect(t)
+	if got := increment(t, client, key, func() {}); got != [2]int{1, 1} {
+		t.Fatalf("runs and count: %v", got)
+	}
+}
+
+func TestConflictIsRetried(t *testing.T) {
+	client, key := connect(t)
+	got := increment(t, client, key, func() {
+		_, err := client.Put(t.Context(), key, &counter{10})
+		check(t, err)
+	})
+	if got != [2]int{2, 11} {
+		t.Fatalf("runs and count: %v", got)
+	}
+}
+
+func TestPagedQuery(t *testing.T) {
+	client, parent := connect(t)
+	var keys []*datastore.Key
+	var values []counter
+	for n := range 5 {
+		keys, values = append(keys, datastore.IncompleteKey("Item", parent)), append(values, counter{n})
+	}
+	_, err := client.PutMulti(t.Context(), keys, values)
+	check(t, err)
+	query := datastore.NewQuery("Item").Ancestor(parent).Order("-N").Limit(2)
+	for _, want := range [][]int{{4, 3}, {2, 1}, {0}} {
+		var page []int
+		var value counter
+		results := client.Run(t.Context(), query)
+		for _, err := results.Next(&value); err != iterator.Done; _, err = results.Next(&value) {
+			check(t, err)
+			page = append(page, value.N)
+		}
+		if !slices.Equal(page, want) {
+			t.Fatalf("got %v, want %v", page, want)
+		}
+		cursor, err := results.Cursor()
+		check(t, err)
+		query = query.Start(cursor)
+	}
+}
+
+// dropAnswer lets one commit through once *armed is set, and reports code in place of its answer.
+func dropAnswer(armed *bool, code codes.Code) option.ClientOption {
+	return option.WithGRPCDialOption(grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
+			invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, reply, conn, options...)
+			if err == nil && *armed && method == "/google.datastore.v1.Datastore/Commit" {
+				*armed = false
+				return status.Error(code, "the answer was dropped")
+			}
+			return err
+		}))
+}
+
+// The client sends the same commit again, and is told that it has committed.
+func TestDroppedAnswerAppliesOnce(t *testing.T) {
+	var armed bool
+	client, key := connect(t, dropAnswer(&armed, codes.Unavailable))
+	if got := increment(t, client, key, func() { armed = true }); got != [2]int{1, 1} || armed {
+		t.Fatalf("runs and count: %v; still armed: %v", got, armed)
+	}
+}
+
+// After this code the client would run the transaction again, if Rollback let it.
+func TestGarbledAnswerAppliesOnce(t *testing.T) {
+	var armed bool
+	client, key := connect(t, dropAnswer(&armed, codes.Internal))
+	var value counter
+	armed = true
+	_, err := client.RunInTransaction(t.Context(), func(tx *datastore.Transaction) error {
+		check(t, tx.Get(key, &value))
+		_, err := tx.Put(key, &counter{value.N + 1})
+		return err
+	})
+	check(t, client.Get(t.Context(), key, &value))
+	if err == nil || value.N != 1 {
+		t.Fatalf("error %v, count %d", err, value.N)
+	}
+}
+
+func TestMain(m *testing.M) {
+	if os.Getenv("DATASTORE_EMULATOR_HOST") == "" {
+		panic("without DATASTORE_EMULATOR_HOST the client would dial Google; use tests/clients/run")
+	}
+	m.Run()
+}

@@ -1,0 +1,111 @@
+import com.google.cloud.NoCredentials;
+import com.google.cloud.datastore.*;
+import com.google.cloud.datastore.StructuredQuery.OrderBy;
+import com.google.cloud.datastore.StructuredQuery.PropertyFilter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+
+/** Google's unmodified Java client, which speaks protobuf over HTTP/1.1, against the demo. */
+public class ClientTest {
+  static final String NODE = "http://" + Objects.requireNonNull(System.getenv("DATASTORE_EMULATOR_HOST"));
+  static final String PROTOBUF = "application/x-protobuf";
+
+  public static void main(String[] arguments) throws Exception {
+    Datastore client = connect(NODE);
+    expect("a transaction commits", List.of(1L, 1L), increment(client, newCounter(client), () -> {}));
+    Key key = newCounter(client);
+    expect("a conflict is retried", List.of(2L, 11L), increment(client, key, () -> client.put(counter(key, 10))));
+    expect("a query is paged", List.of(List.of(4L, 3L), List.of(2L, 1L), List.of(0L)), pages(client));
+    droppedAnswerAppliesOnce();
+  }
+
+  static void expect(String claim, Object expected, Object got) {
+    if (!expected.equals(got)) throw new AssertionError(claim + ": expected " + expected + ", got " + got);
+    System.out.println("ok: " + claim);
+  }
+
+  static Datastore connect(String host) {
+    var options = DatastoreOptions.newBuilder().setProjectId("demo").setHost(host);
+    return options.setCredentials(NoCredentials.getInstance()).build().getService();
+  }
+
+  static Entity counter(Key key, long n) {
+    return Entity.newBuilder(key).set("n", n).build();
+  }
+
+  static Key newCounter(Datastore client) {
+    return client.put(counter(Key.newBuilder("demo", "Counter", UUID.randomUUID().toString()).build(), 0)).getKey();
+  }
+
+  /** The number of times that the client ran the transaction, and the final count. */
+  static List<Long> increment(Datastore client, Key key, Runnable duringFirstRun) {
+    var runs = new AtomicLong();
+    client.runInTransaction(transaction -> {
+      long n = transaction.get(key).getLong("n");
+      if (runs.incrementAndGet() == 1) duringFirstRun.run();
+      return transaction.put(counter(key, n + 1));
+    });
+    return List.of(runs.get(), client.get(key).getLong("n"));
+  }
+
+  static List<List<Long>> pages(Datastore client) {
+    Key parent = newCounter(client);
+    for (long n = 0; n < 5; n++) {
+      client.put(counter(client.allocateId(IncompleteKey.newBuilder(parent, "Item").build()), n));
+    }
+    var query = Query.newEntityQueryBuilder().setKind("Item").setFilter(PropertyFilter.hasAncestor(parent));
+    query.setOrderBy(OrderBy.desc("n")).setLimit(2);
+    List<List<Long>> pages = new ArrayList<>();
+    while (pages.size() < 3) {
+      List<Long> page = new ArrayList<>();
+      QueryResults<Entity> results = client.run(query.build());
+      results.forEachRemaining(item -> page.add(item.getLong("n")));
+      pages.add(page);
+      query.setStartCursor(results.getCursorAfter());
+    }
+    return pages;
+  }
+
+  /** A proxy passes one commit on, and then says UNAVAILABLE as a load balancer that lost the answer would. */
+  static void droppedAnswerAppliesOnce() throws IOException {
+    var armed = new AtomicBoolean();
+    var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    proxy.createContext("/", exchange -> relay(exchange, armed));
+    proxy.start();
+    try {
+      Datastore client = connect("http://127.0.0.1:" + proxy.getAddress().getPort());
+      List<Long> outcome = increment(client, newCounter(client), () -> armed.set(true));
+      expect("an answer was dropped", false, armed.get());
+      expect("a commit whose answer was dropped applies once", List.of(1L, 1L), outcome);
+    } finally {
+      proxy.stop(0);
+    }
+  }
+
+  static void relay(HttpExchange exchange, AtomicBoolean armed) throws IOException {
+    String path = exchange.getRequestURI().getRawPath();
+    var body = HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
+    var request = HttpRequest.newBuilder(URI.create(NODE + path)).header("Content-Type", PROTOBUF).POST(body);
+    var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+    boolean drop = path.endsWith(":commit") && answer.statusCode() == 200 && armed.getAndSet(false);
+    var unavailable = com.google.rpc.Status.newBuilder().setCode(com.google.rpc.Code.UNAVAILABLE_VALUE).build();
+    exchange.getResponseHeaders().set("Content-Type", PROTOBUF);
+    exchange.sendResponseHeaders(drop ? 503 : answer.statusCode(), 0);
+    exchange.getResponseBody().write(drop ? unavailable.toByteArray() : answer.body());
+    exchange.close();
+  }
+}

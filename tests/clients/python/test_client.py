@@ -1,0 +1,100 @@
+"""Google's unmodified Python client against a running demo."""
+
+import json
+import os
+import uuid
+from pathlib import Path
+
+import pytest
+from google.api_core import exceptions
+from google.cloud import datastore
+from google.cloud.datastore.query import PropertyFilter
+
+
+def connect(endpoint):
+    os.environ["DATASTORE_EMULATOR_HOST"] = endpoint
+    return datastore.Client(project="demo")
+
+
+@pytest.fixture(scope="module")
+def regions():
+    nodes = json.loads(Path(os.environ["QUORATE_DEMO"], "cluster.json").read_text())["nodes"]
+    return list({node["region"]: connect(node["endpoint"]) for node in nodes}.values())
+
+
+@pytest.fixture
+def client(regions):
+    return regions[0]
+
+
+@pytest.fixture
+def user(client):
+    return client.key("User", uuid.uuid4().hex)
+
+
+def entity(key, **properties):
+    made = datastore.Entity(key, exclude_from_indexes=["body"])
+    made.update(properties)
+    return made
+
+
+def test_a_write_is_read_at_once_in_every_other_region(regions, user):
+    assert len(regions) == 5
+    for number, writer in enumerate(regions):
+        writer.put(entity(user, unread=number))
+        assert [reader.get(user)["unread"] for reader in regions if reader is not writer] == [number] * 4
+
+
+def test_a_transaction_writes_all_or_nothing(client, user):
+    with client.transaction():
+        assert client.get(user) is None
+        message = entity(client.key("Message", parent=user), subject="Hello")
+        client.put_multi([entity(user, unread=1), message])
+    with pytest.raises(KeyError), client.transaction():
+        client.delete_multi([user, message.key])
+        raise KeyError
+    assert client.get(user)["unread"] == 1
+    assert client.get(message.key)["subject"] == "Hello"
+
+
+def test_a_conflict_aborts_and_the_retry_commits(regions, client, user):
+    def increment(meanwhile):
+        with client.transaction(begin_later=True):
+            unread = client.get(user)["unread"]
+            meanwhile()
+            client.put(entity(user, unread=unread + 1))
+
+    client.put(entity(user, unread=0))
+    with pytest.raises(exceptions.Aborted):
+        increment(lambda: regions[1].put(entity(user, unread=10)))
+    increment(lambda: None)
+    assert client.get(user)["unread"] == 11
+
+
+def test_a_query_is_paged_by_cursors(client, user):
+    messages = [entity(client.key("Message", n, parent=user), folder=n % 2, time=n) for n in range(1, 21)]
+    client.put_multi(messages)
+    query = client.query(kind="Message", ancestor=user, order=["-time"])
+    query.add_filter(filter=PropertyFilter("folder", "=", 1))
+    pages, cursor = [], None
+    for _ in range(3):
+        results = query.fetch(limit=4, start_cursor=cursor)
+        pages.append([message["time"] for message in results])
+        cursor = results.next_page_token
+    assert pages == [[19, 17, 15, 13], [11, 9, 7, 5], [3, 1]]
+
+
+@pytest.mark.parametrize("one_group", [True, False])
+def test_more_than_the_client_takes_in_one_reply_comes_in_several(client, user, one_group):
+    parent = user if one_group else None
+    bodies = [entity(client.key("Body", uuid.uuid4().hex, parent=parent), body=b"x" * 10**6) for _ in range(6)]
+    client.put_multi(bodies)
+    assert len(client.get_multi([body.key for body in bodies])) == 6
+
+
+def test_what_is_missing_says_what_to_do_instead(client, user):
+    with pytest.raises(exceptions.MethodNotImplemented, match="ancestor"):
+        list(client.query(kind="User").fetch())
+    with pytest.raises(exceptions.MethodNotImplemented, match="common ancestor"), client.transaction():
+        client.put_multi([entity(user), entity(client.key("User", "another"))])
+    assert client.get(user) is None
