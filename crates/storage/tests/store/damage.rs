@@ -1,0 +1,92 @@
+//! Damage is reported as such, and never turns into a wrong answer.
+
+use std::fs;
+use std::path::Path;
+
+use quorate_protocol::{Disk, Saved, Seq, Slot};
+use quorate_storage::{Checksum, Error, Reach, Result, Store, set_aside};
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
+
+const USERS: i64 = 40;
+
+/// Half of the users are in tables and blob files, and half only in the write-ahead log.
+fn filled() -> (TempDir, Vec<Checksum>) {
+    let mut disk = Fixture::new();
+    for user in 1..=USERS {
+        disk.apply(user, delivery(user, 1, 10));
+        disk.apply(user, delivery(user, 2, 3000));
+        if user == USERS / 2 {
+            disk = disk.reopen();
+        }
+    }
+    disk.write(9, Vec::new());
+    let checksums = (1..=USERS).map(|user| disk.checksum(user)).collect();
+    (disk.close(), checksums)
+}
+
+fn read_all(dir: &Path) -> Result<(Saved, Vec<Checksum>)> {
+    let (store, saved) = Store::open(dir, &OPTIONS)?;
+    let checksums = (1..=USERS).map(|user| store.view(group(user), Reach::Sweep)?.checksum());
+    Ok((saved, checksums.collect::<Result<_>>()?))
+}
+
+fn flip(file: &Path, fraction: f64) {
+    let mut bytes = fs::read(file).unwrap();
+    let at = (bytes.len() as f64 * fraction) as usize;
+    bytes[at] ^= 0x10;
+    fs::write(file, bytes).unwrap();
+}
+
+/// A torn log is what a crash leaves, too. Then the stamp is old, and the freshness counter notices.
+#[test]
+fn a_flipped_byte_is_damage_or_an_older_stamp_or_harmless() {
+    for extension in ["log", "sst", "blob"] {
+        let mut noticed = 0;
+        for trial in 0..6 {
+            let (dir, checksums) = filled();
+            files(dir.path(), extension).iter().for_each(|file| flip(file, f64::from(trial) / 6.0 + 0.01));
+            match read_all(dir.path()) {
+                Err(Error::Damaged(_)) => noticed += 1,
+                Err(other) => panic!("{extension}: {other}"),
+                Ok((saved, found)) => assert!(found == checksums || saved.stamp.seq < Seq(9), "{extension}"),
+            }
+        }
+        assert!(noticed > 0, "no flip in a .{extension} file was noticed");
+    }
+}
+
+#[test]
+fn a_missing_file_is_damage() {
+    for kind in ["log", "sst", "blob", "CURRENT"] {
+        let (dir, _) = filled();
+        let file = files(dir.path(), kind).pop().unwrap_or_else(|| dir.path().join("state").join(kind));
+        fs::remove_file(file).unwrap();
+        let read = read_all(dir.path());
+        assert!(matches!(read, Err(Error::Damaged(_))), "{kind}: {:?}", read.map(|(saved, _)| saved));
+    }
+}
+
+#[test]
+fn damage_that_a_read_found_is_remembered_until_the_store_is_set_aside() {
+    let (dir, _) = filled();
+    flip(&files(dir.path(), "blob")[0], 0.5);
+    drop(Store::open(dir.path(), &OPTIONS).unwrap());
+    assert!(matches!(read_all(dir.path()), Err(Error::Damaged(_))));
+    assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
+
+    set_aside(dir.path()).unwrap();
+    assert_eq!(Fixture::open(dir).checksum(1).applied, Slot(0));
+}
+
+#[test]
+fn a_ruined_log_of_entries_costs_only_those_entries() {
+    let (dir, checksums) = filled();
+    for file in fs::read_dir(dir.path().join("log")).unwrap() {
+        fs::write(file.unwrap().path(), "garbage").unwrap();
+    }
+    let disk = Fixture::open(dir);
+    assert_eq!(disk.store.entry(group(1), Slot(1)).unwrap(), None);
+    assert_eq!(disk.checksum(1), checksums[0]);
+}

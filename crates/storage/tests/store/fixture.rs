@@ -1,0 +1,118 @@
+//! A store in a temporary folder, and mailboxes to put in it.
+
+use std::path::{Path, PathBuf};
+
+use prost::Message;
+use quorate_entity::pb::key::{PathElement, path_element::IdType};
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Commit, Mutation, Observed, Read, Scope, pb};
+use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Record, Saved, Seq, Slot, Stamp, TxnId};
+use quorate_storage::{Checksum, Options, Reach, Result, Store, View};
+use tempfile::TempDir;
+
+pub const OPTIONS: Options = Options { shards: 4, cache_bytes: 16 << 20 };
+
+pub struct Fixture {
+    pub store: Store,
+    pub saved: Saved,
+    dir: TempDir,
+}
+
+impl Fixture {
+    pub fn new() -> Fixture {
+        Fixture::open(TempDir::new().unwrap())
+    }
+
+    pub fn open(dir: TempDir) -> Fixture {
+        let (store, saved) = Store::open(dir.path(), &OPTIONS).unwrap();
+        Fixture { store, saved, dir }
+    }
+
+    pub fn close(self) -> TempDir {
+        self.dir
+    }
+
+    pub fn reopen(self) -> Fixture {
+        Fixture::open(self.close())
+    }
+
+    pub fn write(&self, seq: u64, records: Vec<Record>) {
+        let stamp = Stamp { seq: Seq(seq), ..Stamp::default() };
+        self.store.write(&[Batch { records, stamp }]).unwrap();
+    }
+
+    pub fn apply(&self, user: i64, entry: Entry) {
+        let head = self.store.load(group(user)).unwrap().head;
+        self.store.apply(group(user), &[entry], Head { applied: head.applied.next(), ..head }).unwrap();
+    }
+
+    pub fn view(&self, user: i64) -> View {
+        self.store.view(group(user), Reach::Disk).unwrap()
+    }
+
+    pub fn checksum(&self, user: i64) -> Checksum {
+        self.view(user).checksum().unwrap()
+    }
+}
+
+fn scope() -> Scope<'static> {
+    Scope::new("p", "").unwrap()
+}
+
+fn key(user: i64, message: Option<i64>) -> pb::Key {
+    let element = |kind: &str, id| PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) };
+    let path = [Some(element("User", user)), message.map(|id| element("Message", id))];
+    let partition_id = Some(pb::PartitionId { project_id: "p".into(), ..Default::default() });
+    pb::Key { partition_id, path: path.into_iter().flatten().collect() }
+}
+
+pub fn group(user: i64) -> GroupId {
+    quorate_entity::group_of(&key(user, None)).unwrap()
+}
+
+/// An entry that stores one message, of `size` bytes that do not compress.
+pub fn delivery(user: i64, message: i64, size: usize) -> Entry {
+    let mut body = vec![0; size];
+    fastrand::fill(&mut body);
+    let value = |value, exclude_from_indexes| pb::Value { value_type: Some(value), exclude_from_indexes, meaning: 0 };
+    let properties = [
+        ("body".into(), value(ValueType::BlobValue(body.into()), true)),
+        ("folder".into(), value(ValueType::StringValue("inbox".into()), false)),
+        ("time".into(), value(ValueType::IntegerValue(message), false)),
+    ];
+    let entity = pb::Entity { key: Some(key(user, Some(message))), properties: properties.into() };
+    let mutation = pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+    let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
+    let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, Observed::default(), mutations);
+    Entry { txns: [commit.into_txn()].into(), readers: None }
+}
+
+pub fn has_message(view: &View, user: i64, message: i64) -> Result<bool> {
+    let (_, read) = Read::lookups(scope(), vec![key(user, Some(message))], None).unwrap().remove(0);
+    let reply = quorate_entity::read(view, view.head().applied, &read)?;
+    Ok(!pb::LookupResponse::decode(reply.body).unwrap().found.is_empty())
+}
+
+pub fn head(applied: u64) -> Head {
+    Head { applied: Slot(applied), ..Head::default() }
+}
+
+/// The files of `state/` that have this extension and are not empty.
+pub fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
+    let all = std::fs::read_dir(dir.join("state")).unwrap().map(|file| file.unwrap().path());
+    let mut files: Vec<_> = all.filter(|path| path.extension().is_some_and(|it| it == extension)).collect();
+    files.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
+    files.sort();
+    files
+}
+
+/// Waits for background work, for far longer than it can take.
+pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
+    for _ in 0..2400 {
+        if done() {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    panic!("waited two minutes in vain until {what}");
+}

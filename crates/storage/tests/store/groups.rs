@@ -1,0 +1,153 @@
+//! Pledges, votes, heads, rows and the log.
+
+use std::ops::ControlFlow;
+
+use quorate_protocol::{
+    Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot, Stored, Vote,
+};
+use quorate_storage::{Error, Logged, Options, Reach, Store};
+
+use crate::fixture::{Fixture, OPTIONS, delivery, eventually, group, has_message, head};
+
+fn vote(slot: u64) -> Vote {
+    Vote { slot: Slot(slot), ballot: Ballot::default(), entry: Entry::default() }
+}
+
+fn pledge(highest: u64) -> Pledge {
+    Pledge { highest: Slot(highest), ..Pledge::default() }
+}
+
+fn scan(store: &Store, (first, last): (GroupId, GroupId), limit: usize) -> Vec<(GroupId, Pledge, Head)> {
+    let mut found = Vec::new();
+    let mut visit = |group, pledge, head| {
+        found.push((group, pledge, head));
+        if found.len() == limit { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    };
+    store.scan(first, last, &mut visit).unwrap();
+    found
+}
+
+#[test]
+fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
+    let (disk, ada) = (Fixture::new(), group(1));
+    let seat = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 1 }));
+    let mut records = vec![Record::Pledge(ada, pledge(4)), Record::Seat(Shard(3), seat.clone())];
+    records.extend((1..=4).map(|slot| Record::Vote(ada, vote(slot))));
+    records.extend([Record::Vote(group(2), vote(1)), Record::Unvote(ada, Slot(1))]);
+    disk.write(7, records);
+    disk.store.apply(ada, &[Entry::default(), Entry::default()], head(2)).unwrap();
+    disk.apply(2, Entry::default());
+    disk.store.set_local("map", b"here").unwrap();
+
+    let disk = disk.reopen();
+    assert_eq!(disk.saved.stamp.seq, Seq(7));
+    assert_eq!(disk.saved.seats, [(Shard(3), seat)]);
+    assert_eq!(disk.saved.unsettled, [(ada, Slot(4))]);
+    let stored = Stored { pledge: pledge(4), head: head(2), votes: vec![vote(3), vote(4)] };
+    assert_eq!(disk.store.load(ada).unwrap(), stored);
+    assert_eq!(disk.store.local("map").unwrap().unwrap(), b"here");
+}
+
+#[test]
+fn a_scan_pairs_pledges_with_heads_and_stops_when_told() {
+    let disk = Fixture::new();
+    let mut expected = Vec::new();
+    for (byte, highest, applied) in [(0, 1, 0), (1, 0, 1), (2, 2, 1), (3, 3, 0), (4, 4, 0), (255, 5, 0)] {
+        let group = GroupId([byte; 16]);
+        if highest > 0 {
+            disk.write(1, vec![Record::Pledge(group, pledge(highest))]);
+        }
+        if applied > 0 {
+            disk.store.apply(group, &[Entry::default()], head(1)).unwrap();
+        }
+        expected.push((group, pledge(highest), head(applied)));
+    }
+    for limit in 1..=expected.len() {
+        assert_eq!(scan(&disk.store, Shard(0).bounds(1), limit), expected[..limit]);
+    }
+    assert_eq!(scan(&disk.store, (expected[1].0, expected[3].0), usize::MAX), expected[1..=3]);
+}
+
+#[test]
+fn a_view_keeps_its_moment_and_the_log_keeps_the_entries() {
+    let disk = Fixture::new();
+    let entries = [delivery(1, 1, 10), delivery(1, 2, 5000)];
+    disk.apply(1, entries[0].clone());
+    let before = disk.view(1);
+    disk.apply(1, entries[1].clone());
+    disk.apply(2, delivery(2, 1, 10));
+
+    assert_eq!((before.head(), has_message(&before, 1, 2)), (head(1), Ok(false)));
+    assert_eq!(has_message(&disk.view(1), 1, 2), Ok(true));
+    assert_eq!(disk.store.entry(group(1), Slot(2)).unwrap().as_ref(), Some(&entries[1]));
+    assert_eq!(disk.store.entry(group(1), Slot(3)).unwrap(), None);
+    let logged = [2, 1].map(|slot| Logged { slot: Slot(slot), entry: entries[slot as usize - 1].clone() });
+    assert_eq!(disk.store.logged(group(1), Slot(9), 9), logged);
+}
+
+#[test]
+fn checksums_depend_on_the_entries_and_not_on_how_they_were_batched() {
+    let [one_by_one, together, other] = [(); 3].map(|()| Fixture::new());
+    let entries = [delivery(1, 1, 10), delivery(1, 2, 10)];
+    entries.iter().for_each(|entry| one_by_one.apply(1, entry.clone()));
+    together.store.apply(group(1), &entries, head(2)).unwrap();
+    other.store.apply(group(1), &[delivery(1, 1, 10), entries[1].clone()], head(2)).unwrap();
+
+    assert_eq!(one_by_one.checksum(1), together.checksum(1));
+    assert_ne!(other.checksum(1).log, together.checksum(1).log);
+    assert_ne!(other.checksum(1).rows, together.checksum(1).rows);
+}
+
+#[test]
+fn entries_that_skip_a_slot_are_refused() {
+    let disk = Fixture::new();
+    assert!(matches!(disk.store.apply(group(1), &[Entry::default()], head(2)), Err(Error::Refused(_))));
+    assert_eq!(disk.store.load(group(1)).unwrap(), Stored::default());
+}
+
+#[test]
+fn a_read_from_memory_is_right_or_says_that_it_would_block() {
+    let disk = Fixture::new();
+    (1..=300).for_each(|user| disk.apply(user, delivery(user, 1, user as usize * 10)));
+    let disk = disk.reopen();
+    let read = |user, reach| has_message(&disk.store.view(group(user), reach)?, user, 1);
+    let mut cold = 0;
+    for user in 1..=300 {
+        match read(user, Reach::Memory) {
+            Err(Error::WouldBlock) => cold += 1,
+            warm => assert_eq!(warm, Ok(true)),
+        }
+        assert_eq!((read(user, Reach::Disk), read(user, Reach::Memory)), (Ok(true), Ok(true)));
+    }
+    assert!(cold > 0);
+}
+
+#[test]
+fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
+    let disk = Fixture::new();
+    let shard = group(1).shard(OPTIONS.shards);
+    let (inside, outside): (Vec<_>, Vec<_>) = (1..=200).partition(|&user| group(user).shard(OPTIONS.shards) == shard);
+    inside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 200_000)));
+    outside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 2000)));
+    disk.write(1, vec![Record::Pledge(group(1), pledge(2)), Record::Vote(group(1), vote(2))]);
+    let disk = disk.reopen();
+    let before = disk.store.sizes().tables;
+
+    disk.write(2, vec![Record::Forget(shard)]);
+    assert_eq!(scan(&disk.store, shard.bounds(OPTIONS.shards), usize::MAX), []);
+    disk.apply(1, delivery(1, 2, 10));
+    eventually("the space is free", || disk.store.sizes().tables < before / 3);
+
+    let disk = disk.reopen();
+    assert_eq!(disk.saved.unsettled, []);
+    assert_eq!([1, 2].map(|message| has_message(&disk.view(1), 1, message)), [Ok(false), Ok(true)]);
+    assert!(outside.iter().all(|&user| has_message(&disk.view(user), user, 1) == Ok(true)));
+}
+
+#[test]
+fn another_number_of_shards_is_refused_and_is_not_damage() {
+    let dir = Fixture::new().close();
+    let opened = Store::open(dir.path(), &Options { shards: 5, ..OPTIONS });
+    assert!(matches!(opened, Err(Error::Incompatible(_))));
+    Fixture::open(dir);
+}

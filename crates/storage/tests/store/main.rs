@@ -1,0 +1,7 @@
+//! The store against its contract, on a real disk.
+
+mod damage;
+mod fixture;
+mod groups;
+mod indexes;
+mod transfer;

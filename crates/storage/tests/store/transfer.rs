@@ -1,0 +1,99 @@
+//! State transfer.
+
+use bytes::Bytes;
+use quorate_protocol::{Disk, Page, Record};
+use quorate_storage::Error;
+
+use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message};
+
+/// A store whose user 1 has these messages.
+fn holding(messages: impl Iterator<Item = i64>, size: usize) -> Fixture {
+    let disk = Fixture::new();
+    messages.for_each(|message| disk.apply(1, delivery(1, message, size)));
+    disk
+}
+
+fn pages(source: &Fixture) -> Vec<Page> {
+    let export = |from: Option<&Bytes>| source.store.export(group(1), from).unwrap().unwrap();
+    std::iter::successors(Some(export(None)), |page| page.next.as_ref().map(|next| export(Some(next)))).collect()
+}
+
+fn install(target: &Fixture, pages: &[Page]) {
+    pages.iter().for_each(|page| target.store.install(group(1), page).unwrap());
+}
+
+#[test]
+fn a_small_group_replaces_whatever_was_there() {
+    for old_messages in [0, 1, 11_000] {
+        let source = holding(1..=2, 10);
+        let entries = vec![Default::default(); 11_000];
+        source.store.apply(group(1), &entries, crate::fixture::head(11_002)).unwrap();
+        let target = holding(100..100 + old_messages, 10);
+        let pages = pages(&source);
+        assert_eq!(pages.len(), 1);
+        install(&target, &pages);
+        assert_eq!(target.checksum(1), source.checksum(1));
+    }
+}
+
+#[test]
+fn a_large_group_shows_one_moment_and_appears_all_at_once() {
+    let (source, target) = (holding(1..=8, 500_000), holding(100..=101, 10));
+    let (wanted, old) = (source.checksum(1), target.checksum(1));
+    let reader = target.view(1);
+    let mut from = None;
+    for written_meanwhile in 50.. {
+        assert_eq!(target.checksum(1), old);
+        let page = source.store.export(group(1), from.as_ref()).unwrap().unwrap();
+        source.apply(1, delivery(1, written_meanwhile, 10));
+        target.store.install(group(1), &page).unwrap();
+        from = page.next;
+        if from.is_none() {
+            break;
+        }
+    }
+    assert_eq!(target.checksum(1), wanted);
+    assert_eq!(reader.checksum().unwrap(), old);
+
+    drop(reader);
+    install(&target, &pages(&source));
+    assert_eq!(target.reopen().checksum(1), source.checksum(1));
+}
+
+#[test]
+fn an_abandoned_transfer_leaves_nothing_behind() {
+    let (abandoned, source) = (holding(1..=6, 500_000), holding(11..=16, 500_000));
+    for restart in [false, true] {
+        let target = Fixture::new();
+        install(&target, &pages(&abandoned)[..2]);
+        let target = if restart { target.reopen() } else { target };
+        install(&target, &pages(&source));
+        assert_eq!(has_message(&target.view(1), 1, 1), Ok(false));
+        assert_eq!(target.checksum(1), source.checksum(1));
+    }
+}
+
+#[test]
+fn a_page_that_would_leave_a_hole_or_go_back_in_time_is_refused() {
+    let pages = pages(&holding(1..=6, 500_000));
+    let refused = |target: &Fixture, page| matches!(target.store.install(group(1), page), Err(Error::Refused(_)));
+    let target = Fixture::new();
+    install(&target, &pages[..1]);
+    assert!(refused(&target, &pages[2]));
+    target.write(1, vec![Record::Forget(group(1).shard(OPTIONS.shards))]);
+    assert!(refused(&target, &pages[1]));
+
+    let ahead = holding(1..=7, 10);
+    let (last, others) = pages.split_last().unwrap();
+    install(&ahead, others);
+    assert!(refused(&ahead, last));
+}
+
+#[test]
+fn a_bookmark_that_is_garbage_or_expired_gets_no_page() {
+    let source = holding(1..=4, 500_000);
+    let next = source.store.export(group(1), None).unwrap().unwrap().next;
+    assert_eq!(source.store.export(group(2), next.as_ref()).unwrap(), None);
+    assert_eq!(source.store.export(group(1), Some(&Bytes::from_static(b"\xff\x01?"))).unwrap(), None);
+    assert_eq!(source.reopen().store.export(group(1), next.as_ref()).unwrap(), None);
+}
