@@ -1,6 +1,7 @@
 //! The `state/` database, with the few operations that everything else is made of.
 
 use std::ops::{ControlFlow, Range};
+use std::sync::OnceLock;
 
 use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::GroupId;
@@ -45,11 +46,14 @@ pub(crate) struct Engine {
     folder: Folder,
     /// Whoever changes a group's rows or state holds its stripe.
     stripes: Box<[Mutex<()>]>,
+    /// Damage, or a failed sync: after one, the kernel may drop the pages and let the next succeed.
+    fatal: OnceLock<Error>,
 }
 
 impl Engine {
     pub fn new(db: DB, folder: Folder, shards: u16) -> Engine {
-        Engine { db, shards, folder, stripes: (0..STRIPES).map(|_| Mutex::new(())).collect() }
+        let stripes = (0..STRIPES).map(|_| Mutex::new(())).collect();
+        Engine { db, shards, folder, stripes, fatal: OnceLock::new() }
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -67,7 +71,9 @@ impl Engine {
     /// Every failure passes through here, so that damage is remembered whoever finds it.
     pub fn failed(&self, error: impl Into<Error>) -> Error {
         let error = error.into();
-        if let Error::Damaged(why) = &error {
+        if let Error::Damaged(why) = &error
+            && self.fatal.set(error.clone()).is_ok()
+        {
             self.folder.condemn(why);
         }
         error
@@ -80,7 +86,10 @@ impl Engine {
 
     /// Makes all earlier commits durable. Later ones do not wait for it.
     pub fn sync(&self) -> Result<()> {
-        self.db.flush_wal(true).map_err(|error| self.failed(error))
+        if let Err(error) = self.db.flush_wal(true) {
+            let _ = self.fatal.set(self.failed(error));
+        }
+        self.fatal.get().cloned().map_or(Ok(()), Err)
     }
 
     pub fn put(&self, batch: &mut WriteBatch, family: Family, key: &[u8], value: &impl Serialize) {

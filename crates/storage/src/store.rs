@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use quorate_entity::{Catalog, Index};
@@ -22,8 +22,6 @@ pub struct Store {
     _background: Background,
     parts: Arc<Parts>,
     cache: Cache,
-    /// After a failed fsync the kernel may drop the pages and let the next one succeed.
-    first_failure: OnceLock<Error>,
 }
 
 impl Store {
@@ -41,29 +39,18 @@ impl Store {
             forgotten: Default::default(),
         });
         let _background = Background::start(&parts)?;
-        Ok((Store { _background, parts, cache: tuning.cache, first_failure: OnceLock::new() }, saved))
+        Ok((Store { _background, parts, cache: tuning.cache }, saved))
     }
 
     /// Writes the batches atomically, and makes them and all that was visible before them durable.
-    /// Once this has failed, it always fails.
+    /// Once a sync has failed, or any read has found damage, this always fails.
     pub fn write(&self, batches: &[Batch]) -> Result<()> {
         let Parts { engine, transfers, forgotten, .. } = &*self.parts;
-        self.durably(|| {
-            for shard in write::commit(engine, batches)? {
-                transfers.forget(|group| group.shard(engine.shards) == shard);
-                forgotten.lock().insert(shard);
-            }
-            Ok(())
-        })
-    }
-
-    fn durably(&self, commit: impl FnOnce() -> Result<()>) -> Result<()> {
-        if self.first_failure.get().is_none()
-            && let Err(error) = commit().and_then(|()| self.parts.engine.sync())
-        {
-            let _ = self.first_failure.set(error);
+        for shard in write::commit(engine, batches)? {
+            transfers.forget(|group| group.shard(engine.shards) == shard);
+            forgotten.lock().insert(shard);
         }
-        self.first_failure.get().cloned().map_or(Ok(()), Err)
+        engine.sync()
     }
 
     pub fn view(&self, group: GroupId, reach: Reach) -> Result<View> {
@@ -109,7 +96,8 @@ impl Store {
         let engine = &self.parts.engine;
         let mut batch = WriteBatch::default();
         batch.put_cf(engine.family(Family::Meta), layout::local_key(name), value);
-        self.durably(|| engine.commit(batch))
+        engine.commit(batch)?;
+        engine.sync()
     }
 
     pub fn sizes(&self) -> Sizes {

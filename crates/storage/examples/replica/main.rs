@@ -1,0 +1,222 @@
+//! Measures what one replica's storage costs under `mail`, with no network and no protocol: CPU,
+//! the latency of a synced vote and of reads, write amplification, space, and the time to restart.
+
+mod mail;
+
+use std::ops::ControlFlow;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use cpu_time::{ProcessTime, ThreadTime};
+use mail::Mailbox;
+use quorate_entity::Catalog;
+use quorate_protocol::{Batch, Disk, GroupId, Head, Pledge, Record, Shard, Stamp, Vote};
+use quorate_storage::{Options, Reach, Store};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Votes arrive in bunches this far apart, and are applied this many bunches later.
+const TICK: Duration = Duration::from_millis(4);
+const TICKS_TO_CHOOSE: usize = 16;
+
+#[derive(Parser)]
+struct Args {
+    /// A folder to create, and to delete at the end.
+    dir: PathBuf,
+    #[arg(long, default_value_t = 500_000)]
+    users: usize,
+    /// Writes a second.
+    #[arg(long, default_value_t = 8000)]
+    rate: usize,
+    /// Reads a second.
+    #[arg(long, default_value_t = 12_000)]
+    reads: usize,
+    #[arg(long, default_value_t = 30)]
+    seconds: u64,
+    /// How many times to run for that long. Each gets a line.
+    #[arg(long, default_value_t = 1)]
+    rounds: usize,
+    /// The share of writes that deliver a message.
+    #[arg(long, default_value_t = 0.3)]
+    deliveries: f64,
+    /// Delete a mailbox's oldest message once it has more than this many.
+    #[arg(long, default_value_t = usize::MAX)]
+    keep: usize,
+    /// Pick users evenly instead of with skew.
+    #[arg(long)]
+    uniform: bool,
+    /// How much faster than the real clock the transactions' stamps run, so that outcomes expire.
+    #[arg(long, default_value_t = 1)]
+    hasten: u64,
+    #[arg(long, default_value_t = 256)]
+    cache_mib: usize,
+}
+
+impl Args {
+    fn pick(&self) -> usize {
+        if self.uniform { fastrand::usize(..self.users) } else { mail::skewed(self.users) }
+    }
+
+    /// Calls `tick` at the pace of [`TICK`] for one round. Returns the CPU time that this thread used.
+    fn paced(&self, mut tick: impl FnMut() -> Result<()>) -> Result<Duration> {
+        let (began, cpu) = (Instant::now(), ThreadTime::now());
+        for count in 0..self.seconds as u32 * per_second() as u32 {
+            thread::sleep((TICK * count).saturating_sub(began.elapsed()));
+            tick()?;
+        }
+        Ok(cpu.elapsed())
+    }
+}
+
+fn per_second() -> usize {
+    1000 / TICK.as_millis() as usize
+}
+
+type Bunch = Vec<(GroupId, Vote)>;
+
+fn main() -> Result<()> {
+    let args = Args::parse();
+    fs::create_dir(&args.dir).context("the folder must not exist yet")?;
+    let options = Options { shards: 256, cache_bytes: args.cache_mib << 20 };
+    let (store, _) = Store::open(&args.dir, &options)?;
+    store.set_catalog(Catalog::from_yaml(mail::INDEX)?)?;
+    let mut mailboxes = vec![Mailbox::default(); args.users];
+    for (user, mailbox) in mailboxes.iter_mut().enumerate() {
+        let entry = mailbox.write(user, true, 0, args.keep, 1);
+        store.apply(mail::group(user), &[entry], Head { applied: mailbox.slot, ..Head::default() })?;
+    }
+    let began = Instant::now();
+    for _ in 0..args.rounds {
+        round(&args, &store, &mut mailboxes, began)?;
+    }
+    drop(store);
+    restart(&args, &options)?;
+    Ok(fs::remove_dir_all(&args.dir)?)
+}
+
+fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) -> Result<()> {
+    let (cpu, written, wall) = (ProcessTime::now(), bytes_written()?, Instant::now());
+    let (to_vote, votes) = mpsc::sync_channel(256);
+    let (mut payload, mut read_times) = (0, Vec::new());
+    let (making, reading, syncs) = thread::scope(|scope| -> Result<_> {
+        let replica = scope.spawn(move || replicate(store, &votes));
+        let reader = scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
+        let making = args.paced(|| {
+            let now = 2 + began.elapsed().as_micros() as u64 * args.hasten;
+            let bunch: Bunch = (0..args.rate / per_second()).map(|_| propose(args, mailboxes, now)).collect();
+            payload += bunch.iter().map(|(_, vote)| vote.entry.size()).sum::<usize>();
+            Ok(to_vote.send(bunch)?)
+        });
+        drop(to_vote);
+        let syncs = replica.join().expect("no panic")?;
+        Ok((making?, reader.join().expect("no panic")?, syncs))
+    })?;
+    let writes = (args.rate as u64 * args.seconds) as f64;
+    println!(
+        "{:.0} writes/s | CPU us: write {:.1}, read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {}, log {}",
+        writes / wall.elapsed().as_secs_f64(),
+        (cpu.elapsed() - making - reading).as_secs_f64() * 1e6 / writes,
+        reading.as_secs_f64() * 1e6 / read_times.len().max(1) as f64,
+        percentiles(syncs),
+        percentiles(read_times),
+        (bytes_written()? - written) as f64 / payload as f64,
+        mailboxes.iter().map(Mailbox::live_bytes).sum::<usize>() / 1_000_000,
+        files(&args.dir)?.iter().filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum::<u64>() / 1_000_000,
+        store.sizes().log / 1_000_000,
+    );
+    Ok(())
+}
+
+fn propose(args: &Args, mailboxes: &mut [Mailbox], now: u64) -> (GroupId, Vote) {
+    let user = args.pick();
+    let entry = mailboxes[user].write(user, fastrand::f64() < args.deliveries, mail::body_size(), args.keep, now);
+    (mail::group(user), Vote { slot: mailboxes[user].slot, ballot: Default::default(), entry })
+}
+
+/// Loads, votes, and later applies, as a seat does. Returns how long each synced write took.
+fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Vec<Duration>> {
+    let (to_apply, chosen) = mpsc::sync_channel::<Bunch>(256);
+    let (to_unvote, applied) = mpsc::channel();
+    thread::scope(|scope| {
+        let applier = scope.spawn(move || -> Result<()> {
+            for (group, vote) in chosen.into_iter().flatten() {
+                store.apply(group, &[vote.entry], Head { applied: vote.slot, ..Head::default() })?;
+                to_unvote.send(Record::Unvote(group, vote.slot))?;
+            }
+            Ok(())
+        });
+        let (mut syncs, mut undecided) = (Vec::new(), std::collections::VecDeque::new());
+        while let Ok(first) = votes.recv() {
+            let mut records: Vec<_> = applied.try_iter().collect();
+            for bunch in [first].into_iter().chain(votes.try_iter()) {
+                for (group, vote) in &bunch {
+                    let pledge = Pledge { highest: vote.slot, ..store.load(*group)?.pledge };
+                    records.extend([Record::Pledge(*group, pledge), Record::Vote(*group, vote.clone())]);
+                }
+                undecided.push_back(bunch);
+            }
+            let began = Instant::now();
+            store.write(&[Batch { records, stamp: Stamp::default() }])?;
+            syncs.push(began.elapsed());
+            undecided.drain(..undecided.len().saturating_sub(TICKS_TO_CHOOSE)).try_for_each(|it| to_apply.send(it))?;
+        }
+        undecided.into_iter().try_for_each(|bunch| to_apply.send(bunch))?;
+        drop(to_apply);
+        applier.join().expect("no panic").map(|()| syncs)
+    })
+}
+
+fn read(args: &Args, store: &Store, count: usize, times: &mut Vec<Duration>) -> Result<()> {
+    for user in (0..count).map(|_| args.pick()) {
+        let (group, read, began) = (mail::group(user), mail::read(user), Instant::now());
+        let view = store.view(group, Reach::Disk)?;
+        quorate_entity::read(&view, view.head().applied, &read)?;
+        times.push(began.elapsed());
+    }
+    Ok(())
+}
+
+/// Opens the store again, reads with nothing cached, not even by the kernel, and scans all groups.
+fn restart(args: &Args, options: &Options) -> Result<()> {
+    let began = Instant::now();
+    let (store, _) = Store::open(&args.dir, options)?;
+    let opened = began.elapsed();
+    for file in files(&args.dir)?.iter().filter_map(|path| fs::File::open(path).ok()) {
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
+    let mut cold = Vec::new();
+    read(args, &store, 1000, &mut cold)?;
+    let ((first, last), began, mut groups) = (Shard(0).bounds(1), Instant::now(), 0.0);
+    store.scan(first, last, &mut |_, _, _| {
+        groups += 1.0;
+        ControlFlow::Continue(())
+    })?;
+    let rate = groups / began.elapsed().as_secs_f64() / 1e6;
+    println!("opened in {opened:.2?} | cold read ms {} | scanned {rate:.1} million groups/s", percentiles(cold));
+    Ok(())
+}
+
+fn percentiles(mut times: Vec<Duration>) -> String {
+    times.sort();
+    let at = |share: f64| times.get((times.len() as f64 * share) as usize).map_or(0.0, |it| it.as_secs_f64() * 1e3);
+    format!("p50 {:.2} p99 {:.2} p99.9 {:.2}", at(0.5), at(0.99), at(0.999))
+}
+
+/// What this process has passed to `write`, to files or anywhere else.
+fn bytes_written() -> Result<u64> {
+    let counters = fs::read_to_string("/proc/self/io")?;
+    Ok(counters.lines().find_map(|line| line.strip_prefix("wchar: ")).context("no wchar")?.parse()?)
+}
+
+fn files(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for database in fs::read_dir(dir)? {
+        files.extend(fs::read_dir(database?.path())?.filter_map(|file| Some(file.ok()?.path())));
+    }
+    Ok(files)
+}
