@@ -14,11 +14,13 @@ use crate::layout::{self, Family, State};
 use crate::{Error, Result};
 
 const STRIPES: usize = 4096;
+const MOST_ROWS_FROM_MEMORY: usize = 1000;
 
 /// Where a read may look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
-    /// Never blocks: fails with [`Error::WouldBlock`] unless all that it needs is cached.
+    /// Never blocks: fails with [`Error::WouldBlock`] unless all that it needs is cached, and
+    /// its scans are short.
     Memory,
     Disk,
     /// The disk, leaving the cache as it is: for bulk work, which would push out what clients read.
@@ -142,7 +144,10 @@ impl Reader<'_> {
             options.set_snapshot(snapshot);
         }
         match self.reach {
-            Reach::Memory => options.set_read_tier(ReadTier::BlockCache),
+            Reach::Memory => {
+                options.set_read_tier(ReadTier::BlockCache);
+                options.set_max_skippable_internal_keys(MOST_ROWS_FROM_MEMORY as u64);
+            }
             Reach::Disk => {}
             Reach::Sweep => options.fill_cache(false),
         }
@@ -180,7 +185,9 @@ impl Reader<'_> {
         } else {
             cursor.seek(&span.start);
         }
+        let mut allowance = if self.reach == Reach::Memory { MOST_ROWS_FROM_MEMORY } else { usize::MAX };
         while let Some((key, value)) = cursor.item() {
+            allowance = allowance.checked_sub(1).ok_or(Error::WouldBlock)?;
             if visit(key, value).map_err(|error| self.engine.failed(error))?.is_break() {
                 return Ok(());
             }

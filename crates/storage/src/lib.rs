@@ -23,7 +23,6 @@ mod write;
 pub use engine::{Reach, Sizes};
 pub use error::{Error, Result};
 pub use folder::set_aside;
-pub use log::Logged;
 pub use store::Store;
 pub use tuning::Options;
 pub use view::{Checksum, View};

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use quorate_protocol::{Entry, GroupId, Slot};
 use rocksdb::{DB, Direction, IteratorMode, ReadOptions, WriteBatch, WriteOptions};
-use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, GROUP_LEN};
 use crate::{Result, folder};
@@ -16,13 +15,6 @@ use crate::{Result, folder};
 /// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
 pub const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
 const LEAST_BYTES: u64 = 64 << 20;
-
-/// An applied entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Logged {
-    pub slot: Slot,
-    pub entry: Entry,
-}
 
 pub(crate) struct Log(DB);
 
@@ -54,20 +46,16 @@ impl Log {
         postcard::from_bytes(&value).ok()
     }
 
-    /// Up to `limit` of the entries that are kept, from `last` downwards.
-    pub fn newest(&self, group: GroupId, last: Slot, limit: usize) -> Vec<Logged> {
+    /// The entries that are kept, from `last` downwards.
+    pub fn newest(&self, group: GroupId, last: Slot) -> impl Iterator<Item = (Slot, Entry)> {
         let mut options = ReadOptions::default();
         options.set_iterate_lower_bound(group.0);
         let last = layout::slot_key(group, last);
-        let found = self.0.iterator_opt(IteratorMode::From(&last, Direction::Reverse), options);
-        found
-            .map_while(|item| {
-                let (key, value) = item.ok()?;
-                let slot = Slot(u64::from_be_bytes(layout::field(&key, GROUP_LEN).ok()?));
-                Some(Logged { slot, entry: postcard::from_bytes(&value).ok()? })
-            })
-            .take(limit)
-            .collect()
+        self.0.iterator_opt(IteratorMode::From(&last, Direction::Reverse), options).map_while(|item| {
+            let (key, value) = item.ok()?;
+            let slot = Slot(u64::from_be_bytes(layout::field(&key, GROUP_LEN).ok()?));
+            Some((slot, postcard::from_bytes(&value).ok()?))
+        })
     }
 
     pub fn bytes(&self) -> u64 {

@@ -15,7 +15,7 @@ use crate::indexer::Indexer;
 use crate::layout::{self, Family};
 use crate::log::Log;
 use crate::tuning::Tuning;
-use crate::{Error, Logged, Options, Reach, Result, Sizes, View, apply, groups, open, write};
+use crate::{Error, Options, Reach, Result, Sizes, View, apply, groups, open, write};
 
 /// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
 pub struct Store {
@@ -62,9 +62,9 @@ impl Store {
         groups::load(&self.parts.engine, group, reach)
     }
 
-    /// Up to `limit` of the group's entries that are still logged, from `last` downwards.
-    pub fn logged(&self, group: GroupId, last: Slot, limit: usize) -> Vec<Logged> {
-        self.parts.log.newest(group, last, limit)
+    /// The group's entries that are still logged, from `last` downwards.
+    pub fn logged(&self, group: GroupId, last: Slot) -> impl Iterator<Item = (Slot, Entry)> {
+        self.parts.log.newest(group, last)
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

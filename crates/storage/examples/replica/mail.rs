@@ -32,10 +32,12 @@ impl Mailbox {
         let mut operations = vec![upsert(key(user, &[]), counters, 0)];
         if deliver || self.messages.is_empty() {
             self.messages.push_back((number, body));
-            operations.extend((body > 0).then(|| upsert(key(user, &[("Message", number), ("Body", 1)]), [], body)));
+            operations
+                .extend((body > 0).then(|| upsert(key(user, &[("Message", number), ("Body", 1)]), [], body)));
         }
         let newest = self.messages.back().map_or(number, |&(number, _)| number);
-        let indexed = [("folder", ValueType::StringValue("inbox".into())), ("time", ValueType::IntegerValue(newest))];
+        let indexed =
+            [("folder", ValueType::StringValue("inbox".into())), ("time", ValueType::IntegerValue(newest))];
         operations.push(upsert(key(user, &[("Message", newest)]), indexed, MESSAGE_BYTES - 80));
         if self.messages.len() > keep
             && let Some((oldest, _)) = self.messages.pop_front()
@@ -56,7 +58,11 @@ impl Mailbox {
 /// Log-normal with a median of 2 KB, and one in a thousand large.
 pub fn body_size() -> usize {
     let normal = (0..12).map(|_| fastrand::f64()).sum::<f64>() - 6.0;
-    if fastrand::u32(..1000) == 0 { fastrand::usize(200_000..1_000_000) } else { (2048.0 * (0.8 * normal).exp()) as usize }
+    if fastrand::u32(..1000) == 0 {
+        fastrand::usize(200_000..1_000_000)
+    } else {
+        (2048.0 * (0.8 * normal).exp()) as usize
+    }
 }
 
 /// About Zipf's law with an exponent of 0.9, flattened at the top as the workload's cap does.
@@ -85,7 +91,8 @@ fn newest(user: usize) -> pb::Query {
     use pb::property_filter::Operator::{Equal, HasAncestor};
     let property = |name: &str| Some(pb::PropertyReference { name: name.into() });
     let filter = |name, op: pb::property_filter::Operator, to| {
-        let filter = pb::PropertyFilter { property: property(name), op: op.into(), value: Some(value(to, false)) };
+        let filter =
+            pb::PropertyFilter { property: property(name), op: op.into(), value: Some(value(to, false)) };
         pb::Filter { filter_type: Some(PropertyFilter(filter)) }
     };
     let filters = vec![
@@ -109,7 +116,10 @@ fn scope() -> Scope<'static> {
 
 fn key(user: usize, below: &[(&str, i64)]) -> pb::Key {
     let root = [("User", user as i64 + 1)];
-    let path = root.iter().chain(below).map(|&(kind, id)| PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) });
+    let path = root
+        .iter()
+        .chain(below)
+        .map(|&(kind, id)| PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) });
     let partition = pb::PartitionId { project_id: "mail".into(), ..Default::default() };
     pb::Key { partition_id: Some(partition), path: path.collect() }
 }

@@ -105,7 +105,8 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let (mut payload, mut read_times) = (0, Vec::new());
     let (making, reading, syncs) = thread::scope(|scope| -> Result<_> {
         let replica = scope.spawn(move || replicate(store, &votes));
-        let reader = scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
+        let reader =
+            scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
         let making = args.paced(|| {
             let now = 2 + began.elapsed().as_micros() as u64 * args.hasten;
             let bunch: Bunch = (0..args.rate / per_second()).map(|_| propose(args, mailboxes, now)).collect();
@@ -126,7 +127,8 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         percentiles(read_times),
         (bytes_written()? - written) as f64 / payload as f64,
         mailboxes.iter().map(Mailbox::live_bytes).sum::<usize>() / 1_000_000,
-        files(&args.dir)?.iter().filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum::<u64>() / 1_000_000,
+        files(&args.dir)?.iter().filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum::<u64>()
+            / 1_000_000,
         store.sizes().log / 1_000_000,
     );
     Ok(())
@@ -134,7 +136,8 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
 
 fn propose(args: &Args, mailboxes: &mut [Mailbox], now: u64) -> (GroupId, Vote) {
     let user = args.pick();
-    let entry = mailboxes[user].write(user, fastrand::f64() < args.deliveries, mail::body_size(), args.keep, now);
+    let entry =
+        mailboxes[user].write(user, fastrand::f64() < args.deliveries, mail::body_size(), args.keep, now);
     (mail::group(user), Vote { slot: mailboxes[user].slot, ballot: Default::default(), entry })
 }
 
@@ -163,7 +166,9 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Vec<Duratio
             let began = Instant::now();
             store.write(&[Batch { records, stamp: Stamp::default() }])?;
             syncs.push(began.elapsed());
-            undecided.drain(..undecided.len().saturating_sub(TICKS_TO_CHOOSE)).try_for_each(|it| to_apply.send(it))?;
+            undecided
+                .drain(..undecided.len().saturating_sub(TICKS_TO_CHOOSE))
+                .try_for_each(|it| to_apply.send(it))?;
         }
         undecided.into_iter().try_for_each(|bunch| to_apply.send(bunch))?;
         drop(to_apply);
@@ -197,13 +202,18 @@ fn restart(args: &Args, options: &Options) -> Result<()> {
         ControlFlow::Continue(())
     })?;
     let rate = groups / began.elapsed().as_secs_f64() / 1e6;
-    println!("opened in {opened:.2?} | cold read ms {} | scanned {rate:.1} million groups/s", percentiles(cold));
+    println!(
+        "opened in {opened:.2?} | cold read ms {} | scanned {rate:.1} million groups/s",
+        percentiles(cold)
+    );
     Ok(())
 }
 
 fn percentiles(mut times: Vec<Duration>) -> String {
     times.sort();
-    let at = |share: f64| times.get((times.len() as f64 * share) as usize).map_or(0.0, |it| it.as_secs_f64() * 1e3);
+    let at = |share: f64| {
+        times.get((times.len() as f64 * share) as usize).map_or(0.0, |it| it.as_secs_f64() * 1e3)
+    };
     format!("p50 {:.2} p99 {:.2} p99.9 {:.2}", at(0.5), at(0.99), at(0.999))
 }
 

@@ -74,14 +74,16 @@ pub fn group(user: i64) -> GroupId {
 pub fn delivery(user: i64, message: i64, size: usize) -> Entry {
     let mut body = vec![0; size];
     fastrand::fill(&mut body);
-    let value = |value, exclude_from_indexes| pb::Value { value_type: Some(value), exclude_from_indexes, meaning: 0 };
+    let value =
+        |value, exclude_from_indexes| pb::Value { value_type: Some(value), exclude_from_indexes, meaning: 0 };
     let properties = [
         ("body".into(), value(ValueType::BlobValue(body.into()), true)),
         ("folder".into(), value(ValueType::StringValue("inbox".into()), false)),
         ("time".into(), value(ValueType::IntegerValue(message), false)),
     ];
     let entity = pb::Entity { key: Some(key(user, Some(message))), properties: properties.into() };
-    let mutation = pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+    let mutation =
+        pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
     let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
     let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, Observed::default(), mutations);
     Entry { txns: [commit.into_txn()].into(), readers: None }

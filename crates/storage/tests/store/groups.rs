@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot, Stored, Vote,
+    Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot, Stored,
+    Vote,
 };
-use quorate_storage::{Error, Logged, Options, Reach, Store};
+use quorate_storage::{Error, Options, Reach, Store};
 
 use crate::fixture::{Fixture, OPTIONS, delivery, eventually, group, has_message, head};
 
@@ -81,8 +82,8 @@ fn a_view_keeps_its_moment_and_the_log_keeps_the_entries() {
     assert_eq!(has_message(&disk.view(1), 1, 2), Ok(true));
     assert_eq!(disk.store.entry(group(1), Slot(2)).unwrap().as_ref(), Some(&entries[1]));
     assert_eq!(disk.store.entry(group(1), Slot(3)).unwrap(), None);
-    let logged = [2, 1].map(|slot| Logged { slot: Slot(slot), entry: entries[slot as usize - 1].clone() });
-    assert_eq!(disk.store.logged(group(1), Slot(9), 9), logged);
+    let logged = [2, 1].map(|slot| (Slot(slot), entries[slot as usize - 1].clone()));
+    assert_eq!(disk.store.logged(group(1), Slot(9)).collect::<Vec<_>>(), logged);
 }
 
 #[test]
@@ -126,7 +127,8 @@ fn a_read_from_memory_is_right_or_says_that_it_would_block() {
 fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
     let disk = Fixture::new();
     let shard = group(1).shard(OPTIONS.shards);
-    let (inside, outside): (Vec<_>, Vec<_>) = (1..=200).partition(|&user| group(user).shard(OPTIONS.shards) == shard);
+    let (inside, outside): (Vec<_>, Vec<_>) =
+        (1..=200).partition(|&user| group(user).shard(OPTIONS.shards) == shard);
     inside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 200_000)));
     outside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 2000)));
     disk.write(1, vec![Record::Pledge(group(1), pledge(2)), Record::Vote(group(1), vote(2))]);

@@ -15,7 +15,8 @@ fn holding(messages: impl Iterator<Item = i64>, size: usize) -> Fixture {
 
 fn pages(source: &Fixture) -> Vec<Page> {
     let export = |from: Option<&Bytes>| source.store.export(group(1), from).unwrap().unwrap();
-    std::iter::successors(Some(export(None)), |page| page.next.as_ref().map(|next| export(Some(next)))).collect()
+    std::iter::successors(Some(export(None)), |page| page.next.as_ref().map(|next| export(Some(next))))
+        .collect()
 }
 
 fn install(target: &Fixture, pages: &[Page]) {
@@ -76,7 +77,8 @@ fn an_abandoned_transfer_leaves_nothing_behind() {
 #[test]
 fn a_page_that_would_leave_a_hole_or_go_back_in_time_is_refused() {
     let pages = pages(&holding(1..=6, 500_000));
-    let refused = |target: &Fixture, page| matches!(target.store.install(group(1), page), Err(Error::Refused(_)));
+    let refused =
+        |target: &Fixture, page| matches!(target.store.install(group(1), page), Err(Error::Refused(_)));
     let target = Fixture::new();
     install(&target, &pages[..1]);
     assert!(refused(&target, &pages[2]));
