@@ -111,8 +111,6 @@ pub struct Stamp {
     /// Drawn anew whenever a node starts without proof that its disk is fresh.
     pub life: u64,
     pub seq: Seq,
-    /// The longest lease that this node has granted, in milliseconds.
-    pub longest_lease_ms: u32,
 }
 
 /// Write the records and the stamp atomically, sync, copy the stamp to the freshness counter, and

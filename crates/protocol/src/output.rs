@@ -42,11 +42,20 @@ pub enum Answer {
 /// Something that an operator would want in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Notice {
-    Standing { shard: Shard, standing: Standing },
+    Standing {
+        shard: Shard,
+        standing: Standing,
+    },
     /// A peer has become, or stopped being, quick enough to lead and to hold a lease.
-    Health { peer: NodeId, healthy: bool },
+    Health {
+        peer: NodeId,
+        healthy: bool,
+    },
     /// A write had to wait this peer out, so it gets no grants for a time.
-    Shunned { peer: NodeId, millis: u64 },
+    Shunned {
+        peer: NodeId,
+        millis: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default)]

@@ -22,9 +22,11 @@ pub struct Settings {
     /// Fixed when the cluster is created.
     pub shards: u16,
     pub readers: ReaderPolicy,
-    /// How long a grant lasts, and so the longest that a write waits for a reader. At most 2 s.
+    /// How long a grant lasts, and so the longest that a write waits for a reader. At most 1 s.
     pub lease: Duration,
     pub ping_every: Duration,
+    /// A peer whose newest pong answers a ping older than this is unhealthy, as is a disk this slow.
+    pub suspect_after: Duration,
     /// A read or a commit that has waited this long is answered `Unavailable`.
     pub patience: Duration,
     /// Settled groups that stay in memory, with what is known of who uses them.
@@ -52,6 +54,7 @@ impl Default for Settings {
             readers: ReaderPolicy::default(),
             lease: Duration::from_millis(500),
             ping_every: Duration::from_millis(50),
+            suspect_after: Duration::from_millis(350),
             patience: Duration::from_secs(4),
             cached_groups: 131_072,
             pipeline: 64,

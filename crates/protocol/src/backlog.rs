@@ -1,0 +1,85 @@
+//! Paces catch-up in the background, so that a region that returns does not flood the WAN.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::context::Env;
+use crate::job::REPLY_BYTES;
+use crate::{GroupId, Instant, Lane, Message, NodeId, Slot, Want};
+
+const WANTS_PER_FETCH: usize = 256;
+const FETCHES_PER_PEER: usize = 16;
+/// An unused budget is saved up for no longer than this.
+const BURST_MICROS: u64 = 50_000;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Backlog {
+    /// The stale groups that are in memory, and the slot that each must reach.
+    pub admitted: BTreeMap<GroupId, Slot>,
+    pub fetched_bytes: u64,
+    sources: BTreeMap<NodeId, Source>,
+    /// Bytes that may be asked for now. Each fetch is charged for a full reply, and settled later.
+    allowance: i64,
+    refilled: Instant,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Source {
+    wants: VecDeque<Want>,
+    in_flight: usize,
+}
+
+impl Backlog {
+    pub fn admit(&mut self, group: GroupId, slot: Slot) {
+        let goal = self.admitted.entry(group).or_default();
+        *goal = slot.max(*goal);
+    }
+
+    pub fn note_applied(&mut self, group: GroupId, applied: Slot) {
+        if self.admitted.get(&group).is_some_and(|&goal| goal <= applied) {
+            self.admitted.remove(&group);
+        }
+    }
+
+    pub fn want(&mut self, peer: NodeId, want: Want) {
+        self.sources.entry(peer).or_default().wants.push_back(want);
+    }
+
+    pub fn has_wants(&self) -> bool {
+        self.sources.values().any(|source| !source.wants.is_empty())
+    }
+
+    pub fn on_supply(&mut self, peer: NodeId, bytes: usize, background: bool) {
+        self.fetched_bytes += bytes as u64;
+        if let Some(source) = self.sources.get_mut(&peer).filter(|source| background && source.in_flight > 0)
+        {
+            source.in_flight -= 1;
+            self.allowance += REPLY_BYTES as i64;
+        }
+        // What clients make us fetch cannot wait, but it leaves that much less for the rest.
+        self.allowance = (self.allowance - bytes as i64).max(-((FETCHES_PER_PEER * REPLY_BYTES) as i64));
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        if let Some(source) = self.sources.remove(&peer) {
+            self.allowance += (source.in_flight * REPLY_BYTES) as i64;
+        }
+    }
+}
+
+impl Env {
+    pub fn send_background_fetches(&mut self) {
+        let backlog = &mut self.backlog;
+        let earned = |micros: u64| (self.settings.catch_up_budget.saturating_mul(micros) / 1_000_000) as i64;
+        let elapsed = self.now.since(std::mem::replace(&mut backlog.refilled, self.now)).as_micros() as u64;
+        let ceiling = earned(BURST_MICROS).max(REPLY_BYTES as i64);
+        backlog.allowance = (backlog.allowance + earned(elapsed)).min(ceiling);
+        for (&peer, source) in &mut backlog.sources {
+            while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.wants.is_empty() {
+                let wants = source.wants.drain(..source.wants.len().min(WANTS_PER_FETCH)).collect();
+                source.in_flight += 1;
+                backlog.allowance -= REPLY_BYTES as i64;
+                self.out.messages.push((peer, Lane::Bulk, Message::Fetch { wants, background: true }));
+            }
+        }
+    }
+}

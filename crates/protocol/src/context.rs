@@ -1,0 +1,112 @@
+//! What the parts of a host share.
+
+use std::time::Duration;
+
+use crate::backlog::Backlog;
+use crate::link::Links;
+use crate::replica::Replica;
+use crate::report::{Counts, Event};
+use crate::writer::Writer;
+use crate::{
+    Answer, GroupId, GroupMessage, Instant, Lane, MAJORITY, Message, NodeId, Output, Seat, Seats, Settings,
+    Ticket,
+};
+
+/// The node-wide state, and the time of the call that is being handled.
+#[derive(Clone, Debug)]
+pub(crate) struct Env {
+    pub now: Instant,
+    pub started: Instant,
+    pub me: NodeId,
+    pub settings: Settings,
+    pub links: Links,
+    pub writer: Writer,
+    pub backlog: Backlog,
+    pub out: Output,
+    pub counts: Counts,
+    pub random: Random,
+    /// How many more groups may change their readers in this second.
+    pub changes_left: u32,
+}
+
+impl Env {
+    pub fn send(&mut self, peer: NodeId, message: Message) {
+        self.send_on(Lane::Stream, peer, message);
+    }
+
+    pub fn send_on(&mut self, lane: Lane, peer: NodeId, message: Message) {
+        if self.links.is_up(peer) {
+            self.out.messages.push((peer, lane, message));
+        }
+    }
+
+    /// The lane for something of that size, whose order does not matter.
+    pub fn lane_for(&self, bytes: usize) -> Lane {
+        if bytes > self.settings.large_entry { Lane::Bulk } else { Lane::Stream }
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.out.answers.push((ticket, answer));
+    }
+
+    pub fn count(&mut self, event: Event) {
+        self.counts.add(event);
+    }
+}
+
+/// SplitMix64, from the seed that the host was given.
+#[derive(Clone, Debug)]
+pub(crate) struct Random(pub u64);
+
+impl Random {
+    pub fn draw(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        mixed ^ (mixed >> 31)
+    }
+
+    pub fn up_to(&mut self, most: Duration) -> Duration {
+        Duration::from_micros(self.draw() % (most.as_micros() as u64 + 1))
+    }
+}
+
+/// What a group can reach: the node, and its own shard.
+pub(crate) struct Cx<'a> {
+    pub env: &'a mut Env,
+    pub replica: &'a mut Replica,
+}
+
+impl Cx<'_> {
+    pub fn now(&self) -> Instant {
+        self.env.now
+    }
+
+    pub fn seat(&self) -> Seat {
+        self.env.me.seat
+    }
+
+    pub fn tell(&mut self, peer: NodeId, group: GroupId, message: GroupMessage) {
+        self.env.send(peer, Message::Group(group, message));
+    }
+
+    /// The node in that seat, if it is in good standing and healthy.
+    pub fn healthy_peer(&self, seat: Seat) -> Option<NodeId> {
+        self.replica.peer(seat).filter(|&peer| self.env.is_healthy(peer))
+    }
+
+    /// The seats in good standing that can be heard, however slowly. This one is among them.
+    pub fn reachable(&self) -> Seats {
+        let peers = self.replica.peers().filter(|&peer| self.env.is_reachable(peer));
+        peers.map(|peer| peer.seat).collect::<Seats>().with(self.seat())
+    }
+
+    pub fn has_majority(&self) -> bool {
+        self.reachable().count() >= MAJORITY
+    }
+
+    pub fn unavailable(&self) -> Answer {
+        let reachable = self.reachable();
+        Answer::Unavailable { silent: Seats::ALL.iter().filter(|&seat| !reachable.contains(seat)).collect() }
+    }
+}

@@ -1,0 +1,108 @@
+//! Promises and votes. Each is written first, and sent only once it is durable.
+
+use std::time::Duration;
+
+use super::Group;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::writer::{AfterSync, OwnVote};
+use crate::{Ballot, Entry, GroupMessage, Message, NodeId, Record, Seats, Slot, Stored, Vote};
+
+/// A disk this far behind is given no more votes, which would only pile up in memory.
+const STALLED_DISK: Duration = Duration::from_secs(2);
+
+impl Group {
+    pub(super) fn on_prepare(&mut self, cx: &mut Cx, peer: NodeId, ballot: Ballot) {
+        self.hear_ballot(cx, ballot);
+        if ballot < self.state.pledge.promise {
+            return self.refuse(cx, peer);
+        }
+        self.promise(ballot);
+        // Written even if it has not changed: the reply speaks of applied slots, and only a sync saves those.
+        self.save_pledge(cx);
+        let reply =
+            GroupMessage::Promise { ballot, applied: self.applied(), votes: self.learner.own_votes() };
+        cx.env.writer.after_sync(AfterSync::Send(peer, Message::Group(self.id, reply)));
+    }
+
+    pub(super) fn on_accept(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot, ballot: Ballot, entry: Entry) {
+        self.hear_ballot(cx, ballot);
+        if slot <= self.learner.released.applied {
+            return cx.tell(peer, self.id, GroupMessage::Decided { slot: self.learner.released.applied });
+        }
+        let has_room = self.learner.hold(slot, ballot, &entry);
+        if ballot < self.state.pledge.promise {
+            return self.refuse(cx, peer);
+        }
+        self.queue.seen_in_log(slot, ballot, &entry);
+        if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK {
+            self.vote(cx, Vote { slot, ballot, entry }, None);
+        }
+    }
+
+    /// Casts a vote, or repeats one. A leader's vote asks the seats in `asking` for theirs.
+    pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<Seats>) {
+        assert!(vote.ballot >= self.state.pledge.promise, "a vote must keep the promise");
+        let own = OwnVote {
+            group: self.id,
+            slot: vote.slot,
+            ballot: vote.ballot,
+            cast: cx.now(),
+            request: asking.map(|seats| (vote.entry.clone(), seats)),
+        };
+        if self.learner.own_ballot(vote.slot) != Some(vote.ballot) {
+            self.promise(vote.ballot);
+            self.record_vote(cx, vote);
+            self.save_pledge(cx);
+        }
+        cx.env.writer.after_sync(AfterSync::Vote(own));
+    }
+
+    /// Takes over what a peer holds, in case this seat once held it too. A copied vote is reported
+    /// in promises, but like any vote that is only on the disk, it counts towards no majority.
+    pub(super) fn merge_copy(&mut self, cx: &mut Cx, theirs: Stored) {
+        let before = self.state.pledge;
+        self.learner.hear_say(theirs.head.applied);
+        if !Rule::CopyPromises.is_off() {
+            self.hear_ballot(cx, theirs.pledge.promise);
+            self.promise(theirs.pledge.promise);
+        }
+        for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
+            if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {
+                cx.env.count(Event::VoteCopied);
+                self.learner.hear_say(vote.slot);
+                self.record_vote(cx, vote);
+            }
+        }
+        if self.state.pledge != before {
+            self.save_pledge(cx);
+        }
+    }
+
+    pub(super) fn promise(&mut self, ballot: Ballot) {
+        if ballot > self.state.pledge.promise {
+            self.state.pledge.promise = ballot;
+            self.state.pledge.leading = false;
+        }
+    }
+
+    fn record_vote(&mut self, cx: &mut Cx, vote: Vote) {
+        let pledge = &mut self.state.pledge;
+        pledge.highest = pledge.highest.max(vote.slot);
+        pledge.touched = cx.env.writer.open();
+        cx.replica.touched = pledge.touched;
+        self.learner.hold_own(vote.clone());
+        cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
+    }
+
+    pub(super) fn save_pledge(&mut self, cx: &mut Cx) {
+        self.state.written = cx.env.writer.open();
+        cx.env.writer.write(cx.now(), Record::Pledge(self.id, self.state.pledge));
+    }
+
+    /// A refusal binds this seat to nothing, so it need not wait for the disk.
+    fn refuse(&self, cx: &mut Cx, peer: NodeId) {
+        cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.pledge.promise });
+    }
+}

@@ -1,0 +1,267 @@
+//! Counts votes, releases slots in order, and hands them to the disk.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::Group;
+use crate::context::Cx;
+use crate::job::Work;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::{
+    Ballot, Entry, Footprint, Grants, Head, Instant, Job, MAJORITY, Record, SEATS, Seat, Seats, Slot, TxnId,
+    Vote,
+};
+
+/// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
+const MOST_SLOTS: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub(super) struct Learner {
+    /// The highest slot that anybody is known to have voted on.
+    pub heard: Slot,
+    /// Up to here there may be votes that this process has not seen itself.
+    pub hearsay: Slot,
+    /// The head as it will be once all that is released has been applied.
+    pub released: Head,
+    /// Released, and not yet handed to the disk.
+    ready: Vec<Entry>,
+    /// A job is changing the group's rows.
+    pub is_writing: bool,
+    /// The slots after the applied one.
+    slots: BTreeMap<Slot, Instance>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Instance {
+    /// The ballot of the vote on this seat's disk.
+    own: Option<Ballot>,
+    tallies: Vec<Tally>,
+}
+
+#[derive(Clone, Debug)]
+struct Tally {
+    ballot: Ballot,
+    entry: Option<Entry>,
+    /// For each seat that has voted: when its grant to each seat runs out.
+    votes: [Option<[Instant; SEATS]>; SEATS],
+    /// It has had a majority, and waited for a reader.
+    has_waited: bool,
+}
+
+impl Instance {
+    fn tally(&mut self, ballot: Ballot) -> &mut Tally {
+        let index = self.tallies.iter().position(|tally| tally.ballot == ballot).unwrap_or_else(|| {
+            self.tallies.reserve_exact(1);
+            self.tallies.push(Tally { ballot, entry: None, votes: [None; SEATS], has_waited: false });
+            self.tallies.len() - 1
+        });
+        &mut self.tallies[index]
+    }
+
+    fn entry(&self, ballot: Ballot) -> Option<&Entry> {
+        self.tallies.iter().find(|tally| tally.ballot == ballot)?.entry.as_ref()
+    }
+}
+
+impl Tally {
+    fn voters(&self) -> Seats {
+        Seats::ALL.iter().filter(|seat| self.votes[seat.index()].is_some()).collect()
+    }
+
+    /// A lease needs grants from two of the reader's four peers, so it cannot outlast those of any
+    /// three. A grant that they gave after voting reached the reader behind that vote.
+    fn has_outlasted(&self, reader: Seat, now: Instant) -> bool {
+        self.votes.iter().flatten().filter(|expiries| expiries[reader.index()] <= now).count() >= MAJORITY
+    }
+}
+
+impl Learner {
+    pub fn new(head: Head) -> Learner {
+        Learner {
+            heard: head.applied,
+            hearsay: head.applied,
+            released: head,
+            ready: Vec::new(),
+            is_writing: false,
+            slots: BTreeMap::new(),
+        }
+    }
+
+    pub fn hear_say(&mut self, slot: Slot) {
+        self.heard = self.heard.max(slot);
+        self.hearsay = self.hearsay.max(slot);
+    }
+
+    fn instance(&mut self, slot: Slot) -> Option<&mut Instance> {
+        if slot <= self.released.applied {
+            return None;
+        }
+        if self.slots.len() >= MOST_SLOTS && self.slots.last_key_value().is_some_and(|(&last, _)| last < slot)
+        {
+            self.hear_say(slot);
+            return None;
+        }
+        self.heard = self.heard.max(slot);
+        Some(self.slots.entry(slot).or_default())
+    }
+
+    pub fn count(&mut self, now: Instant, voter: Seat, slot: Slot, ballot: Ballot, grants: Grants) {
+        if let Some(instance) = self.instance(slot) {
+            instance.tally(ballot).votes[voter.index()].get_or_insert_with(|| grants.expiries(now));
+        }
+    }
+
+    /// Keeps the entry that was proposed at that ballot, unless there is no room for the slot.
+    pub fn hold(&mut self, slot: Slot, ballot: Ballot, entry: &Entry) -> bool {
+        self.instance(slot)
+            .map(|instance| instance.tally(ballot).entry.get_or_insert_with(|| entry.clone()))
+            .is_some()
+    }
+
+    pub fn hold_own(&mut self, vote: Vote) {
+        self.heard = self.heard.max(vote.slot);
+        let instance = self.slots.entry(vote.slot).or_default();
+        instance.own = Some(vote.ballot);
+        instance.tally(vote.ballot).entry = Some(vote.entry);
+    }
+
+    pub fn own_ballot(&self, slot: Slot) -> Option<Ballot> {
+        self.slots.get(&slot)?.own
+    }
+
+    /// This seat's votes in the slots that it has not applied.
+    pub fn own_votes(&self) -> Vec<Vote> {
+        let vote = |(&slot, instance): (&Slot, &Instance)| {
+            let ballot = instance.own?;
+            Some(Vote { slot, ballot, entry: instance.entry(ballot).expect("a vote has its entry").clone() })
+        };
+        self.slots.iter().filter_map(vote).collect()
+    }
+
+    pub fn voters(&self, slot: Slot, ballot: Ballot) -> Seats {
+        let mut tallies = self.slots.get(&slot).into_iter().flat_map(|instance| &instance.tallies);
+        tallies.find(|tally| tally.ballot == ballot).map_or(Seats::NONE, Tally::voters)
+    }
+
+    pub fn forget_votes(&mut self, seats: Seats) {
+        for tally in self.slots.values_mut().flat_map(|instance| &mut instance.tallies) {
+            seats.iter().for_each(|seat| tally.votes[seat.index()] = None);
+        }
+    }
+
+    /// Whether votes that are still to come cannot be counted on to release the next slot.
+    pub fn has_missed_next(&self) -> bool {
+        let next = self.released.applied.next();
+        next <= self.hearsay || (next <= self.heard && !self.slots.contains_key(&next))
+    }
+
+    /// The last slot after `applied` whose entry could change the answer to that read.
+    pub fn last_relevant(&self, applied: Slot, footprint: &Footprint) -> Slot {
+        let is_harmless = |tally: &Tally| match &tally.entry {
+            Some(entry) => {
+                entry.readers.is_none() && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
+            }
+            None => Rule::SkipNeedsEveryEntry.is_off(),
+        };
+        let floor = if Rule::NeverSkipHearsay.is_off() { applied } else { applied.max(self.hearsay) };
+        let mut slot = self.heard;
+        while slot > floor
+            && self.slots.get(&slot).is_some_and(|instance| instance.tallies.iter().all(is_harmless))
+        {
+            slot.0 -= 1;
+        }
+        slot
+    }
+
+    /// Takes the entry of the next slot as released.
+    pub fn push_released(&mut self, entry: Entry) {
+        self.released = Head {
+            applied: self.released.applied.next(),
+            readers: entry.readers.unwrap_or(self.released.readers),
+        };
+        self.ready.push(entry);
+    }
+
+    /// Takes a whole state as released, in place of the entries before it.
+    pub fn leap(&mut self, head: Head) {
+        self.released = head;
+        self.ready.clear();
+    }
+}
+
+impl Group {
+    pub(super) fn release(&mut self, cx: &mut Cx) {
+        while let Some(entry) = self.try_release(cx) {
+            self.learner.push_released(entry);
+            self.note_progress(cx);
+        }
+    }
+
+    /// The next slot is released once a majority has voted for it at one ballot, and each reader has
+    /// either voted with them or can no longer hold a lease that knows nothing of it.
+    fn try_release(&mut self, cx: &mut Cx) -> Option<Entry> {
+        let Head { applied, readers } = self.learner.released;
+        let tallies = &mut self.learner.slots.get_mut(&applied.next())?.tallies;
+        tallies.iter_mut().filter(|tally| tally.voters().count() >= MAJORITY).find_map(|tally| {
+            let entry = tally.entry.as_ref()?;
+            let readers = entry.readers.filter(|_| Rule::ReadersOfEarlierSlots.is_off()).unwrap_or(readers);
+            let mut absent =
+                readers.without(cx.seat()).iter().filter(|seat| tally.votes[seat.index()].is_none());
+            if !absent.clone().all(|reader| tally.has_outlasted(reader, cx.now())) && !Rule::WaitOut.is_off()
+            {
+                tally.has_waited = true;
+                return None;
+            }
+            if tally.has_waited && absent.clone().next().is_some() {
+                cx.env.count(Event::WaitOut);
+                // Only the leader's wait is a client's wait.
+                while let Some(reader) = absent.next().filter(|_| tally.ballot.seat == cx.seat()) {
+                    cx.replica.holder(reader).into_iter().for_each(|node| cx.env.shun(node));
+                }
+            }
+            Some(entry.clone())
+        })
+    }
+
+    /// One job at a time changes a group's rows, and takes all that is ready.
+    pub(super) fn write_next(&mut self, cx: &mut Cx) {
+        if self.learner.is_writing {
+            return;
+        }
+        let work = if let Some(page) = self.take_page(cx) {
+            Work::Install { group: self.id, page, background: !self.has_clients() }
+        } else if !self.learner.ready.is_empty() {
+            let entries = std::mem::take(&mut self.learner.ready);
+            Work::Apply {
+                group: self.id,
+                entries,
+                head: self.learner.released,
+                background: self.is_background(cx),
+            }
+        } else {
+            return;
+        };
+        self.learner.is_writing = true;
+        cx.env.out.jobs.push(Job(work));
+    }
+
+    pub(super) fn on_written(&mut self, cx: &mut Cx, head: Option<Head>, outcomes: Vec<(TxnId, Bytes)>) {
+        self.learner.is_writing = false;
+        let Some(head) = head else { return };
+        assert!(head.applied > self.applied(), "a group's state never goes back");
+        self.state.head = head;
+        while let Some(first) = self.learner.slots.first_entry().filter(|first| *first.key() <= head.applied)
+        {
+            // The disk keeps its order, so the vote cannot go before the state that replaces it is there.
+            if let (slot, Instance { own: Some(_), .. }) = first.remove_entry() {
+                cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
+            }
+        }
+        self.note_applied(cx, outcomes.len());
+        for (id, outcome) in outcomes {
+            self.on_outcome(cx, id, outcome);
+        }
+    }
+}

@@ -1,0 +1,282 @@
+//! One entity group, while something is under way in it. Each role has a file and a state of its own.
+
+mod acceptor;
+mod catch_up;
+mod learner;
+mod placement;
+mod proposer;
+mod queue;
+mod reads;
+mod route;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use catch_up::CatchUp;
+use learner::Learner;
+use placement::Usage;
+use proposer::Proposer;
+use queue::{Asker, Queue};
+use reads::Reads;
+use route::Route;
+
+use crate::context::Cx;
+use crate::rules::Rule;
+use crate::{
+    Ballot, Footprint, Freshness, Goods, Grants, GroupId, GroupMessage, Head, HotGroup, Instant, NodeId,
+    Pledge, Seats, Seq, Slot, Standing, Stored, Ticket, Txn, TxnId,
+};
+
+/// How often everything that waits in a group is checked for having waited too long.
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Input {
+    Read(Ticket, Freshness, Footprint),
+    Commit(Ticket, Txn),
+    /// From a peer that was in good standing when it arrived.
+    Message(NodeId, GroupMessage),
+    /// This seat's own vote has entered its stream.
+    Voted(Slot, Ballot, Grants),
+    /// A summary says that the group has reached this slot.
+    Mark(Slot),
+    /// What a peer holds of the group, for recovery.
+    Copy(Stored),
+    Goods(NodeId, Goods),
+    Written(Option<Head>, Vec<(TxnId, Bytes)>),
+    /// Time has passed, or a barrier has.
+    Poll,
+}
+
+impl Input {
+    /// The slot that it gives word of.
+    pub fn slot(&self) -> Slot {
+        match self {
+            Input::Mark(slot) | Input::Message(_, GroupMessage::Vote { slot, .. }) => *slot,
+            _ => Slot(0),
+        }
+    }
+}
+
+/// All that there is to a group in which nothing is under way.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Resting {
+    pledge: Pledge,
+    head: Head,
+    /// The highest ballot heard of. Its seat is taken to lead.
+    leader: Ballot,
+    usage: Usage,
+    /// The batch that has the group's last record.
+    written: Seq,
+}
+
+impl Resting {
+    pub fn written(&self) -> Seq {
+        self.written
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Group {
+    id: GroupId,
+    state: Resting,
+    learner: Learner,
+    proposer: Proposer,
+    queue: Queue,
+    reads: Reads,
+    catch_up: CatchUp,
+    /// When a slot was last released, or there was last nothing to wait for.
+    progressed: Instant,
+    next_review: Instant,
+}
+
+impl Group {
+    pub fn wake(id: GroupId, state: Resting, now: Instant) -> Group {
+        Group {
+            id,
+            state,
+            learner: Learner::new(state.head),
+            proposer: Proposer::default(),
+            queue: Queue::default(),
+            reads: Reads::default(),
+            catch_up: CatchUp::default(),
+            progressed: now,
+            next_review: now + REVIEW_EVERY,
+        }
+    }
+
+    pub fn load(id: GroupId, stored: Stored, now: Instant) -> Group {
+        let Stored { pledge, head, votes } = stored;
+        let state =
+            Resting { pledge, head, leader: pledge.promise, usage: Usage::default(), written: Seq(0) };
+        let mut group = Group::wake(id, state, now);
+        group.learner.hear_say(pledge.highest);
+        for vote in votes {
+            group.learner.hold_own(vote);
+        }
+        group
+    }
+
+    /// What to remember of it, if nothing is under way.
+    pub fn rest(&self) -> Option<Resting> {
+        let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
+        (is_settled && !self.has_clients() && !self.proposer.is_campaigning()).then_some(self.state)
+    }
+
+    /// Whether it can be dropped from memory without a later load missing something.
+    pub fn is_on_disk(&self, synced: Seq) -> bool {
+        !self.learner.is_writing && self.state.written <= synced
+    }
+
+    pub fn heard(&self) -> Slot {
+        self.learner.heard
+    }
+
+    pub fn applied(&self) -> Slot {
+        self.state.head.applied
+    }
+
+    /// Clients need a quick failover. Nobody else minds being looked at less often.
+    pub fn needs_poll(&self, now: Instant) -> bool {
+        self.has_clients() || self.next_review <= now
+    }
+
+    fn has_clients(&self) -> bool {
+        !self.queue.is_empty() || !self.reads.is_empty()
+    }
+
+    fn is_leading(&self, cx: &Cx) -> bool {
+        let Pledge { promise, leading, .. } = self.state.pledge;
+        let is_own =
+            promise.incarnation == cx.replica.incarnation(cx.seat()) || Rule::RecoveryEndsLeadership.is_off();
+        let has_prepared =
+            leading || (Rule::LeadOnlyAfterPrepare.is_off() && !self.proposer.is_campaigning());
+        has_prepared
+            && is_own
+            && promise.seat == cx.seat()
+            && promise == self.state.leader
+            && promise.round > 0
+    }
+
+    pub fn handle(&mut self, cx: &mut Cx, input: Input) {
+        let is_good = cx.replica.is_good();
+        match input {
+            Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
+            Input::Commit(ticket, txn) => self.on_txn(cx, Asker::Client(ticket), txn),
+            Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
+            Input::Voted(slot, ballot, grants) => {
+                self.learner.count(cx.now(), cx.seat(), slot, ballot, grants)
+            }
+            Input::Mark(slot) => self.learner.hear_say(slot),
+            Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
+            Input::Goods(peer, goods) => self.on_goods(cx, peer, goods),
+            Input::Written(head, outcomes) => self.on_written(cx, head, outcomes),
+            Input::Message(..) | Input::Copy(_) | Input::Poll => {}
+        }
+    }
+
+    fn on_message(&mut self, cx: &mut Cx, peer: NodeId, message: GroupMessage) {
+        match message {
+            GroupMessage::Prepare { ballot } => self.on_prepare(cx, peer, ballot),
+            GroupMessage::Promise { ballot, applied, votes } => self.on_promise(peer, ballot, applied, votes),
+            GroupMessage::Vote { slot, ballot, grants, entry } => {
+                self.hear_ballot(cx, ballot);
+                self.learner.count(cx.now(), peer.seat, slot, ballot, grants);
+                if let Some(entry) = entry {
+                    self.on_accept(cx, peer, slot, ballot, entry);
+                }
+            }
+            GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
+            GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
+            GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
+            GroupMessage::Forward { txn, leader } => {
+                self.hear_ballot(cx, leader);
+                self.on_txn(cx, Asker::Peer(peer), txn);
+            }
+            GroupMessage::Outcome { id, outcome: Some(outcome) } => self.on_outcome(cx, id, outcome),
+            GroupMessage::Outcome { id, outcome: None } => self.on_shed(cx, peer, id),
+            GroupMessage::Fill { slot, leader } => {
+                self.hear_ballot(cx, leader);
+                self.on_fill(cx, peer, slot);
+            }
+            GroupMessage::Interest { reads, for_update } => {
+                self.on_interest(cx, peer.seat, reads, for_update)
+            }
+            GroupMessage::Invite { leader } => self.on_invite(cx, leader),
+        }
+    }
+
+    fn hear_ballot(&mut self, cx: &mut Cx, ballot: Ballot) {
+        if ballot > self.state.leader {
+            self.state.leader = ballot;
+            self.progressed = cx.now();
+            self.proposer.outbid(cx);
+        }
+    }
+
+    /// Does all that has become possible. It runs after every input, so it must be cheap when that is nothing.
+    pub fn advance(&mut self, cx: &mut Cx) {
+        if cx.replica.standing == Standing::Superseded {
+            return;
+        }
+        let is_review = self.next_review <= cx.now();
+        if is_review {
+            self.next_review = cx.now() + REVIEW_EVERY;
+            self.expire_reads(cx);
+            self.expire_txns(cx);
+        }
+        self.release(cx);
+        self.write_next(cx);
+        if cx.replica.is_good() {
+            self.advance_reads(cx);
+            self.place(cx);
+            self.lead_or_follow(cx, is_review);
+        }
+        self.fetch_if_behind(cx);
+        if self.learner.heard <= self.learner.released.applied && self.queue.is_empty() {
+            self.progressed = cx.now();
+        }
+    }
+
+    fn lead_or_follow(&mut self, cx: &mut Cx, is_review: bool) {
+        let needs_leader = !self.queue.is_empty() || self.proposer.has_work(self.learner.released.applied);
+        self.advance_campaign(cx, needs_leader);
+        if needs_leader {
+            let route = self.route(cx);
+            self.requeue_lost(cx, route, is_review);
+            match route {
+                Route::Propose => self.propose(cx),
+                Route::Campaign => self.campaign(cx),
+                Route::Via(peer) => self.forward(cx, peer),
+                Route::Wait => {}
+            }
+        }
+        if self.learner.heard > self.learner.released.applied && self.is_leading(cx) {
+            self.resend(cx);
+        }
+    }
+
+    /// Those seats have new holders, or, if this seat is among them, it has a new standing.
+    pub fn forget(&mut self, cx: &mut Cx, seats: Seats) {
+        if !Rule::ForgetSuperseded.is_off() {
+            self.learner.forget_votes(seats);
+            self.proposer.forget_promises(seats);
+        }
+        if seats.contains(cx.seat()) {
+            self.proposer = Proposer::default();
+            self.progressed = cx.now();
+            self.reads.send_elsewhere(cx);
+            self.abandon_txns(cx);
+        }
+    }
+
+    pub fn heat(&self, now: Instant) -> Option<HotGroup> {
+        let Resting { leader, head, usage, .. } = self.state;
+        usage.is_hot(now).then(|| HotGroup {
+            group: self.id,
+            waiting: self.queue.len(),
+            leader: leader.seat,
+            readers: head.readers,
+        })
+    }
+}

@@ -1,0 +1,251 @@
+//! Readers and leader follow the user. The leader decides, from what the other seats report.
+//!
+//! All of it is counted in requests and not in time, so idleness changes nothing. It is a guess
+//! kept in a bounded cache: losing it costs a few slow requests, and never an answer.
+
+use std::time::Duration;
+
+use super::Group;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::{Ballot, Freshness, GroupMessage, Instant, MAJORITY, ReaderPolicy, SEATS, Seat, Seats};
+
+/// A seat reports after three plain reads, where a read for update counts as half of one.
+const REPORT_AT: u8 = 6;
+/// A reader that has been silent for this many requests of other seats is dropped.
+const SILENT: u8 = 28;
+/// A reader is dropped when writes have lost this many milliseconds more than its reads have gained.
+const DEBT_MS: i16 = 2000;
+/// A group is hot while it takes this many transactions within `HOT_WINDOW`.
+const HOT_TXNS: u16 = 32;
+const HOT_WINDOW: Duration = Duration::from_millis(1500);
+const INVITE_EVERY: Duration = Duration::from_secs(1);
+
+/// Who has used a group lately.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Usage {
+    /// This seat's reads since its last report: plain, and for update.
+    unreported: (u8, u8),
+    /// What having each seat as a reader would have saved, less what it would have cost.
+    credit_ms: [i16; SEATS],
+    silence: [u8; SEATS],
+    /// Where recent writes came from.
+    writes: [u8; SEATS],
+    /// Reads for update from one seat that is not a reader, with nothing else between them.
+    streak: (Seat, u8),
+    window: (Instant, u16),
+    hot_until: Instant,
+    next_invite: Instant,
+    has_changed: bool,
+}
+
+impl Usage {
+    pub fn is_hot(&self, now: Instant) -> bool {
+        now < self.hot_until
+    }
+
+    /// What it knew when it last led is out of date.
+    pub fn take_office(&mut self) {
+        *self = Usage { window: self.window, hot_until: self.hot_until, ..Usage::default() };
+    }
+
+    fn hear_from(&mut self, seat: Seat, requests: u8) {
+        self.silence = self.silence.map(|silence| silence.saturating_add(requests));
+        self.silence[seat.index()] = 0;
+        self.streak.1 = 0;
+    }
+}
+
+/// The round trip to the nearest majority.
+fn floor_ms(mut round_trips: [u16; SEATS]) -> u16 {
+    round_trips.sort_unstable();
+    round_trips[MAJORITY - 1]
+}
+
+/// That seat's round trips to all five, if it is healthy.
+fn round_trips_of(cx: &Cx, seat: Seat) -> Option<[u16; SEATS]> {
+    if seat == cx.seat() {
+        return Some(cx.env.round_trips_ms());
+    }
+    Some(cx.env.links.get(cx.healthy_peer(seat)?)?.view()?.round_trips_ms)
+}
+
+impl Group {
+    pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness) {
+        let leader = self.state.leader;
+        if cx.env.settings.readers != ReaderPolicy::Adaptive || leader.round == 0 {
+            return;
+        }
+        let (reads, for_update) = &mut self.state.usage.unreported;
+        *(if freshness == Freshness::Current { &mut *reads } else { &mut *for_update }) += 1;
+        if 2 * *reads + *for_update < REPORT_AT {
+            return;
+        }
+        let (reads, for_update) = std::mem::take(&mut self.state.usage.unreported);
+        if leader.seat == cx.seat() {
+            self.on_interest(cx, leader.seat, reads, for_update);
+        } else if let Some(peer) = cx.healthy_peer(leader.seat) {
+            cx.tell(peer, self.id, GroupMessage::Interest { reads, for_update });
+        }
+    }
+
+    /// Deliveries read for update too, and come from anywhere. So such reads alone show where the user
+    /// is only if they come from a reader, or in a long run from one place.
+    pub(super) fn on_interest(&mut self, cx: &Cx, seat: Seat, reads: u8, for_update: u8) {
+        let is_reader = self.learner.released.readers.contains(seat);
+        let usage = &mut self.state.usage;
+        usage.has_changed = true;
+        if reads > 0 || is_reader {
+            usage.hear_from(seat, reads.saturating_add(for_update));
+            let saved_ms = round_trips_of(cx, seat).map_or(0, floor_ms).max(1);
+            let credit = &mut usage.credit_ms[seat.index()];
+            *credit =
+                (i32::from(*credit) + i32::from(reads) * i32::from(saved_ms)).min(DEBT_MS.into()) as i16;
+        } else {
+            let before = if usage.streak.0 == seat { usage.streak.1 } else { 0 };
+            usage.streak = (seat, before.saturating_add(for_update));
+            if usage.streak.1 >= SILENT {
+                usage.hear_from(seat, SILENT);
+                usage.credit_ms[seat.index()] = DEBT_MS;
+            }
+        }
+    }
+
+    pub(super) fn note_write(&mut self, cx: &Cx, origin: Seat) {
+        let readers = self.learner.released.readers;
+        let usage = &mut self.state.usage;
+        if usage.writes.iter().sum::<u8>() >= 64 {
+            usage.writes = usage.writes.map(|writes| writes / 2);
+        }
+        usage.writes[origin.index()] += 1;
+        if usage.streak.0 != origin {
+            usage.streak.1 = 0;
+        }
+        let round_trips = cx.env.round_trips_ms();
+        for seat in cx.seat().others().filter(|&seat| cx.healthy_peer(seat).is_some()) {
+            let lost_ms = round_trips[seat.index()].saturating_sub(floor_ms(round_trips));
+            // A calm group holds no debt against a newcomer, so that a traveller is served at once.
+            let lowest = if readers.contains(seat) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
+            let credit = &mut usage.credit_ms[seat.index()];
+            *credit = credit.saturating_sub_unsigned(lost_ms).max(lowest);
+        }
+    }
+
+    /// Every seat sees every transaction, so a new leader already knows whether the group is hot.
+    pub(super) fn note_applied(&mut self, cx: &Cx, txns: usize) {
+        let usage = &mut self.state.usage;
+        usage.has_changed = true;
+        if cx.now().since(usage.window.0) > HOT_WINDOW {
+            usage.window = (cx.now(), 0);
+        }
+        usage.window.1 = usage.window.1.saturating_add(txns.min(HOT_TXNS.into()) as u16);
+        if usage.window.1 >= HOT_TXNS {
+            usage.window = (cx.now(), 0);
+            usage.hot_until = cx.now() + 2 * HOT_WINDOW;
+        }
+    }
+
+    pub(super) fn first_readers(&self, cx: &Cx, origin: Seat) -> Seats {
+        match cx.env.settings.readers {
+            ReaderPolicy::Adaptive => Seats::NONE.with(origin),
+            ReaderPolicy::All => Seats::ALL,
+            ReaderPolicy::None => Seats::NONE,
+        }
+    }
+
+    fn wanted_readers(&self, cx: &Cx) -> Seats {
+        if cx.env.settings.readers != ReaderPolicy::Adaptive {
+            return self.first_readers(cx, cx.seat());
+        }
+        let (usage, readers) = (&self.state.usage, self.learner.released.readers);
+        let is_wanted = |&seat: &Seat| {
+            let credit = usage.credit_ms[seat.index()];
+            let pays = if readers.contains(seat) {
+                credit > -DEBT_MS
+            } else {
+                credit > 0 && round_trips_of(cx, seat).is_some()
+            };
+            (pays && usage.silence[seat.index()] < SILENT) || (seat == cx.seat() && usage.is_hot(cx.now()))
+        };
+        Seats::ALL.iter().filter(is_wanted).collect()
+    }
+
+    /// A calm group is led by the reader that writes most.
+    fn leader_for_user(&self, cx: &Cx) -> Option<Seat> {
+        let usage = &self.state.usage;
+        let readers = Some(self.learner.released.readers)
+            .filter(|&readers| readers != Seats::NONE)
+            .unwrap_or(Seats::ALL);
+        let writes = |seat: Seat| usage.writes[seat.index()];
+        let is_clearly_ahead =
+            |seat: Seat| writes(seat) >= 12 && writes(seat) >= writes(cx.seat()) * 3 / 2 + 4;
+        let others = readers.iter().filter(|&seat| cx.healthy_peer(seat).is_some());
+        others
+            .max_by_key(|&seat| writes(seat))
+            .filter(|&seat| !readers.contains(cx.seat()) || is_clearly_ahead(seat))
+    }
+
+    /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
+    fn leader_for_crowd(&self, cx: &Cx) -> Option<Seat> {
+        let writes = self.state.usage.writes.map(u32::from);
+        let total = Some(writes.iter().sum::<u32>()).filter(|&total| total >= HOT_TXNS.into())?;
+        let cost = |seat: Seat| {
+            let trips = round_trips_of(cx, seat)?;
+            let to_leader: u32 =
+                writes.iter().zip(trips).map(|(writes, trip)| writes * u32::from(trip.min(1000)) / 2).sum();
+            Some(if writes[seat.index()] * 4 >= total * 3 {
+                0
+            } else {
+                to_leader + total * u32::from(floor_ms(trips))
+            })
+        };
+        let (least, best) = cx.seat().others().filter_map(|seat| Some((cost(seat)?, seat))).min()?;
+        (least < cost(cx.seat())? / 8 * 7).then_some(best)
+    }
+
+    /// Changes the readers, and once they are right, the leader.
+    pub(super) fn place(&mut self, cx: &mut Cx) {
+        let (leader, released) = (self.state.leader, self.learner.released);
+        let is_free = self.proposer.readers_changed <= released.applied && self.proposer.readers.is_none();
+        if !std::mem::take(&mut self.state.usage.has_changed)
+            || leader.round == 0
+            || leader.seat != cx.seat()
+            || !is_free
+        {
+            return;
+        }
+        let wanted = self.wanted_readers(cx);
+        if wanted != released.readers {
+            if cx.env.changes_left > 0 && cx.env.is_well() {
+                cx.env.changes_left -= 1;
+                cx.env.count(Event::ReadersChanged);
+                self.proposer.readers = Some(wanted);
+            }
+            return;
+        }
+        let is_hot = self.state.usage.is_hot(cx.now());
+        if cx.now() < self.state.usage.next_invite || !(is_hot || self.queue.is_empty()) {
+            return;
+        }
+        let successor = if is_hot { self.leader_for_crowd(cx) } else { self.leader_for_user(cx) };
+        if let Some(peer) =
+            successor.and_then(|seat| cx.healthy_peer(seat)).filter(|_| cx.env.changes_left > 0)
+        {
+            cx.env.changes_left -= 1;
+            cx.env.count(Event::Invited);
+            self.state.usage.next_invite = cx.now() + INVITE_EVERY;
+            cx.tell(peer, self.id, GroupMessage::Invite { leader });
+        }
+    }
+
+    pub(super) fn on_invite(&mut self, cx: &mut Cx, leader: Ballot) {
+        self.hear_ballot(cx, leader);
+        if self.state.leader == leader
+            && cx.env.is_well()
+            && cx.has_majority()
+            && !self.catch_up.is_transferring()
+        {
+            self.campaign(cx);
+        }
+    }
+}

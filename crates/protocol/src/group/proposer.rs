@@ -1,0 +1,221 @@
+//! Prepare, and then one accept round for each slot, with several slots in flight.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Group;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::{Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, SEATS, Seats, Slot, Vote};
+
+/// A link loses nothing while it is up, but a peer may have declined to answer.
+const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+/// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
+const CROWDED: u64 = 8;
+const SPACING: Duration = Duration::from_millis(3);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Proposer {
+    campaign: Option<Box<Campaign>>,
+    /// Campaigns begun since the group last made progress.
+    pub attempts: u32,
+    pub backoff_until: Instant,
+    /// Somebody waits for every slot up to this one to get a value.
+    pub fill_to: Slot,
+    pub asked_to_fill: Option<Instant>,
+    /// Readers to put in the next entry.
+    pub readers: Option<Seats>,
+    /// The last slot that changed them.
+    pub readers_changed: Slot,
+    last_proposal: Instant,
+    /// When all that is in flight was last sent, and the peers' epoch then.
+    sent: Option<(Instant, u64)>,
+}
+
+#[derive(Clone, Debug)]
+struct Campaign {
+    ballot: Ballot,
+    promises: [Option<Promised>; SEATS],
+    began: Instant,
+    sent: Option<(Instant, u64)>,
+}
+
+#[derive(Clone, Debug)]
+struct Promised {
+    from: NodeId,
+    applied: Slot,
+    votes: Vec<Vote>,
+}
+
+/// Whether a request must be sent again: a peer has come or gone, or it has been long.
+fn is_due(sent: Option<(Instant, u64)>, cx: &Cx) -> bool {
+    sent.is_none_or(|(at, epoch)| {
+        epoch != cx.replica.epoch || (cx.now().since(at) > SEND_AGAIN_AFTER && cx.has_majority())
+    })
+}
+
+impl Proposer {
+    pub fn is_campaigning(&self) -> bool {
+        self.campaign.is_some()
+    }
+
+    pub fn has_work(&self, released: Slot) -> bool {
+        self.fill_to > released || self.readers.is_some()
+    }
+
+    pub fn outbid(&mut self, cx: &mut Cx) {
+        self.readers = None;
+        self.asked_to_fill = None;
+        if self.campaign.take().is_some() {
+            cx.env.count(Event::Outbid);
+            self.backoff_until = cx.now() + cx.env.random.up_to(FIRST_BACKOFF * (1 << self.attempts.min(5)));
+        }
+    }
+
+    pub fn forget_promises(&mut self, seats: Seats) {
+        if let Some(campaign) = &mut self.campaign {
+            seats.iter().for_each(|seat| campaign.promises[seat.index()] = None);
+        }
+    }
+
+    pub fn note_progress(&mut self, now: Instant) {
+        self.attempts = 0;
+        self.sent = self.sent.map(|(_, epoch)| (now, epoch));
+    }
+}
+
+impl Group {
+    /// Prepare need not wait for this seat's own promise: its first votes follow that to the disk.
+    pub(super) fn campaign(&mut self, cx: &mut Cx) {
+        let old = self.state.leader;
+        cx.env.count(if old.round > 0 && old.seat != cx.seat() { Event::Takeover } else { Event::Campaign });
+        let ballot = Ballot {
+            round: old.round.saturating_add(1),
+            seat: cx.seat(),
+            incarnation: cx.replica.incarnation(cx.seat()),
+        };
+        self.state.leader = ballot;
+        self.promise(ballot);
+        self.save_pledge(cx);
+        self.progressed = cx.now();
+        self.proposer.attempts += 1;
+        self.proposer.campaign =
+            Some(Box::new(Campaign { ballot, promises: Default::default(), began: cx.now(), sent: None }));
+        self.advance_campaign(cx, true);
+    }
+
+    pub(super) fn on_promise(&mut self, peer: NodeId, ballot: Ballot, applied: Slot, votes: Vec<Vote>) {
+        if let Some(campaign) = self.proposer.campaign.as_mut().filter(|campaign| campaign.ballot == ballot) {
+            campaign.promises[peer.seat.index()] = Some(Promised { from: peer, applied, votes });
+        }
+    }
+
+    pub(super) fn advance_campaign(&mut self, cx: &mut Cx, is_needed: bool) {
+        let Some(mut campaign) = self.proposer.campaign.take() else { return };
+        if campaign.promises.iter().flatten().count() + 1 >= MAJORITY {
+            return self.take_office(cx, *campaign);
+        }
+        if is_due(campaign.sent, cx) {
+            campaign.sent = Some((cx.now(), cx.replica.epoch));
+            for seat in cx.seat().others().filter(|seat| campaign.promises[seat.index()].is_none()) {
+                if let Some(peer) = cx.replica.peer(seat) {
+                    cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot });
+                }
+            }
+        }
+        if is_needed || cx.now().since(campaign.began) < cx.env.settings.patience {
+            self.proposer.campaign = Some(campaign);
+        }
+    }
+
+    /// Becomes the leader in one write with its votes on every slot that may have been chosen.
+    fn take_office(&mut self, cx: &mut Cx, campaign: Campaign) {
+        let mut decided = self.learner.released.applied;
+        let mut votes = self.learner.own_votes();
+        for promised in campaign.promises.into_iter().flatten() {
+            decided = decided.max(promised.applied);
+            self.hear_decided(promised.from, promised.applied);
+            votes.extend(promised.votes);
+        }
+        votes.sort_by_key(|vote| vote.ballot);
+        let mut likeliest: BTreeMap<Slot, Entry> =
+            votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
+        let pledge = &mut self.state.pledge;
+        let last = likeliest.keys().copied().fold(decided.max(pledge.highest), Slot::max);
+        pledge.leading = true;
+        pledge.highest = last;
+        self.save_pledge(cx);
+        self.progressed = cx.now();
+        self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+        self.state.usage.take_office();
+        for slot in (decided.0 + 1..=last.0).map(Slot) {
+            let entry = likeliest.remove(&slot);
+            cx.env.count(if entry.is_some() { Event::Finished } else { Event::NoOp });
+            self.put(cx, slot, entry.unwrap_or_default());
+        }
+    }
+
+    /// Fills slots with what is waiting, while the pipeline has room.
+    pub(super) fn propose(&mut self, cx: &mut Cx) {
+        loop {
+            let last = self.state.pledge.highest.max(self.learner.released.applied);
+            let in_flight = last.since(self.applied());
+            let is_filling = self.proposer.fill_to > last;
+            let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
+            if in_flight >= cx.env.settings.pipeline || (is_crowded && !is_filling) {
+                return;
+            }
+            let (txns, origin) = self.take_batch(cx);
+            let readers = self
+                .proposer
+                .readers
+                .take()
+                .or_else(|| (last == Slot(0)).then(|| self.first_readers(cx, origin)));
+            if txns.is_empty() && readers.is_none() && !is_filling {
+                return;
+            }
+            cx.env.count(if txns.is_empty() && readers.is_none() { Event::NoOp } else { Event::Proposed });
+            if last <= self.learner.released.applied {
+                self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+            }
+            self.proposer.last_proposal = cx.now();
+            self.put(cx, last.next(), Entry { txns: txns.into(), readers });
+        }
+    }
+
+    fn put(&mut self, cx: &mut Cx, slot: Slot, entry: Entry) {
+        let ballot = self.state.leader;
+        if entry.readers.is_some() {
+            self.proposer.readers_changed = slot;
+        }
+        self.queue.seen_in_log(slot, ballot, &entry);
+        self.vote(cx, Vote { slot, ballot, entry }, Some(Seats::ALL));
+    }
+
+    /// Asks again for the votes that unreleased slots lack.
+    pub(super) fn resend(&mut self, cx: &mut Cx) {
+        if !is_due(self.proposer.sent, cx) {
+            return;
+        }
+        self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+        for vote in self.learner.own_votes() {
+            if vote.ballot == self.state.leader && vote.slot > self.learner.released.applied {
+                cx.env.count(Event::Reproposed);
+                let voters = self.learner.voters(vote.slot, vote.ballot);
+                self.vote(cx, vote, Some(Seats::ALL.iter().filter(|&seat| !voters.contains(seat)).collect()));
+            }
+        }
+    }
+
+    pub(super) fn on_fill(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot) {
+        let released = self.learner.released.applied;
+        if slot <= released {
+            return cx.tell(peer, self.id, GroupMessage::Decided { slot: released });
+        }
+        if slot > self.learner.heard {
+            self.learner.hear_say(slot);
+        }
+        self.proposer.fill_to = self.proposer.fill_to.max(slot);
+    }
+}

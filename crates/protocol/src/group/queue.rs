@@ -1,0 +1,230 @@
+//! Transactions that wait for their outcome. Each is sent again until it has one, which is safe
+//! because the log gives a second copy no effect.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Group;
+use super::route::Route;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::{
+    Answer, Ballot, Entry, GroupId, GroupMessage, Instant, Message, NodeId, Seat, Slot, Ticket, Txn, TxnId,
+};
+
+const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const FILL_AGAIN_AFTER: Duration = Duration::from_millis(300);
+/// An entry ends with the transaction that takes it past this size.
+const ENTRY_BYTES: usize = 1 << 20;
+const QUEUE_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Asker {
+    Client(Ticket),
+    Peer(NodeId),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Queue {
+    pending: BTreeMap<TxnId, Pending>,
+    /// In order of arrival. It may name transactions that have been answered or sent since.
+    unsent: VecDeque<TxnId>,
+    bytes: usize,
+    /// The leader and the route when all that is pending was last looked at.
+    reviewed: Option<(Ballot, Route)>,
+}
+
+#[derive(Clone, Debug)]
+struct Pending {
+    txn: Txn,
+    askers: Vec<Asker>,
+    expires: Instant,
+    /// How often it has left the queue.
+    copies: u32,
+    /// Where its newest copy went, and under which leader.
+    sent: Option<(Ballot, Place)>,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Place {
+    Peer(NodeId, Instant),
+    Slot(Slot),
+}
+
+impl Queue {
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn seen_in_log(&mut self, slot: Slot, ballot: Ballot, entry: &Entry) {
+        for txn in entry.txns.iter() {
+            if let Some(pending) = self.pending.get_mut(&txn.id) {
+                pending.copies += 1;
+                pending.sent = Some((ballot, Place::Slot(slot)));
+            }
+        }
+    }
+
+    fn next_unsent(&mut self) -> Option<&mut Pending> {
+        let is_unsent = |id: &TxnId| self.pending.get(id).is_some_and(|pending| pending.sent.is_none());
+        let id = std::iter::from_fn(|| self.unsent.pop_front()).find(is_unsent)?;
+        self.pending.get_mut(&id)
+    }
+
+    fn remove(&mut self, id: TxnId) -> Option<Pending> {
+        self.pending.remove(&id).inspect(|pending| self.bytes -= pending.txn.body.len())
+    }
+}
+
+impl Asker {
+    /// `None`: it was shed.
+    fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
+        match self {
+            Asker::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
+            Asker::Peer(peer) => cx.tell(peer, group, GroupMessage::Outcome { id, outcome }),
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn on_txn(&mut self, cx: &mut Cx, asker: Asker, txn: Txn) {
+        if let Asker::Client(ticket) = asker
+            && (!cx.replica.is_good() || self.catch_up.is_transferring())
+        {
+            cx.env.count(Event::Elsewhere);
+            return cx.env.answer(ticket, Answer::Elsewhere);
+        }
+        let expires = cx.now() + cx.env.settings.patience;
+        let queue = &mut self.queue;
+        if let Some(pending) = queue.pending.get_mut(&txn.id) {
+            // A peer's resends must not keep a client, or each other, waiting for ever.
+            if !pending.askers.contains(&asker) {
+                pending.askers.push(asker);
+            }
+        } else if queue.len() >= cx.env.settings.queue || queue.bytes >= QUEUE_BYTES {
+            cx.env.count(Event::Shed);
+            asker.reply(cx, self.id, txn.id, None);
+        } else {
+            queue.bytes += txn.body.len();
+            queue.unsent.push_back(txn.id);
+            queue
+                .pending
+                .insert(txn.id, Pending { txn, askers: vec![asker], expires, copies: 0, sent: None });
+        }
+    }
+
+    /// The origin often learns it first, by counting votes and applying the entry itself.
+    pub(super) fn on_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: Bytes) {
+        if let Some(pending) = self.queue.remove(id) {
+            self.progressed = cx.now();
+            pending.askers.into_iter().for_each(|asker| asker.reply(cx, self.id, id, Some(outcome.clone())));
+        }
+    }
+
+    /// It is shed here too only if that was its only copy.
+    pub(super) fn on_shed(&mut self, cx: &mut Cx, peer: NodeId, id: TxnId) {
+        let is_only_copy = |pending: &Pending| {
+            pending.copies == 1 && matches!(pending.sent, Some((_, Place::Peer(to, _))) if to == peer)
+        };
+        if self.queue.pending.get(&id).is_some_and(is_only_copy)
+            && let Some(pending) = self.queue.remove(id)
+        {
+            pending.askers.into_iter().for_each(|asker| asker.reply(cx, self.id, id, None));
+        }
+    }
+
+    pub(super) fn expire_txns(&mut self, cx: &mut Cx) {
+        let now = cx.now();
+        self.give_up(cx, |pending| pending.expires <= now);
+    }
+
+    pub(super) fn abandon_txns(&mut self, cx: &mut Cx) {
+        self.give_up(cx, |_| true);
+    }
+
+    fn give_up(&mut self, cx: &mut Cx, should: impl Fn(&Pending) -> bool) {
+        let Queue { pending, unsent, bytes, .. } = &mut self.queue;
+        for (_, given_up) in pending.extract_if(.., |_, pending| should(pending)) {
+            *bytes -= given_up.txn.body.len();
+            for asker in given_up.askers {
+                if let Asker::Client(ticket) = asker {
+                    cx.env.count(Event::TimedOut);
+                    cx.env.answer(ticket, cx.unavailable());
+                }
+            }
+        }
+        unsent.retain(|id| pending.contains_key(id));
+    }
+
+    /// Puts back in the queue every transaction whose copy may have been lost.
+    pub(super) fn requeue_lost(&mut self, cx: &mut Cx, route: Route, is_review: bool) {
+        let (leader, applied) = (self.state.leader, self.applied());
+        if self.queue.reviewed.replace((leader, route)) == Some((leader, route)) && !is_review {
+            return;
+        }
+        for (&id, pending) in &mut self.queue.pending {
+            let is_lost = |&mut (ballot, place): &mut (Ballot, Place)| match place {
+                _ if ballot < leader => true,
+                // A leader that has lost its majority hands on what it has proposed.
+                Place::Slot(slot) => {
+                    slot <= applied || (ballot.seat == cx.seat() && matches!(route, Route::Via(_)))
+                }
+                Place::Peer(peer, at) => {
+                    route != Route::Via(peer)
+                        || !cx.env.links.is_up_since(peer, at)
+                        || cx.now().since(at) > SEND_AGAIN_AFTER
+                }
+            };
+            if pending.sent.take_if(is_lost).is_some() {
+                cx.env.count(Event::Resent);
+                self.queue.unsent.push_back(id);
+            }
+        }
+    }
+
+    pub(super) fn forward(&mut self, cx: &mut Cx, peer: NodeId) {
+        let leader = self.state.leader;
+        self.proposer.readers = None;
+        while let Some(pending) = self.queue.next_unsent() {
+            cx.env.count(if peer.seat == leader.seat { Event::Forwarded } else { Event::Relayed });
+            pending.copies += 1;
+            pending.sent = Some((leader, Place::Peer(peer, cx.now())));
+            let lane = cx.env.lane_for(pending.txn.body.len());
+            cx.env.send_on(
+                lane,
+                peer,
+                Message::Group(self.id, GroupMessage::Forward { txn: pending.txn.clone(), leader }),
+            );
+        }
+        let slot = self.proposer.fill_to;
+        let is_due = self.proposer.asked_to_fill.is_none_or(|at| cx.now().since(at) > FILL_AGAIN_AFTER);
+        if slot > self.learner.released.applied && is_due {
+            self.proposer.asked_to_fill = Some(cx.now());
+            cx.tell(peer, self.id, GroupMessage::Fill { slot, leader });
+        }
+    }
+
+    /// The transactions of the next entry, and the region that the first of them came from.
+    pub(super) fn take_batch(&mut self, cx: &Cx) -> (Vec<Txn>, Seat) {
+        let (mut txns, mut bytes, mut first) = (Vec::<Txn>::new(), 0, None);
+        while txns.len() < cx.env.settings.batch
+            && bytes < ENTRY_BYTES
+            && let Some(pending) = self.queue.next_unsent()
+        {
+            // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
+            pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
+            let origin = if let Asker::Peer(peer) = pending.askers[0] { peer.seat } else { cx.seat() };
+            first.get_or_insert(origin);
+            bytes += pending.txn.body.len();
+            txns.push(pending.txn.clone());
+            self.note_write(cx, origin);
+        }
+        (txns, first.unwrap_or(cx.seat()))
+    }
+}

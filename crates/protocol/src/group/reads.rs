@@ -1,0 +1,138 @@
+//! Current reads. Each takes a horizon, from a lease or a barrier, and then waits for whichever of
+//! the slots known by then could change its answer.
+
+use std::collections::VecDeque;
+
+use super::Group;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::{Answer, Footprint, Freshness, Instant, ReaderPolicy, Slot, Ticket};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Reads {
+    /// With the round of pings that each needs, in order.
+    at_barrier: VecDeque<(u64, Read)>,
+    waiting: Vec<Waiting>,
+}
+
+#[derive(Clone, Debug)]
+struct Read {
+    ticket: Ticket,
+    footprint: Footprint,
+    expires: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct Waiting {
+    read: Read,
+    slot: Slot,
+    by_lease: bool,
+}
+
+impl Reads {
+    pub fn is_empty(&self) -> bool {
+        self.at_barrier.is_empty() && self.waiting.is_empty()
+    }
+
+    /// Whether any of them waits for a slot.
+    pub fn are_blocked(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    pub fn send_elsewhere(&mut self, cx: &mut Cx) {
+        let at_barrier = self.at_barrier.drain(..).map(|(_, read)| read);
+        for read in at_barrier.chain(self.waiting.drain(..).map(|waiting| waiting.read)) {
+            cx.env.count(Event::Elsewhere);
+            cx.env.answer(read.ticket, Answer::Elsewhere);
+        }
+    }
+}
+
+impl Group {
+    pub(super) fn on_read(
+        &mut self,
+        cx: &mut Cx,
+        ticket: Ticket,
+        freshness: Freshness,
+        footprint: Footprint,
+    ) {
+        if !cx.replica.can_read(cx.env) {
+            cx.env.count(Event::Elsewhere);
+            return cx.env.answer(ticket, Answer::Elsewhere);
+        }
+        self.note_read(cx, freshness);
+        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.patience };
+        if self.is_reader(cx) && cx.env.settings.readers != ReaderPolicy::None && cx.replica.is_leased(cx.env)
+        {
+            cx.env.count(Event::LeaseRead);
+            self.take_horizon(cx, read, true);
+        } else if freshness == Freshness::Optimistic {
+            self.take_horizon(cx, read, false);
+        } else {
+            self.begin_barrier(cx, read);
+        }
+    }
+
+    fn is_reader(&self, cx: &Cx) -> bool {
+        self.state.head.readers.contains(cx.seat())
+    }
+
+    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) {
+        cx.env.count(Event::BarrierRead);
+        let round = cx.env.links.hurry(cx.replica.peers());
+        if self.reads.at_barrier.back().is_none_or(|&(last, _)| last != round) {
+            cx.replica.barriers.push_back((round, self.id));
+        }
+        self.reads.at_barrier.push_back((round, read));
+    }
+
+    fn take_horizon(&mut self, cx: &mut Cx, read: Read, by_lease: bool) {
+        let slot = self.learner.last_relevant(self.applied(), &read.footprint);
+        if slot < self.learner.heard {
+            cx.env.count(Event::ReadSkipped);
+        }
+        if slot <= self.applied() {
+            cx.env.answer(read.ticket, Answer::Readable);
+        } else {
+            cx.env.count(Event::ReadWaited);
+            self.reads.waiting.push(Waiting { read, slot, by_lease });
+        }
+    }
+
+    pub(super) fn advance_reads(&mut self, cx: &mut Cx) {
+        if self.catch_up.is_transferring() {
+            return self.reads.send_elsewhere(cx);
+        }
+        while let Some((_, read)) =
+            self.reads.at_barrier.pop_front_if(|(round, _)| cx.replica.has_passed(cx.env, *round))
+        {
+            self.take_horizon(cx, read, false);
+        }
+        let applied = self.applied();
+        let ready: Vec<Waiting> =
+            self.reads.waiting.extract_if(.., |waiting| waiting.slot <= applied).collect();
+        for Waiting { read, by_lease, .. } in ready {
+            // Slots after the one that dropped this reader were released without regard to its lease.
+            if by_lease && !self.is_reader(cx) && !Rule::StillReader.is_off() {
+                cx.env.count(Event::ReadLostLease);
+                self.begin_barrier(cx, read);
+            } else {
+                cx.env.answer(read.ticket, Answer::Readable);
+            }
+        }
+    }
+
+    pub(super) fn expire_reads(&mut self, cx: &mut Cx) {
+        let mut survives = |read: &Read| {
+            let survives = cx.now() < read.expires;
+            if !survives {
+                cx.env.count(Event::TimedOut);
+                cx.env.answer(read.ticket, cx.unavailable());
+            }
+            survives
+        };
+        self.reads.at_barrier.retain(|(_, read)| survives(read));
+        self.reads.waiting.retain(|waiting| survives(&waiting.read));
+    }
+}

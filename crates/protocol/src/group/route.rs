@@ -1,0 +1,87 @@
+//! Who should propose: this seat, the leader, or this seat after taking over. Safety never depends on it.
+
+use std::time::Duration;
+
+use super::Group;
+use crate::NodeId;
+use crate::context::Cx;
+
+/// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
+const STALLED: Duration = Duration::from_secs(2);
+/// Seats lose patience one after the other.
+const STAGGER: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    Propose,
+    Campaign,
+    /// The leader, or a peer that is better placed to reach it or to replace it.
+    Via(NodeId),
+    Wait,
+}
+
+impl Group {
+    pub(super) fn route(&mut self, cx: &Cx) -> Route {
+        let has_majority = cx.has_majority();
+        if !has_majority {
+            self.progressed = cx.now();
+        }
+        let is_well = cx.env.is_well();
+        let fitter = || if is_well { None } else { nearest(cx, |peer| cx.env.is_healthy(peer)) };
+        let may_campaign =
+            has_majority && !self.proposer.is_campaigning() && self.proposer.backoff_until <= cx.now();
+        let campaign = if may_campaign { Route::Campaign } else { Route::Wait };
+        let leader = self.state.leader;
+        if may_campaign && self.is_stalled(cx) && fitter().is_none() {
+            Route::Campaign
+        } else if leader.round > 0 && leader.seat != cx.seat() {
+            self.route_to_leader(cx, is_well).unwrap_or(campaign)
+        } else if let Some(peer) = fitter() {
+            Route::Via(peer)
+        } else if has_majority && self.is_leading(cx) {
+            Route::Propose
+        } else {
+            campaign
+        }
+    }
+
+    /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
+    fn route_to_leader(&self, cx: &Cx, is_well: bool) -> Option<Route> {
+        let seat = self.state.leader.seat;
+        if let Some(leader) = cx.healthy_peer(seat) {
+            return Some(Route::Via(leader));
+        }
+        let holder = cx.replica.holder(seat)?;
+        let direct = cx.replica.peer(seat).filter(|&leader| cx.env.is_reachable(leader));
+        if cx.replica.peer(seat).is_none() && cx.replica.knows(holder) {
+            // It says itself that it is not in good standing.
+            return None;
+        }
+        let trusts = |peer: NodeId| {
+            cx.env
+                .links
+                .get(peer)
+                .and_then(|link| link.view())
+                .is_some_and(|view| view.trusted.contains(&holder))
+        };
+        let doubters = cx.replica.peers().filter(|&peer| cx.env.is_healthy(peer) && !trusts(peer)).count();
+        if is_well && doubters + 1 >= crate::MAJORITY {
+            return None;
+        }
+        let relay = nearest(cx, |peer| cx.env.is_healthy(peer) && (trusts(peer) || !is_well));
+        relay
+            .or(direct)
+            .or_else(|| nearest(cx, |peer| cx.env.is_reachable(peer) && trusts(peer)))
+            .map(Route::Via)
+    }
+
+    fn is_stalled(&self, cx: &Cx) -> bool {
+        let patience = STALLED * (1 << self.proposer.attempts.min(4)) + STAGGER * cx.seat().index() as u32;
+        cx.now().since(self.progressed) > patience
+    }
+}
+
+fn nearest(cx: &Cx, is_fit: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+    let round_trip = |&peer: &NodeId| cx.env.links.get(peer).and_then(|link| link.round_trip());
+    cx.replica.peers().filter(|&peer| is_fit(peer)).min_by_key(round_trip)
+}

@@ -1,0 +1,155 @@
+//! Brings groups into memory when something happens in them, and lets them go when it is over.
+
+use rustc_hash::FxHashMap;
+
+use super::Host;
+use crate::cache::Cache;
+use crate::context::Cx;
+use crate::group::{Group, Input};
+use crate::job::Work;
+use crate::report::Event;
+use crate::{GroupId, Instant, Job, Report, Seats, Shard, Slot, Standing, Stored};
+
+/// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
+const TURN_SECONDS: usize = 600;
+const HOT_REPORTED: usize = 10;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Groups {
+    busy: FxHashMap<GroupId, Box<Group>>,
+    /// What has arrived for groups that are being read from the disk.
+    loading: FxHashMap<GroupId, Vec<Input>>,
+    /// It may also hold an old copy of a busy group.
+    cache: Cache,
+}
+
+impl Groups {
+    pub fn is_busy(&self, id: GroupId) -> bool {
+        self.busy.contains_key(&id)
+    }
+
+    pub fn has_busy(&self) -> bool {
+        !self.busy.is_empty()
+    }
+
+    /// Each group with something under way, and the highest slot that it has heard of.
+    pub fn heard(&self) -> impl Iterator<Item = (GroupId, Slot)> + '_ {
+        let queued = |(&id, inputs): (&GroupId, &Vec<Input>)| {
+            (id, inputs.iter().map(Input::slot).max().unwrap_or_default())
+        };
+        self.busy.iter().map(|(&id, group)| (id, group.heard())).chain(self.loading.iter().map(queued))
+    }
+
+    /// For a slot that the group has heard of: it does not rest before it has applied them all.
+    pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {
+        !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|group| group.applied() >= slot)
+    }
+
+    pub fn uncache(&mut self, is_gone: impl Fn(GroupId) -> bool) {
+        self.cache.retain(|id| !is_gone(id));
+    }
+
+    pub fn report(&self, now: Instant) -> Report {
+        let mut hot: Vec<_> = self.busy.values().filter_map(|group| group.heat(now)).collect();
+        hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
+        hot.truncate(HOT_REPORTED);
+        let busy_groups = self.busy.len() + self.loading.len();
+        Report { hot, busy_groups, groups_in_memory: busy_groups + self.cache.len(), ..Report::default() }
+    }
+}
+
+impl Host {
+    /// Hands an input to a group, behind any mark that a summary has left for it.
+    pub(super) fn enter(&mut self, id: GroupId, input: Input) {
+        let shard = id.shard(self.env.settings.shards);
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        let (env, groups) = (&mut self.env, &mut self.groups);
+        let mark = replica.marks.remove(&id).inspect(|&slot| env.backlog.admit(id, slot));
+        let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
+        let inputs = mark.map(Input::Mark).into_iter().chain([input]);
+        let mut woken = None;
+        let group = if let Some(group) = groups.busy.get_mut(&id) {
+            &mut **group
+        } else if let Some(queued) = groups.loading.get_mut(&id) {
+            return queued.extend(inputs);
+        } else if let Some(&resting) = groups.cache.get(id) {
+            woken.insert(Group::wake(id, resting, env.now))
+        } else {
+            let background = !is_client && env.backlog.admitted.contains_key(&id);
+            env.out.jobs.push(Job(Work::Load { group: id, background }));
+            groups.loading.insert(id, inputs.collect());
+            return;
+        };
+        let mut cx = Cx { env, replica };
+        inputs.for_each(|input| group.handle(&mut cx, input));
+        group.advance(&mut cx);
+        env.backlog.note_applied(id, group.applied());
+        if !replica.barriers.is_empty() {
+            self.at_barrier.insert(shard);
+        }
+        let is_dropped = replica.standing == Standing::Superseded && group.is_on_disk(env.writer.synced());
+        match (group.rest(), woken) {
+            (None, Some(group)) => drop(groups.busy.insert(id, Box::new(group))),
+            (None, None) if is_dropped => {
+                groups.busy.remove(&id);
+                groups.cache.remove(id);
+            }
+            (None, None) => {}
+            (Some(resting), woken) => {
+                if woken.is_none() {
+                    groups.busy.remove(&id);
+                }
+                groups.cache.put(id, resting, is_client);
+                groups.cache.shrink_to(env.settings.cached_groups, env.writer.synced());
+            }
+        }
+    }
+
+    /// Reads go last: they take their horizon now, so they must know of every vote that has arrived by now.
+    pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
+        self.env.count(Event::Loaded);
+        let inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
+        let replica = self
+            .replicas
+            .get_mut(&id.shard(self.env.settings.shards))
+            .expect("a shard in use is not released");
+        let mut group = Box::new(Group::load(id, stored, self.env.now));
+        let mark = replica.marks.remove(&id).inspect(|&slot| self.env.backlog.admit(id, slot));
+        let (requests, news): (Vec<_>, Vec<_>) =
+            inputs.into_iter().partition(|input| matches!(input, Input::Read(..)));
+        let mut cx = Cx { env: &mut self.env, replica };
+        for input in mark.map(Input::Mark).into_iter().chain(news).chain(requests) {
+            group.handle(&mut cx, input);
+        }
+        self.groups.busy.insert(id, group);
+        self.enter(id, Input::Poll);
+    }
+
+    pub(super) fn poll_groups(&mut self) {
+        let now = self.env.now;
+        let due: Vec<GroupId> =
+            self.groups.busy.iter().filter(|(_, group)| group.needs_poll(now)).map(|(&id, _)| id).collect();
+        due.into_iter().for_each(|id| self.enter(id, Input::Poll));
+    }
+
+    /// Makes a shard's groups forget what they have heard from seats that have changed hands.
+    pub(super) fn forget_replaced(&mut self, shard: Shard) {
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.replaced != Seats::NONE)
+        else {
+            return;
+        };
+        let (seats, shards) = (std::mem::take(&mut replica.replaced), self.env.settings.shards);
+        let mut cx = Cx { env: &mut self.env, replica };
+        for (_, group) in self.groups.busy.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+            group.forget(&mut cx, seats);
+        }
+        for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if seats.contains(peer.seat)));
+        }
+    }
+
+    pub(super) fn age_cache(&mut self) {
+        let cache = &mut self.groups.cache;
+        cache.turn(cache.len().div_ceil(TURN_SECONDS).min(cache.len() / 64), self.env.writer.synced());
+    }
+}

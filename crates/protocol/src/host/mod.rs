@@ -1,0 +1,340 @@
+//! One node's part of the protocol, and the only way in.
+
+mod groups;
+mod seats;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use groups::Groups;
+
+use crate::backlog::Backlog;
+use crate::context::{Env, Random};
+use crate::group::Input;
+use crate::job::{Finished, Work};
+use crate::link::Links;
+use crate::replica::Replica;
+use crate::report::{Counts, Event};
+use crate::rules::Rule;
+use crate::writer::{AfterSync, OwnVote, Writer};
+use crate::{
+    Answer, Batch, Done, Footprint, Freshness, Goods, GroupId, GroupMessage, Instant, Job, LONGEST_LEASE,
+    Lane, LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Ticket,
+    Txn,
+};
+
+const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
+const POLL_SEATS_EVERY: Duration = Duration::from_millis(10);
+const CHORES_EVERY: Duration = Duration::from_secs(1);
+/// Each change of a group's readers or leader is a write, so a node makes only so many a second.
+const CHANGES_PER_SECOND: u32 = 2000;
+
+/// All the seats of one node. No call blocks, and every call may add to [`Host::output`], make a
+/// [`Batch`] and bring the [`Host::deadline`] forward.
+///
+/// `now` must be read after the event that is reported, and must never go back.
+#[derive(Clone, Debug)]
+pub struct Host {
+    env: Env,
+    replicas: BTreeMap<Shard, Replica>,
+    groups: Groups,
+    /// The shards that are recovering, filling a gap or catching up.
+    restless: BTreeSet<Shard>,
+    /// The shards that have reads at a barrier.
+    at_barrier: BTreeSet<Shard>,
+    groups_due: Instant,
+    seats_due: Instant,
+    chores_due: Instant,
+}
+
+impl Host {
+    /// Every seat recovers, unless the freshness counter shows that the disk has lost nothing.
+    pub fn new(settings: Settings, me: NodeId, saved: Saved, seed: u64, now: Instant) -> Host {
+        assert!(settings.lease <= LONGEST_LEASE, "a lease lasts one second at most");
+        let mut random = Random(seed);
+        let is_fresh = saved
+            .counter
+            .is_some_and(|counter| counter.life == saved.stamp.life && counter.seq <= saved.stamp.seq)
+            || Rule::FreshnessCounter.is_off();
+        // The new life reaches the disk, and so the counter, only together with the seats' new standing.
+        let life = if is_fresh && saved.stamp.life != 0 { saved.stamp.life } else { random.draw() };
+        let env = Env {
+            now,
+            started: now,
+            me,
+            settings,
+            links: Links::default(),
+            writer: Writer::new(life, saved.stamp.seq, now),
+            backlog: Backlog::default(),
+            out: Output::default(),
+            counts: Counts::ZERO,
+            random,
+            changes_left: CHANGES_PER_SECOND,
+        };
+        let mut host = Host {
+            env,
+            replicas: BTreeMap::new(),
+            groups: Groups::default(),
+            restless: BTreeSet::new(),
+            at_barrier: BTreeSet::new(),
+            groups_due: now,
+            seats_due: now,
+            chores_due: now + CHORES_EVERY,
+        };
+        for (shard, mut record) in saved.seats {
+            if record.standing == Standing::Good && !is_fresh {
+                record.standing = Standing::Recovering { blank: false };
+            }
+            host.replicas.insert(shard, Replica::new(&mut host.env, shard, record));
+            host.restless.insert(shard);
+        }
+        for (group, _) in saved.unsettled {
+            host.enter(group, Input::Poll);
+        }
+        host
+    }
+
+    /// The nodes of other regions that this one needs links to.
+    pub fn peers(&self) -> BTreeSet<NodeId> {
+        self.replicas.values().flat_map(|replica| replica.contacts(self.env.me)).collect()
+    }
+
+    /// A session has begun. Nothing that was output before this call may be sent in it.
+    pub fn link_up(&mut self, now: Instant, peer: NodeId) {
+        assert!(peer.seat != self.env.me.seat, "links are between regions");
+        self.link_down(now, peer);
+        self.env.links.up(now, peer);
+        self.replicas.values().for_each(|replica| replica.link_up(&mut self.env, peer));
+        self.finish();
+    }
+
+    /// A session has ended. Nothing of it may be delivered after this call.
+    pub fn link_down(&mut self, now: Instant, peer: NodeId) {
+        self.begin(now);
+        if self.env.links.is_up(peer) {
+            self.replicas.values_mut().for_each(|replica| replica.link_down(&self.env, peer));
+            self.env.links.down(peer);
+            self.env.backlog.link_down(peer);
+        }
+    }
+
+    pub fn receive(&mut self, now: Instant, peer: NodeId, message: Message) {
+        self.begin(now);
+        match message {
+            _ if !self.env.links.is_up(peer) => {}
+            Message::Ping(ping) => self.env.on_ping(peer, ping),
+            Message::Pong(pong) => {
+                self.env.links.on_pong(now, peer, pong);
+                self.pass_barriers();
+            }
+            Message::Shard(shard, message) => {
+                self.with_replica(shard, |replica, env| replica.receive(env, peer, message))
+            }
+            Message::Group(group, message) => {
+                let replica = self.replicas.get_mut(&group.shard(self.env.settings.shards));
+                if let Some(replica) = replica.filter(|replica| replica.peer(peer.seat) == Some(peer)) {
+                    replica.heard_news = true;
+                    self.enter(group, Input::Message(peer, message));
+                }
+            }
+            Message::Fetch { wants, background } => {
+                self.env.out.jobs.push(Job(Work::Supply { peer, wants, background }))
+            }
+            Message::Supply { goods, background } => {
+                self.env.backlog.on_supply(peer, size_of_all(&goods), background);
+                for (group, goods) in goods {
+                    if self.groups.is_busy(group) {
+                        self.enter(group, Input::Goods(peer, goods));
+                    }
+                }
+            }
+        }
+        self.finish();
+    }
+
+    /// Asks when the applied state will do for a read of `footprint`. There is exactly one answer.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        ticket: Ticket,
+        group: GroupId,
+        freshness: Freshness,
+        footprint: Footprint,
+    ) {
+        self.request(now, ticket, group, Input::Read(ticket, freshness, footprint));
+    }
+
+    /// Puts a transaction in the group's log. There is exactly one answer.
+    pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn) {
+        self.request(now, ticket, group, Input::Commit(ticket, txn));
+    }
+
+    fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
+        self.begin(now);
+        if self.standing(group.shard(self.env.settings.shards)) == Some(Standing::Good) {
+            self.enter(group, input);
+        } else {
+            self.env.count(Event::Elsewhere);
+            self.env.answer(ticket, Answer::Elsewhere);
+        }
+        self.finish();
+    }
+
+    pub fn output(&mut self) -> &mut Output {
+        &mut self.env.out
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.env.writer.has_batch()
+    }
+
+    /// All that has not been taken yet. Taking one whenever the disk is free makes group commit.
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        self.env.writer.take_batch()
+    }
+
+    /// The batch with that stamp is durable, with all before it, and the freshness counter says so.
+    pub fn synced(&mut self, now: Instant, seq: Seq) {
+        self.begin(now);
+        self.env.writer.on_synced(seq);
+        self.finish();
+    }
+
+    pub fn done(&mut self, now: Instant, done: Done) {
+        self.begin(now);
+        match done.0 {
+            Finished::Loaded { group, stored } => self.on_loaded(group, stored),
+            Finished::Written { group, head, outcomes } => self.enter(group, Input::Written(head, outcomes)),
+            Finished::Supplied { peer, goods, background } => {
+                let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&goods)) };
+                self.env.send_on(lane, peer, Message::Supply { goods, background });
+            }
+            Finished::Surveyed { peer, shard, life, listing } => {
+                self.with_replica(shard, |replica, env| replica.on_surveyed(env, peer, life, listing));
+            }
+            Finished::Sifted { shard, token, items } => {
+                self.with_replica(shard, |replica, env| replica.on_sifted(env, token, items));
+            }
+        }
+        self.finish();
+    }
+
+    /// When [`Host::tick`] is next due.
+    pub fn deadline(&self) -> Instant {
+        let groups = self.groups.has_busy().then_some(self.groups_due);
+        let seats = (!self.restless.is_empty() || self.env.backlog.has_wants()).then_some(self.seats_due);
+        [groups, seats, self.env.links.next_ping()].into_iter().flatten().fold(self.chores_due, Instant::min)
+    }
+
+    pub fn tick(&mut self, now: Instant) {
+        self.begin(now);
+        self.env.review_links();
+        if self.groups_due <= now {
+            self.groups_due = now + POLL_GROUPS_EVERY;
+            self.poll_groups();
+        }
+        if self.seats_due <= now {
+            self.seats_due = now + POLL_SEATS_EVERY;
+            self.poll_seats();
+        }
+        if self.chores_due <= now {
+            self.chores_due = now + CHORES_EVERY;
+            self.env.changes_left = CHANGES_PER_SECOND;
+            self.save_cursors();
+            self.age_cache();
+            self.env.writer.flush(now);
+        }
+        self.finish();
+    }
+
+    /// Before a graceful stop: gives up all leases, and lets the peers take its groups over at once.
+    pub fn resign(&mut self, now: Instant) {
+        self.begin(now);
+        self.env.links.resign();
+        self.finish();
+    }
+
+    pub fn set_catch_up_budget(&mut self, bytes_per_second: u64) {
+        self.env.settings.catch_up_budget = bytes_per_second;
+    }
+
+    /// The round trip to a node of that region, if one can be heard.
+    pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
+        self.env.links.round_trip(now, seat)
+    }
+
+    /// Health and leases are as of the last call that was told the time.
+    pub fn report(&self, now: Instant) -> Report {
+        let link = |(&peer, link): (&NodeId, &crate::link::Link)| LinkReport {
+            peer,
+            up: link.since.is_some(),
+            healthy: self.env.is_healthy(peer),
+            round_trip: link.round_trip().filter(|_| link.is_reachable(now)),
+            holds_grant: link.lease.is_held(now),
+            shunned: link.lease.is_shunned(now),
+        };
+        Report {
+            links: self.env.links.all.iter().map(link).collect(),
+            seats: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
+            fetched_bytes: self.env.backlog.fetched_bytes,
+            events: self.env.counts.by_name(),
+            ..self.groups.report(now)
+        }
+    }
+
+    fn begin(&mut self, now: Instant) {
+        assert!(now >= self.env.now, "the clock has gone back");
+        self.env.now = now;
+    }
+
+    /// Ends every call, so that no pong can name a position whose votes are not yet in the stream.
+    fn finish(&mut self) {
+        while let Some(action) = self.env.writer.next_due() {
+            match action {
+                AfterSync::Vote(vote) => self.send_vote(vote),
+                AfterSync::Send(peer, message) => self.env.send(peer, message),
+                AfterSync::Reinstate(shard, token) => {
+                    self.with_replica(shard, |replica, env| replica.reinstate(env, token))
+                }
+            }
+        }
+        self.env.send_due_pings();
+    }
+
+    /// A vote enters the stream, with the grants as they are now: a pong may have left since it was cast.
+    fn send_vote(&mut self, vote: OwnVote) {
+        let OwnVote { group, slot, ballot, cast, request } = vote;
+        let env = &mut self.env;
+        let Some(replica) =
+            self.replicas.get(&group.shard(env.settings.shards)).filter(|replica| replica.is_good())
+        else {
+            return;
+        };
+        let grants = replica.grants(
+            env,
+            if Rule::GrantsAsOfSending.is_off() { env.now + env.now.since(cast) } else { env.now },
+        );
+        for peer in replica.peers() {
+            let mut entry = request
+                .as_ref()
+                .filter(|(_, seats)| seats.contains(peer.seat))
+                .map(|(entry, _)| entry.clone());
+            if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
+                env.count(Event::LargeEntry);
+                env.send_on(
+                    Lane::Bulk,
+                    peer,
+                    Message::Group(group, GroupMessage::Accept { slot, ballot, entry }),
+                );
+            }
+            env.send(peer, Message::Group(group, GroupMessage::Vote { slot, ballot, grants, entry }));
+        }
+        if self.groups.is_busy(group) {
+            self.enter(group, Input::Voted(slot, ballot, grants));
+        }
+    }
+}
+
+fn size_of_all(goods: &[(GroupId, Goods)]) -> usize {
+    goods.iter().map(|(_, goods)| goods.size()).sum()
+}

@@ -1,0 +1,144 @@
+//! What a host does for each of its seats: taking and leaving them, barriers, cursors and the backlog.
+
+use std::collections::BTreeMap;
+
+use super::Host;
+use crate::context::Env;
+use crate::group::Input;
+use crate::replica::{PageBudget, Replica};
+use crate::{GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, Shard, Slot, Standing, Table};
+
+/// Keeps one call short, however large the window is.
+const ADMITTED_PER_POLL: usize = 1024;
+/// Recovery goes on even where the operator has turned catch-up off.
+const LEAST_RECOVERY_WINDOW: usize = 16;
+
+impl Host {
+    pub fn standing(&self, shard: Shard) -> Option<Standing> {
+        self.replicas.get(&shard).map(|replica| replica.standing)
+    }
+
+    pub fn table(&self, shard: Shard) -> Option<Table> {
+        self.replicas.get(&shard).map(|replica| replica.table)
+    }
+
+    /// Recovers into this region's seat of a shard, unless it is in good standing there already.
+    /// `nodes` is the shard map's row, and says whom to ask.
+    pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; SEATS], mandate: Mandate) {
+        self.begin(now);
+        let blank = SeatRecord {
+            standing: Standing::Recovering { blank: true },
+            table: [None; SEATS],
+            cursors: [None; SEATS],
+        };
+        self.replicas.entry(shard).or_insert_with(|| Replica::new(&mut self.env, shard, blank));
+        self.with_replica(shard, |replica, env| replica.acquire(env, nodes, mandate));
+        self.finish();
+    }
+
+    /// Deletes a shard that this node no longer holds, or gives up recovering into it. It is refused in
+    /// good standing, and for the moment that the shard's last jobs take.
+    pub fn release(&mut self, now: Instant, shard: Shard) -> bool {
+        self.begin(now);
+        match self.standing(shard) {
+            None => return true,
+            Some(Standing::Good) => return false,
+            Some(_) => self.with_replica(shard, Replica::retire),
+        }
+        let shards = self.env.settings.shards;
+        let is_quiet = self.groups.heard().all(|(group, _)| group.shard(shards) != shard);
+        if is_quiet {
+            self.groups.uncache(|group| group.shard(shards) == shard);
+            self.replicas.remove(&shard);
+            self.env.writer.write(now, Record::Forget(shard));
+        }
+        self.finish();
+        is_quiet
+    }
+
+    /// The operator says that this disk has lost nothing. Returns how many seats stop recovering.
+    pub fn vouch(&mut self, now: Instant) -> usize {
+        self.begin(now);
+        self.replicas.values_mut().map(|replica| usize::from(replica.vouch(&mut self.env))).sum()
+    }
+
+    pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {
+        if let Some(replica) = self.replicas.get_mut(&shard) {
+            act(replica, &mut self.env);
+            self.restless.insert(shard);
+            self.forget_replaced(shard);
+        }
+    }
+
+    /// One barrier serves every read that waits for it, whatever its group.
+    pub(super) fn pass_barriers(&mut self) {
+        let mut passed = Vec::new();
+        self.at_barrier.retain(|shard| {
+            let Some(replica) = self.replicas.get_mut(shard) else { return false };
+            while let Some(&(round, group)) = replica.barriers.front()
+                && (replica.has_passed(&self.env, round) || !self.groups.is_busy(group))
+            {
+                replica.barriers.pop_front();
+                passed.push(group);
+            }
+            !replica.barriers.is_empty()
+        });
+        for group in passed {
+            if self.groups.is_busy(group) {
+                self.enter(group, Input::Poll);
+            }
+        }
+    }
+
+    pub(super) fn poll_seats(&mut self) {
+        let mut shards: Vec<Shard> = std::mem::take(&mut self.restless).into_iter().collect();
+        shards.retain(|shard| self.replicas.contains_key(shard));
+        // A seat that has fenced its past is of use to nobody until it has finished, so it goes first.
+        shards.sort_by_key(|shard| !self.replicas[shard].has_fenced());
+        let mut budget = PageBudget::default();
+        shards.iter().for_each(|shard| budget.charge(&self.replicas[shard]));
+        let mut quota = ADMITTED_PER_POLL;
+        for shard in shards {
+            while quota > 0
+                && let Some((group, input)) = self.next_stale(shard)
+            {
+                quota -= 1;
+                self.enter(group, input);
+            }
+            if self
+                .replicas
+                .get_mut(&shard)
+                .is_some_and(|replica| replica.advance(&mut self.env, &mut budget))
+            {
+                self.restless.insert(shard);
+            }
+            self.forget_replaced(shard);
+        }
+        self.env.send_background_fetches();
+    }
+
+    /// The next group of the shard to catch up, if the window has room.
+    fn next_stale(&mut self, shard: Shard) -> Option<(GroupId, Input)> {
+        let replica = self.replicas.get_mut(&shard)?;
+        let least = if replica.is_good() { 0 } else { LEAST_RECOVERY_WINDOW };
+        if self.env.backlog.admitted.len() >= self.env.settings.catch_up_window.max(least) {
+            None
+        } else if let Some((group, stored)) = replica.copies.pop_front() {
+            self.env.backlog.admit(group, stored.head.applied);
+            Some((group, Input::Copy(stored)))
+        } else {
+            replica.marks.keys().next().map(|&group| (group, Input::Poll))
+        }
+    }
+
+    pub(super) fn save_cursors(&mut self) {
+        let mut unsettled: BTreeMap<Shard, Vec<(GroupId, Slot)>> = BTreeMap::new();
+        for (group, slot) in self.groups.heard() {
+            unsettled.entry(group.shard(self.env.settings.shards)).or_default().push((group, slot));
+        }
+        for (shard, replica) in &mut self.replicas {
+            let has_applied = |group, slot| self.groups.has_applied(group, slot);
+            replica.save_cursors(&mut self.env, unsettled.remove(shard).unwrap_or_default(), has_applied);
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Work that blocks on the disk, done outside the host so that it stalls no other group.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+
+use crate::rules::Rule;
+use crate::{
+    Disk, Entry, Goods, GroupId, Head, Items, NodeId, Page, Pledge, Scope, Shard, ShardMessage, Slot, Stored,
+    Survey, TxnId, Want,
+};
+
+/// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
+pub(crate) const REPLY_BYTES: usize = 1 << 20;
+/// A page of a survey ends after this many groups, even if few of them were wanted.
+const MOST_SCANNED: usize = 1 << 17;
+const MOST_ENTRIES: usize = 1024;
+
+/// Jobs may run on any thread, in any order, and side by side.
+#[derive(Clone, Debug)]
+pub struct Job(pub(crate) Work);
+
+/// The result of a job, for [`Host::done`](crate::Host::done).
+#[derive(Clone, Debug)]
+pub struct Done(pub(crate) Finished);
+
+#[derive(Clone, Debug)]
+pub(crate) enum Work {
+    Load {
+        group: GroupId,
+        background: bool,
+    },
+    Apply {
+        group: GroupId,
+        entries: Vec<Entry>,
+        head: Head,
+        background: bool,
+    },
+    Install {
+        group: GroupId,
+        page: Box<Page>,
+        background: bool,
+    },
+    Supply {
+        peer: NodeId,
+        wants: Vec<Want>,
+        background: bool,
+    },
+    Survey {
+        peer: NodeId,
+        shard: Shard,
+        survey: Survey,
+        last: GroupId,
+    },
+    /// Drops from a peer's listing whatever this disk already has.
+    Sift {
+        shard: Shard,
+        token: u64,
+        items: Items,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Finished {
+    Loaded {
+        group: GroupId,
+        stored: Stored,
+    },
+    /// `head` is `None` after a page that was not the last.
+    Written {
+        group: GroupId,
+        head: Option<Head>,
+        outcomes: Vec<(TxnId, Bytes)>,
+    },
+    Supplied {
+        peer: NodeId,
+        goods: Vec<(GroupId, Goods)>,
+        background: bool,
+    },
+    Surveyed {
+        peer: NodeId,
+        shard: Shard,
+        life: u64,
+        listing: ShardMessage,
+    },
+    Sifted {
+        shard: Shard,
+        token: u64,
+        items: Items,
+    },
+}
+
+impl Job {
+    /// No client waits for it, so it should not delay the jobs that one does wait for.
+    pub fn is_background(&self) -> bool {
+        match self.0 {
+            Work::Load { background, .. }
+            | Work::Apply { background, .. }
+            | Work::Install { background, .. }
+            | Work::Supply { background, .. } => background,
+            Work::Survey { .. } | Work::Sift { .. } => true,
+        }
+    }
+
+    /// It only reads one group's small records, so it is safe to try on a cache and run again on a miss.
+    pub fn is_load(&self) -> bool {
+        matches!(self.0, Work::Load { .. })
+    }
+
+    pub fn run<D: Disk>(self, disk: &D) -> Result<Done, D::Error> {
+        Ok(Done(match self.0 {
+            Work::Load { group, .. } => Finished::Loaded { group, stored: disk.load(group)? },
+            Work::Apply { group, entries, head, .. } => {
+                let ids = entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
+                let outcomes = ids.zip(disk.apply(group, &entries, head)?).collect();
+                Finished::Written { group, head: Some(head), outcomes }
+            }
+            Work::Install { group, page, .. } => {
+                disk.install(group, &page)?;
+                Finished::Written {
+                    group,
+                    head: page.next.is_none().then_some(page.head),
+                    outcomes: Vec::new(),
+                }
+            }
+            Work::Supply { peer, wants, background } => {
+                Finished::Supplied { peer, goods: supply(disk, wants)?, background }
+            }
+            Work::Survey { peer, shard, survey, last } => {
+                Finished::Surveyed { peer, shard, life: survey.life, listing: list(disk, survey, last)? }
+            }
+            Work::Sift { shard, token, items } => {
+                Finished::Sifted { shard, token, items: sift(disk, items)? }
+            }
+        }))
+    }
+}
+
+fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, D::Error> {
+    let mut bytes = 0;
+    let answer = |want: Want| {
+        let goods = if bytes < REPLY_BYTES { goods_for(disk, &want)? } else { Goods::Later };
+        bytes += goods.size();
+        Ok((want.group, goods))
+    };
+    wants.into_iter().map(answer).collect()
+}
+
+/// Entries if the log still has them, and otherwise the state. A seat that has nothing of the group
+/// gets the state, which is smaller than its history.
+fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
+    if want.page.is_none() {
+        let applied = disk.load(want.group)?.head.applied;
+        if applied <= want.after {
+            return Ok(Goods::Nothing);
+        }
+        let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, want.after);
+        while want.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MOST_ENTRIES {
+            slot = slot.next();
+            let Some(entry) = disk.entry(want.group, slot)? else { break };
+            bytes += entry.size();
+            entries.push(entry);
+        }
+        if !entries.is_empty() {
+            return Ok(Goods::Entries { after: want.after, entries });
+        }
+    }
+    Ok(disk
+        .export(want.group, want.page.as_ref())?
+        .map_or(Goods::Nothing, |page| Goods::Page(Box::new(page))))
+}
+
+fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage, D::Error> {
+    let since = if let Scope::Summary { since } = survey.scope { since } else { None };
+    let (mut found, mut scanned, mut next) = (Vec::new(), 0, None);
+    disk.scan(survey.from, last, &mut |group, pledge, head| {
+        if found.len() >= survey.limit.max(1) as usize || scanned >= MOST_SCANNED {
+            next = Some(group);
+            return ControlFlow::Break(());
+        }
+        scanned += 1;
+        if since.is_none_or(|since| pledge.touched > since) {
+            found.push((group, pledge, head));
+        }
+        ControlFlow::Continue(())
+    })?;
+    let items = match survey.scope {
+        Scope::Summary { .. } => Items::Summary(found.into_iter().filter_map(summarize).collect()),
+        Scope::Inventory => Items::Inventory(with_votes(disk, found, &mut next)?),
+    };
+    Ok(ShardMessage::Listing { token: survey.token, items, next })
+}
+
+fn summarize((group, pledge, head): (GroupId, Pledge, Head)) -> Option<(GroupId, Slot)> {
+    let slot =
+        if Rule::SummaryCoversApplied.is_off() { pledge.highest } else { pledge.highest.max(head.applied) };
+    (slot > Slot(0)).then_some((group, slot))
+}
+
+/// Loads again each group that has undecided votes, so that they and its head show one moment.
+fn with_votes<D: Disk>(
+    disk: &D,
+    found: Vec<(GroupId, Pledge, Head)>,
+    next: &mut Option<GroupId>,
+) -> Result<Vec<(GroupId, Stored)>, D::Error> {
+    let (mut items, mut bytes) = (Vec::with_capacity(found.len()), 0);
+    for (group, pledge, head) in found {
+        if bytes >= REPLY_BYTES {
+            *next = Some(group);
+            break;
+        }
+        let stored = if pledge.highest > head.applied {
+            disk.load(group)?
+        } else {
+            Stored { pledge, head, votes: Vec::new() }
+        };
+        bytes += stored.votes.iter().map(|vote| vote.entry.size()).sum::<usize>();
+        items.push((group, stored));
+    }
+    Ok(items)
+}
+
+fn sift<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
+    Ok(match items {
+        Items::Summary(items) => {
+            Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
+        }
+        Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, pledge, head| {
+            theirs.head.applied > head.applied
+                || theirs.pledge.promise > pledge.promise
+                || !theirs.votes.is_empty()
+        })?),
+    })
+}
+
+/// Walks the items, which are in order, beside this disk's groups.
+fn keep_news<D: Disk, T>(
+    disk: &D,
+    items: Vec<(GroupId, T)>,
+    is_news: impl Fn(&T, Pledge, Head) -> bool,
+) -> Result<Vec<(GroupId, T)>, D::Error> {
+    let (Some(&(first, _)), Some(&(last, _))) = (items.first(), items.last()) else { return Ok(items) };
+    let (mut items, mut news) = (items.into_iter().peekable(), Vec::new());
+    disk.scan(first, last, &mut |group, pledge, head| {
+        while let Some((id, item)) = items.next_if(|(id, _)| *id <= group) {
+            if id < group || is_news(&item, pledge, head) {
+                news.push((id, item));
+            }
+        }
+        ControlFlow::Continue(())
+    })?;
+    news.extend(items);
+    Ok(news)
+}

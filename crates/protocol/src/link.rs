@@ -1,0 +1,229 @@
+//! Links to peer nodes: pings, and what they tell of health. Nothing here grows with shards or groups.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::context::Env;
+use crate::lease::Lease;
+use crate::rules::Rule;
+use crate::{Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, Seat, Seats, Seq, View};
+
+/// Pings that barriers ask for are at least this far apart, so that many reads share one.
+const PING_SPACING: Duration = Duration::from_millis(2);
+/// A peer whose pongs still arrive this often is reachable, however late they are.
+const SILENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Link {
+    /// When the session began, if there is one.
+    pub since: Option<Instant>,
+    pub lease: Lease,
+    last_ping: Instant,
+    next_ping: Instant,
+    /// The newest pong of this session, and when it came.
+    pong: Option<(Pong, Instant)>,
+    round_trip: Duration,
+    was_healthy: bool,
+}
+
+impl Link {
+    /// Whether the peer has answered that round of pings, or a later one.
+    pub fn has_answered(&self, round: u64) -> bool {
+        self.pong.as_ref().is_some_and(|(pong, _)| pong.ping.round >= round || Rule::FreshPing.is_off())
+    }
+
+    pub fn position(&self) -> Option<Seq> {
+        self.pong.as_ref().map(|(pong, _)| pong.position)
+    }
+
+    pub fn view(&self) -> Option<&View> {
+        self.pong.as_ref().map(|(pong, _)| &pong.view)
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.pong.as_ref().map(|_| self.round_trip)
+    }
+
+    pub fn is_reachable(&self, now: Instant) -> bool {
+        self.pong.as_ref().is_some_and(|&(_, at)| now.since(at) < SILENCE)
+    }
+
+    fn is_prompt(&self, now: Instant, within: Duration) -> bool {
+        self.pong.as_ref().is_some_and(|(pong, _)| now.since(pong.ping.sent) < within)
+    }
+
+    fn is_healthy(&self, now: Instant, within: Duration) -> bool {
+        self.is_prompt(now, within) && self.view().is_some_and(|view| view.well)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Links {
+    pub all: BTreeMap<NodeId, Link>,
+    next_round: u64,
+    resigned: bool,
+}
+
+impl Links {
+    pub fn get(&self, peer: NodeId) -> Option<&Link> {
+        self.all.get(&peer)
+    }
+
+    pub fn is_up(&self, peer: NodeId) -> bool {
+        self.get(peer).is_some_and(|link| link.since.is_some())
+    }
+
+    /// Whether something sent to `peer` at that time is sure to arrive, unless the link goes down.
+    pub fn is_up_since(&self, peer: NodeId, sent: Instant) -> bool {
+        self.get(peer).and_then(|link| link.since).is_some_and(|since| since <= sent)
+    }
+
+    pub fn up(&mut self, now: Instant, peer: NodeId) {
+        let link = self.all.entry(peer).or_default();
+        link.since = Some(now);
+        link.next_ping = now;
+    }
+
+    pub fn down(&mut self, peer: NodeId) {
+        if let Some(link) = self.all.get_mut(&peer) {
+            link.since = None;
+            link.pong = None;
+            link.lease.end_session();
+        }
+    }
+
+    pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
+        let links = self.all.iter().filter(|(peer, link)| peer.seat == seat && link.is_reachable(now));
+        links.filter_map(|(_, link)| link.round_trip()).min()
+    }
+
+    pub fn resign(&mut self) {
+        self.resigned = true;
+        for link in self.all.values_mut() {
+            link.lease.drop_held();
+            link.next_ping = Instant::default();
+        }
+    }
+
+    pub fn next_ping(&self) -> Option<Instant> {
+        self.all.values().filter(|link| link.since.is_some()).map(|link| link.next_ping).min()
+    }
+
+    /// Asks for a ping to each peer soon. Returns a round that no ping has had yet.
+    pub fn hurry(&mut self, peers: impl Iterator<Item = NodeId>) -> u64 {
+        for peer in peers {
+            if let Some(link) = self.all.get_mut(&peer) {
+                link.next_ping = link.next_ping.min(link.last_ping + PING_SPACING);
+            }
+        }
+        self.next_round
+    }
+
+    pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
+        let Some(link) = self.all.get_mut(&peer) else { return };
+        // Falls at once and rises slowly, so that it follows the path and not the queues on it.
+        let sample = now.since(pong.ping.sent);
+        link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
+        if !self.resigned {
+            link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
+        }
+        link.pong = Some((pong, now));
+    }
+}
+
+impl Env {
+    /// Whether the peer answers promptly, and says that it is well.
+    pub fn is_healthy(&self, peer: NodeId) -> bool {
+        self.links.get(peer).is_some_and(|link| link.is_healthy(self.now, self.settings.suspect_after))
+    }
+
+    pub fn is_reachable(&self, peer: NodeId) -> bool {
+        self.links.get(peer).is_some_and(|link| link.is_reachable(self.now))
+    }
+
+    /// Whether this node is fit to lead and to hold a lease.
+    pub fn is_well(&self) -> bool {
+        let within = self.settings.suspect_after;
+        let prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
+        let seats: Seats = prompt.map(|(peer, _)| peer.seat).collect();
+        seats.count() + 1 >= MAJORITY && self.writer.delay(self.now) < within && !self.links.resigned
+    }
+
+    pub fn round_trips_ms(&self) -> [u16; crate::SEATS] {
+        Seat::ALL.map(|seat| match self.links.round_trip(self.now, seat) {
+            _ if seat == self.me.seat => 0,
+            Some(span) => u16::try_from(span.as_millis()).unwrap_or(u16::MAX),
+            None => u16::MAX,
+        })
+    }
+
+    pub fn send_due_pings(&mut self) {
+        let (now, every) = (self.now, self.settings.ping_every);
+        for (&peer, link) in &mut self.links.all {
+            if link.since.is_some() && link.next_ping <= now {
+                let ping = Ping { round: self.links.next_round, sent: now, resigned: self.links.resigned };
+                self.links.next_round += 1;
+                link.last_ping = now;
+                // On a common beat, so that an idle node wakes once for all its links.
+                link.next_ping = Instant(now.0 - now.0 % every.as_micros() as u64) + every;
+                self.out.messages.push((peer, crate::Lane::Stream, Message::Ping(ping)));
+            }
+        }
+    }
+
+    pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
+        let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
+        let Some(link) = self.links.all.get_mut(&peer) else { return };
+        if ping.resigned {
+            link.lease.peer_resigned();
+        } else if !grant.is_zero() {
+            link.lease.grant(self.now + grant);
+        }
+        let grant_ms = grant.as_millis() as u16;
+        self.send(
+            peer,
+            Message::Pong(Pong { ping, position: self.writer.synced(), grant_ms, view: self.view() }),
+        );
+    }
+
+    /// A peer that lags loses its lease before writers have to wait for it again.
+    fn may_grant(&self, peer: NodeId) -> bool {
+        let reported = self.links.all.iter().any(|(&witness, link)| {
+            link.view().is_some_and(|view| view.shunned.contains(&peer)) && self.is_healthy(witness)
+        });
+        let shunned = reported || self.links.get(peer).is_some_and(|link| link.lease.is_shunned(self.now));
+        self.settings.readers != ReaderPolicy::None && self.is_healthy(peer) && !shunned
+    }
+
+    fn view(&self) -> View {
+        let shunned = self.links.all.iter().filter(|(_, link)| link.lease.is_shunned(self.now));
+        View {
+            well: self.is_well(),
+            trusted: self.links.all.keys().copied().filter(|&peer| self.is_healthy(peer)).collect(),
+            shunned: shunned.map(|(&peer, _)| peer).collect(),
+            round_trips_ms: self.round_trips_ms(),
+        }
+    }
+
+    pub fn shun(&mut self, peer: NodeId) {
+        if let Some(penalty) = self.links.all.entry(peer).or_default().lease.shun(self.now) {
+            self.out.notices.push(Notice::Shunned { peer, millis: penalty.as_millis() as u64 });
+        }
+    }
+
+    /// Notes changes of health, and forgets peers that are long gone.
+    pub fn review_links(&mut self) {
+        let (now, well) = (self.now, self.is_well());
+        for (&peer, link) in &mut self.links.all {
+            let healthy = link.is_healthy(now, self.settings.suspect_after);
+            if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
+                self.out.notices.push(Notice::Health { peer, healthy });
+            }
+            // A node that is unwell itself finds everybody unhealthy, which says nothing of them.
+            if well && !healthy {
+                link.lease.seen_unhealthy(now);
+            }
+        }
+        self.links.all.retain(|_, link| link.since.is_some() || !link.lease.can_be_forgotten(now));
+    }
+}

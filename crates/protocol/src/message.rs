@@ -1,0 +1,218 @@
+//! What nodes say to each other.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Ballot, Entry, GroupId, Instant, NodeId, Page, SEATS, Seq, Shard, Slot, Standing, Stored, Table, Txn,
+    TxnId, Vote,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Message {
+    Ping(Ping),
+    Pong(Pong),
+    Shard(Shard, ShardMessage),
+    Group(GroupId, GroupMessage),
+    /// Asks for released entries or state. Anybody may ask anybody: what is released is true.
+    Fetch {
+        wants: Vec<Want>,
+        background: bool,
+    },
+    /// Answers every want of one `Fetch`.
+    Supply {
+        goods: Vec<(GroupId, Goods)>,
+        background: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ping {
+    /// Rises with every ping that this process sends.
+    pub round: u64,
+    pub sent: Instant,
+    /// The sender will never again use a grant that it got in this session.
+    pub resigned: bool,
+}
+
+/// Answered in the stream, so that every vote sent before it arrives before it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pong {
+    pub ping: Ping,
+    /// Every vote written up to here has entered the stream.
+    pub position: Seq,
+    /// For this long, the sender's votes will say that the listener holds a grant. Zero for none.
+    pub grant_ms: u16,
+    pub view: View,
+}
+
+/// How a node sees itself and its peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct View {
+    /// It hears promptly from a majority, and its disk is flowing.
+    pub well: bool,
+    /// The peers that it finds healthy.
+    pub trusted: Vec<NodeId>,
+    /// The peers that it has had to wait out, and that should get no grants.
+    pub shunned: Vec<NodeId>,
+    pub round_trips_ms: [u16; SEATS],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ShardMessage {
+    /// Opens every session, and is sent again at every change, ahead of all that follows.
+    Claim(Box<Claim>),
+    /// Asks to be told once the table in the sender's last claim is on the listener's disk.
+    Record {
+        token: u64,
+    },
+    Recorded {
+        token: u64,
+    },
+    Survey(Survey),
+    /// Answers a survey. `next` is where the next page begins.
+    Listing {
+        token: u64,
+        items: Items,
+        next: Option<GroupId>,
+    },
+}
+
+/// Where a node stands in one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    pub standing: Standing,
+    pub table: Table,
+    /// Drawn whenever the node starts or enters recovery. While it lasts, the disk loses nothing.
+    pub life: u64,
+}
+
+/// Asks for one page of a list of groups.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Survey {
+    pub token: u64,
+    /// That of the claim which the asker relies on.
+    pub life: u64,
+    pub scope: Scope,
+    pub from: GroupId,
+    pub limit: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Scope {
+    /// The groups voted on after that write, or all of them.
+    Summary { since: Option<Seq> },
+    /// Every group, with its promise and its undecided votes.
+    Inventory,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Items {
+    Summary(Vec<(GroupId, Slot)>),
+    Inventory(Vec<(GroupId, Stored)>),
+}
+
+impl Items {
+    pub(crate) fn len(&self) -> usize {
+        match self {
+            Items::Summary(items) => items.len(),
+            Items::Inventory(items) => items.len(),
+        }
+    }
+}
+
+/// How much longer each seat's grant from the voter lasts, in units of [`Grants::UNIT_MS`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Grants(pub [u8; SEATS]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum GroupMessage {
+    Prepare {
+        ballot: Ballot,
+    },
+    /// `votes` are all of the sender's after `applied`.
+    Promise {
+        ballot: Ballot,
+        applied: Slot,
+        votes: Vec<Vote>,
+    },
+    /// Everybody counts votes, so there is no commit message. The leader's vote carries the entry,
+    /// and so asks for the listener's.
+    Vote {
+        slot: Slot,
+        ballot: Ballot,
+        grants: Grants,
+        entry: Option<Entry>,
+    },
+    /// Asks for a vote on an entry too large for the stream.
+    Accept {
+        slot: Slot,
+        ballot: Ballot,
+        entry: Entry,
+    },
+    Refuse {
+        promise: Ballot,
+    },
+    /// The sender has every slot up to this one, and votes there no more.
+    Decided {
+        slot: Slot,
+    },
+    /// Passes a transaction towards the leader. `leader` is the highest ballot that the sender knows.
+    Forward {
+        txn: Txn,
+        leader: Ballot,
+    },
+    /// Answers `Forward`. `None`: the transaction was shed.
+    Outcome {
+        id: TxnId,
+        outcome: Option<Bytes>,
+    },
+    /// Asks the leader to see that every slot up to this one gets a value.
+    Fill {
+        slot: Slot,
+        leader: Ballot,
+    },
+    /// Tells the leader how many reads the sender has served since it last said.
+    Interest {
+        reads: u8,
+        for_update: u8,
+    },
+    /// The leader of that ballot asks the listener to take the group over.
+    Invite {
+        leader: Ballot,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Want {
+    pub group: GroupId,
+    /// The asker has everything up to here.
+    pub after: Slot,
+    /// Continues a transfer of state.
+    pub page: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Goods {
+    /// Released entries, beginning with the slot after `after`.
+    Entries {
+        after: Slot,
+        entries: Vec<Entry>,
+    },
+    Page(Box<Page>),
+    /// The sender is no further on, or the transfer has expired.
+    Nothing,
+    /// The reply was full. Ask again.
+    Later,
+}
+
+impl Goods {
+    /// About how many bytes it takes on the wire.
+    pub(crate) fn size(&self) -> usize {
+        24 + match self {
+            Goods::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
+            Goods::Page(page) => page.rows.len(),
+            Goods::Nothing | Goods::Later => 0,
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! One node's seat in one shard: its standing, and which nodes count as the other four.
+
+mod pull;
+mod recovery;
+mod stream;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+pub(crate) use pull::PageBudget;
+pub use recovery::Mandate;
+use recovery::Recovery;
+use stream::{Checkpoint, Stream};
+
+use crate::context::Env;
+use crate::job::Work;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::writer::AfterSync;
+use crate::{
+    Claim, Cursor, Grants, GroupId, Incarnation, Instant, Items, Job, LONGEST_LEASE, Lane, Message, NodeId,
+    Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage, Slot,
+    Standing, Stored, Survey, Table,
+};
+
+#[derive(Clone, Debug)]
+pub(crate) struct Replica {
+    pub shard: Shard,
+    pub standing: Standing,
+    pub table: Table,
+    life: u64,
+    /// The shard map's row. It says whom to ask while the table is empty or out of date.
+    hints: Option<[NodeId; SEATS]>,
+    /// The latest claim in each session that is up.
+    claims: BTreeMap<NodeId, Claim>,
+    streams: [Stream; SEATS],
+    /// Rises whenever a peer comes or goes, and so may have missed what was sent.
+    pub epoch: u64,
+    /// Until when earlier holders of each seat may have a grant from this node.
+    former_grants: [Instant; SEATS],
+    /// The last write that recorded a vote here.
+    pub touched: Seq,
+    saved_cursors: [Option<Cursor>; SEATS],
+    checkpoint: Option<Checkpoint>,
+    /// A vote or a summary has come since the last checkpoint.
+    pub heard_news: bool,
+    /// Stale groups that are not in memory, and the slot that each is known to have reached.
+    pub marks: BTreeMap<GroupId, Slot>,
+    /// What peers hold of some groups, still to be merged into this seat's own.
+    pub copies: VecDeque<(GroupId, Stored)>,
+    /// The round of pings that each waiting read needs, in order.
+    pub barriers: VecDeque<(u64, GroupId)>,
+    recovery: Option<Recovery>,
+    /// Seats whose holder has changed, so that groups must forget what they heard from it.
+    pub replaced: Seats,
+}
+
+impl Replica {
+    pub fn new(env: &mut Env, shard: Shard, record: SeatRecord) -> Replica {
+        let mut replica = Replica {
+            shard,
+            standing: record.standing,
+            table: record.table,
+            life: env.random.draw(),
+            hints: None,
+            claims: BTreeMap::new(),
+            streams: record.cursors.map(Stream::resuming),
+            epoch: 0,
+            former_grants: [Instant::default(); SEATS],
+            touched: env.writer.synced(),
+            saved_cursors: record.cursors,
+            checkpoint: None,
+            heard_news: false,
+            marks: BTreeMap::new(),
+            copies: VecDeque::new(),
+            barriers: VecDeque::new(),
+            recovery: None,
+            replaced: Seats::NONE,
+        };
+        if let Standing::Recovering { .. } = record.standing {
+            replica.recovery = Some(Recovery::new(env, Mandate::Resume));
+        }
+        replica.save(env);
+        replica
+    }
+
+    pub fn is_good(&self) -> bool {
+        self.standing == Standing::Good
+    }
+
+    /// The incarnation in that seat, as far as this node knows.
+    pub fn incarnation(&self, seat: Seat) -> Incarnation {
+        self.table[seat.index()].map(|holder| holder.incarnation).unwrap_or_default()
+    }
+
+    pub fn holder(&self, seat: Seat) -> Option<NodeId> {
+        self.table[seat.index()].map(|holder| holder.node)
+    }
+
+    /// The node whose votes count for that seat: linked, in good standing and not superseded.
+    pub fn peer(&self, seat: Seat) -> Option<NodeId> {
+        self.streams[seat.index()].peer()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.streams.iter().filter_map(Stream::peer)
+    }
+
+    /// Whether this seat has heard where that node stands.
+    pub fn knows(&self, node: NodeId) -> bool {
+        self.claims.contains_key(&node)
+    }
+
+    /// The nodes that it needs links to.
+    pub fn contacts(&self, me: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let holders = self.table.iter().flatten().map(|holder| holder.node);
+        holders.chain(self.hints.iter().flatten().copied()).filter(move |node| node.seat != me.seat)
+    }
+
+    /// The nodes that may have released entries, the likeliest to answer soon first.
+    pub fn sources(&self, env: &Env) -> Vec<NodeId> {
+        let claims = self.claims.iter().filter(|(_, claim)| claim.standing != Standing::Superseded);
+        let mut sources: Vec<_> = claims.filter(|(node, _)| env.is_reachable(**node)).collect();
+        sources.sort_by_key(|&(&node, claim)| {
+            let round_trip = env.links.get(node).and_then(|link| link.round_trip());
+            (claim.standing != Standing::Good, !env.is_healthy(node), round_trip)
+        });
+        sources.into_iter().map(|(&node, _)| node).collect()
+    }
+
+    /// What a vote that enters the stream at `now` must report.
+    pub fn grants(&self, env: &Env, now: Instant) -> Grants {
+        let forgotten =
+            if Rule::RestartAssumesGrants.is_off() { env.started } else { env.started + LONGEST_LEASE };
+        Grants::new(now, |seat| self.granted_until(env, seat).max(forgotten))
+    }
+
+    fn granted_until(&self, env: &Env, seat: Seat) -> Instant {
+        let link = self.holder(seat).and_then(|node| env.links.get(node));
+        link.map(|link| link.lease.granted_until()).unwrap_or_default().max(self.former_grants[seat.index()])
+    }
+
+    pub fn link_up(&self, env: &mut Env, peer: NodeId) {
+        if self.contacts(env.me).any(|contact| contact == peer) {
+            self.tell(env, peer, self.claim());
+        }
+    }
+
+    /// Call it before the link forgets its position.
+    pub fn link_down(&mut self, env: &Env, peer: NodeId) {
+        self.claims.remove(&peer);
+        self.choose_peers(env);
+        self.recovery_lost_link(peer);
+    }
+
+    pub fn receive(&mut self, env: &mut Env, peer: NodeId, message: ShardMessage) {
+        match message {
+            ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
+            ShardMessage::Record { token } => {
+                let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token });
+                env.writer.after_sync(AfterSync::Send(peer, recorded));
+            }
+            ShardMessage::Recorded { token } => self.on_recorded(peer, token),
+            ShardMessage::Survey(survey) => self.on_survey(env, peer, survey),
+            ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
+        }
+    }
+
+    fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
+        let table = claim.table;
+        let life = claim.life;
+        let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
+        self.merge(env, table);
+        if is_new {
+            self.tell(env, peer, self.claim());
+        }
+        self.choose_peers(env);
+    }
+
+    /// Takes the newer holder of each seat, and says so before it says anything else.
+    fn merge(&mut self, env: &mut Env, table: Table) {
+        let newer: Seats =
+            Seats::ALL.iter().filter(|seat| table[seat.index()] > self.table[seat.index()]).collect();
+        if newer == Seats::NONE {
+            return;
+        }
+        for seat in newer.iter() {
+            self.former_grants[seat.index()] = self.granted_until(env, seat);
+            self.table[seat.index()] = table[seat.index()];
+            self.replaced = self.replaced.with(seat);
+        }
+        let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
+        if is_settled && newer.contains(env.me.seat) && !Rule::StopWhenSuperseded.is_off() {
+            return self.stand(env, Standing::Superseded);
+        }
+        self.save(env);
+        if !Rule::TableFirst.is_off() || newer.contains(env.me.seat) {
+            self.announce(env);
+        }
+    }
+
+    fn stand(&mut self, env: &mut Env, standing: Standing) {
+        if standing == Standing::Superseded {
+            env.count(Event::Superseded);
+            self.recovery = None;
+            self.streams = Default::default();
+            self.saved_cursors = [None; SEATS];
+            self.checkpoint = None;
+            self.barriers.clear();
+            self.drop_goals(env);
+        }
+        self.standing = standing;
+        self.replaced = self.replaced.with(env.me.seat);
+        self.save(env);
+        self.announce(env);
+        self.choose_peers(env);
+        env.out.notices.push(Notice::Standing { shard: self.shard, standing });
+    }
+
+    /// Tells the peers that this node is about to delete the shard.
+    pub fn retire(&mut self, env: &mut Env) {
+        if self.standing != Standing::Superseded {
+            self.stand(env, Standing::Superseded);
+        }
+    }
+
+    fn drop_goals(&mut self, env: &mut Env) {
+        self.marks.clear();
+        self.copies.clear();
+        env.backlog.admitted.retain(|group, _| group.shard(env.settings.shards) != self.shard);
+    }
+
+    /// Whether the node's own idea of its incarnation is the newest that anybody has told us of.
+    fn is_current(&self, node: NodeId, claim: &Claim) -> bool {
+        let own = claim.table[node.seat.index()];
+        own.is_some_and(|holder| holder.node == node)
+            && (own == self.table[node.seat.index()] || Rule::IgnoreSuperseded.is_off())
+    }
+
+    fn is_good_peer(&self, node: NodeId, claim: &Claim) -> bool {
+        claim.standing == Standing::Good && self.is_current(node, claim)
+    }
+
+    fn claim(&self) -> ShardMessage {
+        ShardMessage::Claim(Box::new(Claim { standing: self.standing, table: self.table, life: self.life }))
+    }
+
+    fn announce(&self, env: &mut Env) {
+        let listeners: BTreeSet<NodeId> = self.contacts(env.me).chain(self.claims.keys().copied()).collect();
+        for listener in listeners {
+            self.tell(env, listener, self.claim());
+        }
+    }
+
+    fn tell(&self, env: &mut Env, peer: NodeId, message: ShardMessage) {
+        env.send(peer, Message::Shard(self.shard, message));
+    }
+
+    fn record(&self) -> Record {
+        let standing = if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
+            Standing::Good
+        } else {
+            self.standing
+        };
+        Record::Seat(self.shard, SeatRecord { standing, table: self.table, cursors: self.saved_cursors })
+    }
+
+    fn save(&self, env: &mut Env) {
+        env.writer.write(env.now, self.record());
+    }
+
+    /// A summary goes only to a peer that is sent every later vote, so that the two leave no gap.
+    fn on_survey(&mut self, env: &mut Env, peer: NodeId, survey: Survey) {
+        if !self.is_alive(survey.life) {
+            return;
+        }
+        if let Scope::Summary { since } = survey.scope {
+            if self.peer(peer.seat) != Some(peer) {
+                return;
+            }
+            if since.is_some_and(|since| self.touched <= since) {
+                let items = Items::Summary(Vec::new());
+                return self.tell(
+                    env,
+                    peer,
+                    ShardMessage::Listing { token: survey.token, items, next: None },
+                );
+            }
+        }
+        let (_, last) = self.shard.bounds(env.settings.shards);
+        env.out.jobs.push(Job(Work::Survey { peer, shard: self.shard, survey, last }));
+    }
+
+    pub fn on_surveyed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {
+        if self.is_alive(life) {
+            env.send_on(Lane::Bulk, peer, Message::Shard(self.shard, listing));
+        }
+    }
+
+    fn is_alive(&self, life: u64) -> bool {
+        (life == self.life || Rule::PeerKeepsItsLife.is_off()) && self.standing != Standing::Superseded
+    }
+
+    /// How many of the shard's groups are known to be behind.
+    pub fn stale_groups(&self, env: &Env) -> usize {
+        let (first, last) = self.shard.bounds(env.settings.shards);
+        self.marks.len() + self.copies.len() + env.backlog.admitted.range(first..=last).count()
+    }
+
+    fn has_stale_groups(&self, env: &Env) -> bool {
+        let (first, last) = self.shard.bounds(env.settings.shards);
+        !self.marks.is_empty()
+            || !self.copies.is_empty()
+            || env.backlog.admitted.range(first..=last).next().is_some()
+    }
+
+    /// Takes the next steps of recovery, and of filling gaps. Returns whether more will follow.
+    pub fn advance(&mut self, env: &mut Env, budget: &mut PageBudget) -> bool {
+        self.advance_recovery(env);
+        self.advance_pulls(env, budget);
+        self.recovery.is_some() || self.pulls().next().is_some() || !self.marks.is_empty()
+    }
+
+    pub fn report(&self, env: &Env) -> SeatReport {
+        SeatReport {
+            shard: self.shard,
+            standing: self.standing,
+            leased: self.is_leased(env),
+            gapless: self.gapless().map(|peer| peer.seat).collect(),
+            good_peers: self.peers().map(|peer| peer.seat).collect(),
+            stale_groups: self.stale_groups(env),
+            waiting_for: self.recovery_status(env),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Pulls a peer's list of groups page by page: a summary after a gap, or an inventory in recovery.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Replica;
+use crate::context::Env;
+use crate::job::Work;
+use crate::report::Event;
+use crate::{GroupId, Instant, Items, Job, Message, NodeId, Scope, Shard, ShardMessage, Survey};
+
+/// A link loses nothing, but a peer ignores a survey that crosses a change of its standing.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// A first page is this many times smaller, so that hundreds of quiet shards can ask at once.
+const FULL_PAGE: usize = 16;
+/// Pages under way from one peer, in first pages.
+const BUDGET: usize = 16 * FULL_PAGE;
+/// Loading this few groups costs less than scanning the disk beside them.
+const FEW: usize = 8;
+
+#[derive(Clone, Debug)]
+pub(super) struct Pull {
+    pub peer: NodeId,
+    pub life: u64,
+    scope: Scope,
+    /// Where the page begins that is due or under way. `None` for the first.
+    from: Option<GroupId>,
+    stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Due,
+    Asked { token: u64, at: Instant },
+    Sifting { token: u64, next: Option<GroupId> },
+    Done,
+}
+
+/// Bounds the pages under way, over all shards, so that they neither fill a link nor memory.
+#[derive(Default)]
+pub(crate) struct PageBudget(BTreeMap<NodeId, usize>);
+
+impl PageBudget {
+    /// Counts what the replica has under way, pages that it has not yet absorbed included.
+    pub fn charge(&mut self, replica: &Replica) {
+        for pull in replica.pulls() {
+            if !matches!(pull.stage, Stage::Due | Stage::Done) || !replica.copies.is_empty() {
+                *self.0.entry(pull.peer).or_default() += pull.weight();
+            }
+        }
+    }
+
+    fn admit(&mut self, pull: &Pull) -> bool {
+        let spent = self.0.entry(pull.peer).or_default();
+        let fits = *spent < BUDGET;
+        *spent += if fits { pull.weight() } else { 0 };
+        fits
+    }
+}
+
+impl Pull {
+    pub fn new(peer: NodeId, life: u64, scope: Scope) -> Pull {
+        Pull { peer, life, scope, from: None, stage: Stage::Due }
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.stage == Stage::Done
+    }
+
+    fn weight(&self) -> usize {
+        if self.from.is_some() { FULL_PAGE } else { 1 }
+    }
+
+    fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
+        let token = match self.stage {
+            Stage::Due if budget.admit(self) => env.random.draw(),
+            Stage::Asked { token, at } if env.now.since(at) > ASK_AGAIN_AFTER => token,
+            _ => return,
+        };
+        self.stage = Stage::Asked { token, at: env.now };
+        let from = self.from.unwrap_or(shard.bounds(env.settings.shards).0);
+        let limit = (env.settings.page * self.weight()).div_ceil(FULL_PAGE) as u32;
+        let survey = Survey { token, life: self.life, scope: self.scope, from, limit };
+        env.send(self.peer, Message::Shard(shard, ShardMessage::Survey(survey)));
+    }
+}
+
+impl Replica {
+    /// Those that have not ended.
+    pub(super) fn pulls(&self) -> impl Iterator<Item = &Pull> {
+        let inventories = self.recovery.iter().flat_map(|recovery| &recovery.inventories);
+        self.streams
+            .iter()
+            .filter_map(|stream| stream.gap.as_ref())
+            .chain(inventories)
+            .filter(|pull| !pull.is_done())
+    }
+
+    fn pulls_mut(&mut self) -> impl Iterator<Item = &mut Pull> {
+        let inventories = self.recovery.iter_mut().flat_map(|recovery| &mut recovery.inventories);
+        self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).chain(inventories)
+    }
+
+    pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
+        let shard = self.shard;
+        if self.copies.is_empty() {
+            self.pulls_mut().for_each(|pull| pull.advance(env, shard, budget));
+        }
+    }
+
+    pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, items: Items, next: Option<GroupId>) {
+        let asked =
+            |pull: &&mut Pull| matches!(pull.stage, Stage::Asked { token: asked, .. } if asked == token);
+        let Some(pull) = self.pulls_mut().find(asked) else { return };
+        pull.stage = Stage::Sifting { token, next };
+        if items.len() <= FEW.min(env.settings.page / FULL_PAGE) {
+            self.on_sifted(env, token, items);
+        } else {
+            env.out.jobs.push(Job(Work::Sift { shard: self.shard, token, items }));
+        }
+    }
+
+    pub fn on_sifted(&mut self, env: &mut Env, token: u64, items: Items) {
+        let sifted = self.pulls_mut().find_map(|pull| match pull.stage {
+            Stage::Sifting { token: sifting, next } if sifting == token => Some((pull, next)),
+            _ => None,
+        });
+        let Some((pull, next)) = sifted else { return };
+        pull.from = next;
+        pull.stage = if next.is_some() { Stage::Due } else { Stage::Done };
+        let (shards, shard) = (env.settings.shards, self.shard);
+        match items {
+            Items::Inventory(items) => {
+                self.copies.extend(items.into_iter().filter(|(id, _)| id.shard(shards) == shard))
+            }
+            Items::Summary(items) => {
+                for (group, slot) in items.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
+                    let mark = self.marks.entry(group).or_default();
+                    *mark = slot.max(*mark);
+                }
+            }
+        }
+        for stream in &mut self.streams {
+            if stream.gap.take_if(|pull| pull.is_done()).is_some() {
+                self.heard_news = true;
+                env.count(Event::SummaryPulled);
+            }
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! One procedure for a reboot, an old disk, an empty disk, a replaced node and a moved shard.
+//!
+//! The seat fences its past by recording a new incarnation at enough peers, and then copies from
+//! those same peers whatever its past may have promised or voted for. Every majority that the old
+//! incarnation was part of has a member among them. That member either acted before the record, and
+//! the copy shows it, or after, and then told its listeners first not to count the old incarnation.
+
+use super::Replica;
+use super::pull::Pull;
+use crate::context::Env;
+use crate::lease::with_margin;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::writer::AfterSync;
+use crate::{
+    Claim, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope, Seat, Seq,
+    ShardMessage, Standing,
+};
+
+/// Why a node may take a seat. Without one, two nodes could fence each other for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mandate {
+    /// Only if the peers' tables name this very node. It is safe to give from a stale shard map.
+    Resume,
+    /// A current read of the shard map gives this node the seat of that dead one.
+    Replace(NodeId),
+    /// The same, for one that lives. The move waits until the other four seats are in good standing.
+    Move(NodeId),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Recovery {
+    mandate: Mandate,
+    /// Until this write is durable, the disk may still show a shard that was deleted.
+    begins_after: Seq,
+    /// The first, long copy is behind it.
+    warm: bool,
+    /// Names this attempt.
+    token: u64,
+    /// The peers that this attempt relies on.
+    counted: Vec<Counted>,
+    /// The incarnation that this attempt has drawn.
+    drawn: Option<Holder>,
+    step: Step,
+    pub inventories: Vec<Pull>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    /// Waits for enough peers.
+    Gathering,
+    /// Copies from one peer before it fences anybody, so that the seat is out of use only briefly.
+    Warming,
+    Recording,
+    /// Copies from every counted peer, while the grants of and to the old incarnation run out.
+    Copying {
+        until: Instant,
+    },
+    /// Waits for the disk to say that it is in good standing.
+    Ending,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Counted {
+    node: NodeId,
+    life: u64,
+    good: bool,
+    recorded: bool,
+    /// The link has been down, so a request or its answer may be lost.
+    interrupted: bool,
+}
+
+impl Counted {
+    fn new(node: NodeId, claim: &Claim) -> Counted {
+        let good = claim.standing == Standing::Good;
+        Counted { node, life: claim.life, good, recorded: false, interrupted: false }
+    }
+}
+
+impl Recovery {
+    pub fn new(env: &mut Env, mandate: Mandate) -> Recovery {
+        Recovery {
+            mandate,
+            begins_after: env.writer.open(),
+            warm: false,
+            token: env.random.draw(),
+            counted: Vec::new(),
+            drawn: None,
+            step: Step::Gathering,
+            inventories: Vec::new(),
+        }
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.step == Step::Ending
+    }
+
+    fn may_replace(&self, holder: NodeId, me: NodeId) -> bool {
+        holder == me || matches!(self.mandate, Mandate::Replace(node) | Mandate::Move(node) if node == holder)
+    }
+
+    fn pull_inventories(&mut self) {
+        self.inventories =
+            self.counted.iter().map(|peer| Pull::new(peer.node, peer.life, Scope::Inventory)).collect();
+    }
+}
+
+impl Replica {
+    pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
+        let has_new_hints = self.hints.replace(nodes) != Some(nodes);
+        match (&mut self.recovery, self.standing) {
+            (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
+            (None, Standing::Superseded) if mandate != Mandate::Resume => {
+                self.life = env.random.draw();
+                self.recovery = Some(Recovery::new(env, mandate));
+                self.stand(env, Standing::Recovering { blank: true });
+            }
+            _ => {}
+        }
+        if has_new_hints && self.recovery.is_some() {
+            self.announce(env);
+        }
+    }
+
+    /// The operator says that the disk has lost nothing, so there is nothing to copy.
+    pub fn vouch(&mut self, env: &mut Env) -> bool {
+        let is_own = self.standing == Standing::Recovering { blank: false }
+            && self.holder(env.me.seat) == Some(env.me);
+        if is_own {
+            self.drop_goals(env);
+            let mut recovery = Recovery::new(env, Mandate::Resume);
+            recovery.drawn = self.table[env.me.seat.index()];
+            recovery.step = Step::Copying { until: env.now };
+            self.recovery = Some(recovery);
+        }
+        is_own
+    }
+
+    /// Whether it has drawn a new incarnation, and is not yet in good standing under it.
+    pub fn has_fenced(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.drawn.is_some())
+    }
+
+    pub(super) fn on_recorded(&mut self, peer: NodeId, token: u64) {
+        let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
+        for counted in
+            attempt.flat_map(|recovery| &mut recovery.counted).filter(|counted| counted.node == peer)
+        {
+            counted.recorded = true;
+        }
+    }
+
+    pub(super) fn advance_recovery(&mut self, env: &mut Env) {
+        let Some(mut recovery) = self.recovery.take() else { return };
+        if self.holder(env.me.seat).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
+            return self.stand(env, Standing::Superseded);
+        }
+        if !recovery.is_ending() && !self.still_stands(env, &recovery) {
+            env.count(Event::RecoveryRestarted);
+            self.drop_goals(env);
+            let Recovery { mandate, begins_after, warm, .. } = recovery;
+            recovery = Recovery { begins_after, warm, ..Recovery::new(env, mandate) };
+        }
+        let was_ending = recovery.is_ending();
+        self.step(env, &mut recovery);
+        let ends = (recovery.is_ending() && !was_ending).then_some(recovery.token);
+        self.recovery = Some(recovery);
+        if let Some(token) = ends {
+            self.save(env);
+            env.writer.after_sync(AfterSync::Reinstate(self.shard, token));
+        }
+    }
+
+    fn step(&mut self, env: &mut Env, recovery: &mut Recovery) {
+        let copied = recovery.inventories.iter().all(Pull::is_done) && !self.has_stale_groups(env);
+        match recovery.step {
+            Step::Gathering if env.writer.synced() < recovery.begins_after => {}
+            Step::Gathering if !recovery.warm => self.begin_warming(env, recovery),
+            Step::Gathering => self.begin_recording(env, recovery),
+            Step::Warming if copied => {
+                recovery.warm = true;
+                recovery.counted.clear();
+                recovery.step = Step::Gathering;
+            }
+            Step::Recording if recovery.counted.iter().all(|peer| peer.recorded) => {
+                if !Rule::RecordBeforeCopy.is_off() {
+                    recovery.pull_inventories();
+                }
+                let wait =
+                    if Rule::RecoveryWaitsOutGrants.is_off() { Default::default() } else { LONGEST_LEASE };
+                recovery.step = Step::Copying { until: env.now + with_margin(wait) };
+            }
+            Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
+                recovery.step = Step::Ending;
+            }
+            _ => {}
+        }
+    }
+
+    fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
+        let Some(&node) = self.sources(env).first() else { return };
+        let claim = &self.claims[&node];
+        if claim.standing == Standing::Good && self.standing == (Standing::Recovering { blank: true }) {
+            recovery.counted = vec![Counted::new(node, claim)];
+            recovery.pull_inventories();
+            recovery.step = Step::Warming;
+        } else {
+            // An old disk has little to copy, and a peer that is recovering itself is a poor source.
+            recovery.warm = self.choose_counted(env, recovery.mandate).is_ok();
+        }
+    }
+
+    fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
+        let Ok(counted) = self.choose_counted(env, recovery.mandate) else { return };
+        env.count(if counted.iter().all(|peer| peer.good) {
+            Event::RecoveryFromThree
+        } else {
+            Event::RecoveryFromAll
+        });
+        let counter = self.incarnation(env.me.seat).counter + 1;
+        let nonce = if Rule::IncarnationNonce.is_off() { 0 } else { env.random.draw() as u32 };
+        let mut table = self.table;
+        recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
+        table[env.me.seat.index()] = recovery.drawn;
+        self.merge(env, table);
+        recovery.counted = counted;
+        for peer in &recovery.counted {
+            self.tell(env, peer.node, ShardMessage::Record { token: recovery.token });
+        }
+        if Rule::RecordBeforeCopy.is_off() {
+            recovery.pull_inventories();
+        }
+        recovery.step = Step::Recording;
+    }
+
+    /// The node to ask for a seat: its holder, or else one that is recovering into it.
+    fn candidate(&self, env: &Env, seat: Seat) -> Option<(NodeId, &Claim)> {
+        let claims = self.claims.iter().filter(|(node, _)| node.seat == seat && env.is_reachable(**node));
+        let usable = claims.filter(|(node, claim)| {
+            self.is_good_peer(**node, claim) || matches!(claim.standing, Standing::Recovering { .. })
+        });
+        usable.max_by_key(|(node, claim)| self.is_current(**node, claim)).map(|(&node, claim)| (node, claim))
+    }
+
+    /// Three peers in good standing have every chosen value between them. So do all four in any
+    /// state, as long as no more than two disks are lost.
+    fn choose_counted(&self, env: &Env, mandate: Mandate) -> Result<Vec<Counted>, String> {
+        let candidates: Vec<_> = env.me.seat.others().filter_map(|seat| self.candidate(env, seat)).collect();
+        let all: Vec<Counted> = candidates.iter().map(|&(node, claim)| Counted::new(node, claim)).collect();
+        let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
+        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
+        let blank = candidates.iter().filter(|(_, claim)| is_blank(claim.standing)).count();
+        let is_fencing_a_live_node =
+            matches!(mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
+        if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
+            Err(format!("a move needs the other four seats in good standing, and {} are", good.len()))
+        } else if good.len() >= MAJORITY {
+            good.sort_by_key(|peer| {
+                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.seat))
+            });
+            good.truncate(MAJORITY);
+            Ok(good)
+        } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= MAJORITY - 1 {
+            Ok(all)
+        } else if all.len() < SEATS - 1 {
+            Err(format!(
+                "three other seats in good standing, or all four in any state: {} answer, {} in good standing",
+                all.len(),
+                good.len()
+            ))
+        } else if blank + usize::from(is_blank(self.standing)) >= MAJORITY && !Rule::RefuseThreeBlank.is_off()
+        {
+            Err("a disk with the data: three of the five are empty, so some of it may be on none of them"
+                .into())
+        } else {
+            Ok(all)
+        }
+    }
+
+    fn claim_of(&self, peer: &Counted) -> Option<&Claim> {
+        self.claims.get(&peer.node).filter(|claim| claim.life == peer.life || Rule::PeerKeepsItsLife.is_off())
+    }
+
+    /// A peer that is recovering too may have been counted before the table named it.
+    fn counts_only_holders(&self, recovery: &Recovery) -> bool {
+        let is_holder =
+            |peer: &Counted| self.claim_of(peer).is_some_and(|claim| self.is_current(peer.node, claim));
+        recovery.counted.iter().all(is_holder)
+    }
+
+    /// An attempt stands while its incarnation is the newest, and its peers are who they were.
+    fn still_stands(&self, env: &Env, recovery: &Recovery) -> bool {
+        let is_unchanged = |peer: &Counted| {
+            let is_chosen = || self.candidate(env, peer.node.seat).is_none_or(|(node, _)| node == peer.node);
+            !peer.interrupted
+                && self.claim_of(peer).is_some_and(|claim| match claim.standing {
+                    Standing::Superseded => false,
+                    Standing::Good => self.is_current(peer.node, claim),
+                    Standing::Recovering { .. } => is_chosen(),
+                })
+        };
+        recovery.drawn.is_none_or(|drawn| self.table[env.me.seat.index()] == Some(drawn))
+            && (Rule::PeerKeepsItsLife.is_off() || recovery.counted.iter().all(is_unchanged))
+    }
+
+    pub(super) fn recovery_lost_link(&mut self, peer: NodeId) {
+        let counted = self.recovery.iter_mut().flat_map(|recovery| &mut recovery.counted);
+        for counted in counted.filter(|counted| counted.node == peer) {
+            counted.interrupted = true;
+        }
+    }
+
+    /// The record of good standing is durable, and with it everything that was copied.
+    pub fn reinstate(&mut self, env: &mut Env, token: u64) {
+        if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
+            env.count(Event::Recovered);
+            self.stand(env, Standing::Good);
+        }
+    }
+
+    pub(super) fn recovery_status(&self, env: &Env) -> Option<String> {
+        let recovery = self.recovery.as_ref()?;
+        Some(match recovery.step {
+            Step::Gathering => self.choose_counted(env, recovery.mandate).err().unwrap_or("its disk".into()),
+            Step::Warming => "a first copy from the nearest peer".into(),
+            Step::Recording => "its peers to record its new incarnation".into(),
+            Step::Copying { .. } => "a copy of its peers' votes, and old leases to run out".into(),
+            Step::Ending => "its disk".into(),
+        })
+    }
+}

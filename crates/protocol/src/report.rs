@@ -1,0 +1,116 @@
+//! What a host can say about itself.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{GroupId, NodeId, Seat, Seats, Shard, Standing};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    pub links: Vec<LinkReport>,
+    pub seats: Vec<SeatReport>,
+    /// The busiest few, busiest first.
+    pub hot: Vec<HotGroup>,
+    pub groups_in_memory: usize,
+    /// Groups with something under way: a read, a write or a catch-up.
+    pub busy_groups: usize,
+    pub fetched_bytes: u64,
+    /// How often each path has been taken.
+    pub events: BTreeMap<String, u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub peer: NodeId,
+    pub up: bool,
+    pub healthy: bool,
+    pub round_trip: Option<Duration>,
+    /// This node holds a grant from the peer.
+    pub holds_grant: bool,
+    pub shunned: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeatReport {
+    pub shard: Shard,
+    pub standing: Standing,
+    pub leased: bool,
+    pub gapless: Seats,
+    pub good_peers: Seats,
+    pub stale_groups: usize,
+    /// What a recovery is doing, or why it cannot go on.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotGroup {
+    pub group: GroupId,
+    pub waiting: usize,
+    pub leader: Seat,
+    pub readers: Seats,
+}
+
+macro_rules! events {
+    ($($variant:ident $name:literal,)*) => {
+        #[derive(Clone, Copy)]
+        pub(crate) enum Event {
+            $($variant,)*
+        }
+
+        const NAMES: &[&str] = &[$($name,)*];
+    };
+}
+
+events! {
+    LeaseRead "lease_read",
+    BarrierRead "barrier_read",
+    ReadSkipped "read_skipped_slot",
+    ReadWaited "read_waited_for_slot",
+    ReadLostLease "read_found_reader_dropped",
+    Elsewhere "sent_elsewhere",
+    TimedOut "timed_out",
+    Shed "shed",
+    Forwarded "forwarded",
+    Relayed "relayed",
+    Resent "transaction_resent",
+    Campaign "prepare",
+    Takeover "takeover",
+    Outbid "outbid",
+    Finished "slot_finished_for_another_leader",
+    NoOp "no_op",
+    Proposed "slot_proposed",
+    Reproposed "slot_sent_again",
+    LargeEntry "large_entry",
+    WaitOut "wait_out",
+    ReadersChanged "readers_changed",
+    Invited "leader_invited",
+    Loaded "group_loaded",
+    EntriesFetched "entries_fetched",
+    PageFetched "page_fetched",
+    StateInstalled "state_installed",
+    SummaryPulled "summary_pulled",
+    CursorSaved "cursor_saved",
+    RecoveryFromThree "recovery_from_three",
+    RecoveryFromAll "recovery_from_all_four",
+    RecoveryRestarted "recovery_restarted",
+    Recovered "recovered",
+    VoteCopied "vote_copied",
+    Superseded "superseded",
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Counts([u64; NAMES.len()]);
+
+impl Counts {
+    pub const ZERO: Counts = Counts([0; NAMES.len()]);
+
+    pub fn add(&mut self, event: Event) {
+        self.0[event as usize] += 1;
+    }
+
+    pub fn by_name(&self) -> BTreeMap<String, u64> {
+        NAMES.iter().map(|name| name.to_string()).zip(self.0).collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! The rules that safety rests on, by name, so that a test build can break one at a time.
+
+macro_rules! rules {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rule {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Rule {
+            pub const ALL: &[Rule] = &[$(Rule::$name,)*];
+        }
+    };
+}
+
+rules! {
+    /// Having promised its own ballot does not make a seat the leader.
+    LeadOnlyAfterPrepare,
+    /// A leader of an earlier incarnation does not lead.
+    RecoveryEndsLeadership,
+    /// Votes and promises are sent only once they are durable.
+    SendAfterSync,
+    /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
+    SummaryCoversApplied,
+    /// A pong or a grant counts only from a stream with no gap.
+    NoGap,
+    /// A barrier counts only pings sent after the read arrived.
+    FreshPing,
+    /// A slot waits for the readers that the slots before it set.
+    ReadersOfEarlierSlots,
+    /// A reader that has not voted is waited out.
+    WaitOut,
+    /// A vote reports grants as of when it enters the stream.
+    GrantsAsOfSending,
+    /// A node that starts assumes that it has just granted to everybody.
+    RestartAssumesGrants,
+    /// A read under a lease is answered only from a state in which this seat is a reader.
+    StillReader,
+    /// A read skips a slot only if it has seen every entry that was voted on there.
+    SkipNeedsEveryEntry,
+    /// A read never skips a slot that it knows of from a summary, a copy or its own disk.
+    NeverSkipHearsay,
+    /// A durable cursor passes only what has been applied.
+    CursorPassesOnlyApplied,
+    /// A seat recovers unless the freshness counter vouches for its disk.
+    FreshnessCounter,
+    /// Recovery needs three seats in good standing, or all four.
+    ThreeGoodOrAllFour,
+    /// Recovery refuses if three disks are blank.
+    RefuseThreeBlank,
+    /// A seat moves only while the other four are in good standing.
+    MoveNeedsFourGood,
+    /// An incarnation has a random part.
+    IncarnationNonce,
+    /// Recovery copies only once its incarnation is recorded everywhere that it copies from.
+    RecordBeforeCopy,
+    /// Recovery copies promises.
+    CopyPromises,
+    /// Recovery copies undecided votes.
+    CopyVotes,
+    /// Recovery starts again if a peer that it counts on has started again.
+    PeerKeepsItsLife,
+    /// Recovery waits until the grants of the last incarnation have run out.
+    RecoveryWaitsOutGrants,
+    /// A cursor into one incarnation's stream says nothing about the next.
+    NewStreamFromTheStart,
+    /// A change to the table is sent ahead of all that follows it.
+    TableFirst,
+    /// Nothing from a superseded incarnation counts.
+    IgnoreSuperseded,
+    /// Not even what was received before it was superseded.
+    ForgetSuperseded,
+    /// A seat that sees itself superseded stops.
+    StopWhenSuperseded,
+}
+
+#[cfg(feature = "sabotage")]
+thread_local! {
+    static OFF: std::cell::Cell<Option<Rule>> = const { std::cell::Cell::new(None) };
+}
+
+/// Breaks one rule on this thread, or none.
+#[cfg(feature = "sabotage")]
+pub fn switch_off(rule: Option<Rule>) {
+    OFF.set(rule);
+}
+
+impl Rule {
+    /// Never, but in a test build.
+    #[inline]
+    pub(crate) fn is_off(self) -> bool {
+        #[cfg(feature = "sabotage")]
+        return OFF.get() == Some(self);
+        #[cfg(not(feature = "sabotage"))]
+        false
+    }
+}

@@ -1,0 +1,113 @@
+//! Records on their way to the disk, and what waits for them to get there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::rules::Rule;
+use crate::{
+    Ballot, Batch, Entry, GroupId, Instant, Message, NodeId, Record, Seats, Seq, Shard, Slot, Stamp,
+};
+
+/// Something that may happen only once all earlier writes are durable.
+#[derive(Clone, Debug)]
+pub(crate) enum AfterSync {
+    Vote(OwnVote),
+    Send(NodeId, Message),
+    /// The recovery attempt with this token has ended.
+    Reinstate(Shard, u64),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct OwnVote {
+    pub group: GroupId,
+    pub slot: Slot,
+    pub ballot: Ballot,
+    pub cast: Instant,
+    /// If this seat leads: the entry, and the seats whose votes it asks for.
+    pub request: Option<(Entry, Seats)>,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Writer {
+    life: u64,
+    /// The batch that is being filled.
+    open: Seq,
+    records: Vec<Record>,
+    synced: Seq,
+    /// Each batch that somebody waits for, and since when.
+    awaited: VecDeque<(Seq, Instant)>,
+    waiting: VecDeque<(Seq, AfterSync)>,
+}
+
+impl Writer {
+    /// The first batch is written even if it is empty, to put `life` on the disk.
+    pub fn new(life: u64, synced: Seq, now: Instant) -> Writer {
+        let open = Seq(synced.0 + 1);
+        Writer {
+            life,
+            open,
+            records: Vec::new(),
+            synced,
+            awaited: [(open, now)].into(),
+            waiting: VecDeque::new(),
+        }
+    }
+
+    pub fn open(&self) -> Seq {
+        self.open
+    }
+
+    pub fn synced(&self) -> Seq {
+        self.synced
+    }
+
+    pub fn write(&mut self, now: Instant, record: Record) {
+        self.records.push(record);
+        self.flush(now);
+    }
+
+    /// For a record that nobody waits for. It goes with the next batch.
+    pub fn write_lazily(&mut self, record: Record) {
+        self.records.push(record);
+    }
+
+    /// Makes a batch of the lazy records, if there are any.
+    pub fn flush(&mut self, now: Instant) {
+        if !self.records.is_empty() && !self.has_batch() {
+            self.awaited.push_back((self.open, now));
+        }
+    }
+
+    pub fn has_batch(&self) -> bool {
+        self.awaited.back().is_some_and(|&(seq, _)| seq == self.open)
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if !self.has_batch() {
+            return None;
+        }
+        let stamp = Stamp { life: self.life, seq: self.open };
+        self.open.0 += 1;
+        Some(Batch { records: std::mem::take(&mut self.records), stamp })
+    }
+
+    pub fn after_sync(&mut self, action: AfterSync) {
+        let last = self.awaited.back().filter(|_| !Rule::SendAfterSync.is_off());
+        self.waiting.push_back((last.map_or(self.synced, |&(seq, _)| seq), action));
+    }
+
+    pub fn on_synced(&mut self, seq: Seq) {
+        assert!(seq < self.open, "synced a batch that was never taken");
+        self.synced = self.synced.max(seq);
+        while self.awaited.pop_front_if(|(awaited, _)| *awaited <= seq).is_some() {}
+    }
+
+    pub fn next_due(&mut self) -> Option<AfterSync> {
+        self.waiting.pop_front_if(|(seq, _)| *seq <= self.synced).map(|(_, action)| action)
+    }
+
+    /// How long the oldest write has been waiting for the disk.
+    pub fn delay(&self, now: Instant) -> Duration {
+        self.awaited.front().map_or(Duration::ZERO, |&(_, since)| now.since(since))
+    }
+}
