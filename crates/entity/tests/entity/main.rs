@@ -1,0 +1,14 @@
+//! The entity crate through its public interface, over rows in memory.
+
+mod build;
+mod cost;
+mod differential;
+mod generate;
+mod indexes;
+mod limits;
+mod mutations;
+mod naive;
+mod once;
+mod queries;
+mod replica;
+mod transactions;

@@ -1,0 +1,164 @@
+//! Mutations, masks, transforms and preconditions.
+
+use quorate_entity::pb::mutation::{ConflictDetectionStrategy as Detection, Operation};
+use quorate_entity::pb::property_transform::TransformType::{self, *};
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Mutation, Observed, Outcome, Read, pb, timestamp};
+
+use crate::build::*;
+use crate::replica::{Replica, START, lookup};
+
+const ADA: &str = "User/ada";
+
+fn based_on(version: i64, mutation: pb::Mutation) -> pb::Mutation {
+    pb::Mutation { conflict_detection_strategy: Some(Detection::BaseVersion(version)), ..mutation }
+}
+
+#[test]
+fn a_failed_mutation_undoes_those_before_it() {
+    let mut replica = Replica::default();
+    replica.write([upsert(ADA, &[])]);
+    let note = || upsert("User/ada/Note/1", &[]);
+    let outcome = replica.commit(Observed::default(), vec![note(), insert(ADA, &[])]);
+    assert_eq!(outcome, Outcome::AlreadyExists { key: ADA.into() });
+    let update = mutation(Operation::Update(entity("User/ada/Note/2", &[])));
+    let outcome = replica.commit(Observed::default(), vec![note(), update]);
+    assert_eq!(outcome, Outcome::NotFound { key: "User/ada/Note/2".into() });
+    assert_eq!(replica.entity("User/ada/Note/1"), None);
+}
+
+#[test]
+fn an_allocated_id_never_overwrites() {
+    let allocated = Mutation::new(scope(), upsert("User/ada/Note", &[]), || 5).unwrap().allocated;
+    assert_eq!(allocated, Some(key("User/ada/Note/5")));
+    let mut replica = Replica::default();
+    replica.write([upsert("User/ada/Note", &[])]);
+    let again = replica.commit(Observed::default(), vec![upsert("User/ada/Note", &[])]);
+    assert!(matches!(again, Outcome::AlreadyExists { .. }));
+}
+
+#[test]
+fn versions_and_times_agree_between_commits_and_lookups() {
+    let mut replica = Replica::default();
+    let created = replica.write([upsert(ADA, &[])]).results().remove(0);
+    let updated = replica.write([upsert(ADA, &[])]).results().remove(0);
+    assert!(updated.version > created.version);
+    assert_eq!((created.update_time, updated.create_time), (Some(timestamp(START)), Some(timestamp(START))));
+    let found = replica.lookup(&lookup(&[ADA])).found.remove(0);
+    assert_eq!(
+        (found.version, found.create_time, found.update_time),
+        (updated.version, updated.create_time, updated.update_time)
+    );
+
+    let deleted = replica.write([delete(ADA)]).results().remove(0);
+    assert!(deleted.version > updated.version && deleted.update_time.is_none());
+    let missing = replica.lookup(&lookup(&[ADA])).missing.remove(0);
+    assert_eq!((missing.version, missing.entity), (deleted.version, Some(entity(ADA, &[]))));
+    assert_ne!(replica.write([upsert(ADA, &[])]).results()[0].create_time, created.create_time);
+}
+
+#[test]
+fn a_stale_base_version_skips_its_mutation_or_fails_the_commit() {
+    let mut replica = Replica::default();
+    let old = replica.write([based_on(0, upsert(ADA, &[]))]).version as i64;
+    let new = replica.write([based_on(old, upsert(ADA, &[("n", int(1))]))]).version as i64;
+    let results = replica.write([based_on(old, delete(ADA)), upsert("User/ada/Note/1", &[])]).results();
+    assert_eq!(
+        (results[0].conflict_detected, results[0].version, results[1].conflict_detected),
+        (true, new, false)
+    );
+    let fatal = pb::Mutation { conflict_resolution_strategy: 3, ..based_on(old, delete(ADA)) };
+    assert_eq!(replica.commit(Observed::default(), vec![fatal]), Outcome::Conflict { key: ADA.into() });
+
+    let by_time = Some(Detection::UpdateTime(timestamp(new as u64)));
+    replica.write([pb::Mutation { conflict_detection_strategy: by_time, ..delete(ADA) }]);
+    let missing = replica.lookup(&lookup(&[ADA])).missing[0].version;
+    for (base, conflict) in [(new, true), (1, true), (missing, false)] {
+        assert_eq!(
+            replica.write([based_on(base, upsert(ADA, &[]))]).results()[0].conflict_detected,
+            conflict
+        );
+    }
+}
+
+#[test]
+fn a_mask_writes_deletes_and_returns_only_what_it_names() {
+    let mut replica = Replica::default();
+    let inner = |x, y| embedded(&[("x", int(x)), ("y", int(y))]);
+    replica.write([upsert(ADA, &[("a", int(1)), ("b", int(1)), ("e", inner(1, 1))])]);
+    let given = upsert(ADA, &[("a", int(2)), ("e", inner(2, 2)), ("p.q", int(2)), ("unnamed", int(2))]);
+    replica
+        .write([pb::Mutation { property_mask: mask(&["b", "e.x", r"p\.q", "none.x", "__key__"]), ..given }]);
+    assert_eq!(replica.entity(ADA), Some(entity(ADA, &[("a", int(1)), ("e", inner(2, 1)), ("p.q", int(2))])));
+
+    let read = Read::lookups(scope(), vec![key(ADA)], mask(&["e.y", "a.z"])).unwrap().remove(0).1;
+    assert_eq!(
+        replica.lookup(&read).found[0].entity,
+        Some(entity(ADA, &[("e", embedded(&[("y", int(1))]))]))
+    );
+}
+
+#[test]
+fn transforms_follow_datastore() {
+    let list = |values: &[pb::Value]| pb::ArrayValue { values: values.to_vec() };
+    let big = 1 << 53;
+    let cases: Vec<(pb::Value, TransformType, pb::Value)> = vec![
+        (int(1), Increment(int(2)), int(3)),
+        (int(1), Increment(double(0.5)), double(1.5)),
+        (int(i64::MAX), Increment(int(1)), int(i64::MAX)),
+        (text("one"), Increment(int(2)), int(2)),
+        (double(f64::INFINITY), Increment(double(f64::NEG_INFINITY)), double(f64::NAN)),
+        (int(3), Maximum(double(3.0)), int(3)),
+        (int(3), Maximum(double(3.5)), double(3.5)),
+        (double(big as f64), Maximum(int(big + 1)), int(big + 1)),
+        (double(-0.0), Maximum(int(0)), double(-0.0)),
+        (int(3), Minimum(int(2)), int(2)),
+        (int(3), Minimum(double(f64::NAN)), double(f64::NAN)),
+        (double(f64::NAN), Maximum(int(1)), double(f64::NAN)),
+        (null(), SetToServerValue(1), value(ValueType::TimestampValue(timestamp(START + 1000)))),
+        (
+            array([int(3)]),
+            AppendMissingElements(list(&[double(3.0), null(), null()])),
+            array([int(3), null()]),
+        ),
+        (int(3), AppendMissingElements(list(&[int(4)])), array([int(4)])),
+        (
+            array([int(3), double(f64::NAN), text("x"), double(3.0)]),
+            RemoveAllFromArray(list(&[int(3), double(f64::NAN)])),
+            array([text("x")]),
+        ),
+    ];
+    for (before, how, after) in cases {
+        let mut replica = Replica::default();
+        replica.write([upsert(ADA, &[("e", embedded(&[("n", before)]))])]);
+        let result =
+            replica.write([transform(ADA, "e.n", how)]).results().remove(0).transform_results.remove(0);
+        let is_array = matches!(after.value_type, Some(ValueType::ArrayValue(_)));
+        // As text, so that NaN equals NaN and the zeros differ.
+        assert_eq!(format!("{result:?}"), format!("{:?}", if is_array { null() } else { after.clone() }));
+        assert_eq!(
+            format!("{:?}", replica.entity(ADA)),
+            format!("{:?}", Some(entity(ADA, &[("e", embedded(&[("n", after)]))])))
+        );
+    }
+}
+
+#[test]
+fn mutations_of_one_entity_apply_in_order() {
+    let mut replica = Replica::default();
+    let results =
+        replica.write([increment(ADA, "n"), increment(ADA, "n"), delete(ADA), increment(ADA, "n")]).results();
+    assert_eq!(
+        results.into_iter().flat_map(|result| result.transform_results).collect::<Vec<_>>(),
+        [int(1), int(2), int(1)]
+    );
+}
+
+#[test]
+fn a_transform_cannot_grow_an_entity_past_the_limit() {
+    let mut replica = Replica::default();
+    replica.write([upsert(ADA, &[("body", filler(1_000_000))])]);
+    let append =
+        transform(ADA, "list", AppendMissingElements(pb::ArrayValue { values: vec![filler(100_000)] }));
+    assert!(matches!(replica.commit(Observed::default(), vec![append]), Outcome::Invalid(_)));
+}

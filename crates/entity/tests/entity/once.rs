@@ -1,0 +1,101 @@
+//! A transaction takes effect at most once, whatever the clocks say.
+
+use quorate_entity::{Commit, Observed, Outcome};
+use quorate_protocol::{Entry, Slot, Txn};
+
+use crate::build::*;
+use crate::replica::{Replica, SECOND, START, id, txn_at};
+
+fn count(number: u64, seconds: u64) -> Txn {
+    txn_at(number, START + seconds * SECOND, Observed::default(), vec![increment("User/ada", "n")])
+}
+
+fn total(replica: &Replica) -> Option<quorate_entity::pb::Value> {
+    replica.entity("User/ada")?.properties.remove("n")
+}
+
+#[test]
+fn a_copy_gets_the_first_outcome_in_the_same_slot_or_much_later() {
+    let mut replica = Replica::default();
+    let first = replica.apply(&[count(0, 0), count(0, 0)]);
+    assert_eq!(first[0], first[1]);
+    replica.apply(&(1..100).map(|number| count(number, number)).collect::<Vec<_>>());
+    assert_eq!(replica.apply(&[count(0, 0), Commit::cancel(id(0), START).into_txn()]), first);
+    assert_eq!(total(&replica), Some(int(100)));
+}
+
+#[test]
+fn a_refusal_stands_even_once_the_transaction_could_commit() {
+    let mut replica = Replica::default();
+    replica.write([upsert("User/ada", &[])]);
+    let copy = [txn_at(9, START, Observed::default(), vec![insert("User/ada", &[])])];
+    let refusal = replica.apply(&copy);
+    replica.write([delete("User/ada")]);
+    assert_eq!(replica.apply(&copy), refusal);
+    assert_eq!(replica.entity("User/ada"), None);
+}
+
+#[test]
+fn a_cancelled_transaction_never_commits() {
+    let mut replica = Replica::default();
+    let outcomes = replica.apply(&[Commit::cancel(id(1), START).into_txn(), count(1, 0)]);
+    assert_eq!(outcomes, [Outcome::Cancelled, Outcome::Cancelled]);
+    assert_eq!(total(&replica), None);
+}
+
+#[test]
+fn old_outcomes_are_deleted_and_their_copies_have_no_effect() {
+    let mut replica = Replica::default();
+    for second in 0..5000 {
+        replica.apply(&[count(second, second)]);
+    }
+    assert!((600..800).contains(&replica.rows.0.len()), "{} rows", replica.rows.0.len());
+    assert_eq!(replica.apply(&[count(7, 7)]), [Outcome::Forgotten]);
+    assert!(matches!(replica.apply(&[count(4400, 4400)])[0], Outcome::Committed(_)));
+    assert_eq!(total(&replica), Some(int(5000)));
+}
+
+#[test]
+fn a_clock_that_is_a_year_fast_does_not_shut_the_others_out() {
+    let mut replica = Replica::default();
+    let outcomes = replica.apply(&[count(0, 0), count(1, 365 * 86_400), count(2, 1), count(0, 0)]);
+    let [Outcome::Committed(_), Outcome::Committed(wild), Outcome::Committed(next), Outcome::Forgotten] =
+        &outcomes[..]
+    else {
+        panic!("{outcomes:?}")
+    };
+    assert!(next.version > wild.version);
+}
+
+#[test]
+fn random_copies_and_clocks_count_once_however_entries_are_batched() {
+    for seed in 0..40 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let (mut sent, mut second) = (Vec::<Txn>::new(), 2000);
+        for number in 0..400 {
+            second += rng.choice([0, 0, 0, 1, 5, 30, 200]).unwrap();
+            let copy = !sent.is_empty() && rng.bool();
+            sent.push(if copy {
+                sent[rng.usize(..sent.len())].clone()
+            } else {
+                count(number, second - rng.u64(..900))
+            });
+        }
+        let mut singly = Replica::default();
+        let outcomes: Vec<_> = sent.iter().flat_map(|txn| singly.apply(std::slice::from_ref(txn))).collect();
+        let mut versions = std::collections::BTreeMap::new();
+        for (txn, outcome) in sent.iter().zip(&outcomes) {
+            if let Outcome::Committed(committed) = outcome {
+                assert_eq!(*versions.entry(txn.id).or_insert(committed.version), committed.version);
+            }
+        }
+        assert_eq!(total(&singly), Some(int(versions.len() as i64)));
+
+        let mut together = Replica::default();
+        let entries: Vec<_> =
+            sent.chunks(1).map(|txns| Entry { txns: txns.into(), ..Entry::default() }).collect();
+        let applied = quorate_entity::apply(&together, &together.catalog, Slot(1), &entries).unwrap();
+        together.rows.write(applied.changes);
+        assert!(together.rows == singly.rows, "seed {seed}");
+    }
+}

@@ -1,0 +1,107 @@
+//! Batches, cursors and the bounds on replies.
+
+use quorate_entity::pb::query_result_batch::MoreResultsType as More;
+use quorate_entity::{Read, pb};
+
+use crate::build::*;
+use crate::cost::{mailbox, newest};
+use crate::replica::{Replica, lookup};
+
+#[test]
+fn a_batch_says_why_it_ended() {
+    let replica = mailbox("", 1500);
+    let all = query("User/ada", "Message", vec![], &[]);
+    let first = replica.batch(&all);
+    assert_eq!(first.more_results(), More::NotFinished);
+    let more = |query| replica.batch(&query).more_results();
+    assert_eq!(more(pb::Query { limit: Some(5), ..all.clone() }), More::MoreResultsAfterLimit);
+    assert_eq!(
+        more(pb::Query { end_cursor: first.entity_results[3].cursor.clone(), ..all.clone() }),
+        More::MoreResultsAfterCursor
+    );
+    assert_eq!(more(pb::Query { start_cursor: first.end_cursor, ..all.clone() }), More::NoMoreResults);
+
+    let skipping = replica.batch(&pb::Query { offset: 2, limit: Some(1), ..all });
+    assert_eq!((skipping.skipped_results, &skipping.skipped_cursor), (2, &first.entity_results[1].cursor));
+}
+
+#[test]
+fn a_large_group_is_sorted_skipped_and_counted_without_an_index() {
+    let replica = mailbox("", 40_000);
+    let deep =
+        pb::Query { offset: 25_000, limit: Some(2), ..query("User/ada", "Message", vec![], &["-time"]) };
+    assert_eq!(replica.keys(&deep), ["User/ada/Message/15000", "User/ada/Message/14999"]);
+    let rest = replica.aggregate(aggregation(pb::Query { limit: None, ..deep }, "time"));
+    assert_eq!(rest, [int(15_000), int(15_000 * 15_001 / 2), double(7500.5)]);
+}
+
+#[test]
+fn large_entities_come_in_several_replies() {
+    let mut replica = Replica::default();
+    let paths: Vec<_> = (1..=7).map(|number| format!("User/ada/Body/{number}")).collect();
+    replica.write(paths.iter().map(|path| upsert(path, &[("text", filler(1_000_000)), ("n", int(1))])));
+    for order in ["__key__", "n"] {
+        assert_eq!(replica.keys(&query("User/ada", "Body", vec![], &[order])), paths);
+    }
+    let response = replica.lookup(&lookup(&paths.iter().map(String::as_str).collect::<Vec<_>>()));
+    assert_eq!((response.found.len(), response.deferred.len()), (3, 4));
+}
+
+#[test]
+fn a_projection_of_a_billion_combinations_is_paged_lazily() {
+    let mut replica = Replica::default();
+    let many = || array((0..1000).map(int));
+    replica.write([upsert("User/ada", &[("a", many()), ("b", many()), ("c", many())])]);
+    let query = pb::Query {
+        projection: projection(&["a", "b", "c"]),
+        offset: 1002,
+        limit: Some(1),
+        ..query("User/ada", "User", vec![], &[])
+    };
+    let expected = entity("User/ada", &[("a", int(0)), ("b", int(1)), ("c", int(2))]);
+    assert_eq!(replica.results(&query)[0].entity, Some(expected));
+}
+
+#[test]
+fn a_cursor_pages_backwards_in_the_reversed_query() {
+    let replica = mailbox("", 10);
+    let ordered = |order| pb::Query { limit: Some(3), ..query("User/ada", "Message", vec![], order) };
+    let start_cursor = replica.batch(&ordered(&["time", "__key__"])).end_cursor;
+    let back = replica.keys(&pb::Query { start_cursor, ..ordered(&["-time", "-__key__"]) });
+    assert_eq!(back, ["User/ada/Message/3", "User/ada/Message/2", "User/ada/Message/1"]);
+}
+
+#[test]
+fn a_cursor_of_another_query_group_or_project_is_refused() {
+    let start_cursor = mailbox("", 100).batch(&newest()).end_cursor;
+    let accepts = |project, mut query: pb::Query| {
+        query.start_cursor = start_cursor.clone();
+        Read::query(quorate_entity::Scope::new(project, "").unwrap(), None, query, None).is_ok()
+    };
+    let inbox = || filter("folder", Op::Equal, text("inbox"));
+    assert!(!accepts("mail", query("User/bob", "Message", vec![inbox()], &["-time"])));
+    assert!(!accepts("mail", query("User/ada", "Message", vec![], &["-time"])));
+    assert!(!accepts("mail", query("User/ada", "Message", vec![inbox()], &["time"])));
+
+    let ancestor = value(pb::value::ValueType::KeyValue(pb::Key { partition_id: None, ..key("User/ada") }));
+    let both = join(
+        pb::composite_filter::Operator::And,
+        vec![filter("__key__", Op::HasAncestor, ancestor), inbox()],
+    );
+    assert!(accepts("mail", pb::Query { filter: Some(both.clone()), ..newest() }));
+    assert!(!accepts("other", pb::Query { filter: Some(both), ..newest() }));
+}
+
+#[test]
+fn counts_stop_at_their_bounds_and_empty_sets_have_no_average() {
+    use pb::aggregation_query::aggregation::{Count, Operator};
+    let replica = mailbox("", 500);
+    assert_eq!(replica.aggregate(aggregation(newest(), "folder")), [int(20), int(0), null()]);
+    let mut counts = aggregation(query("User/ada", "Message", vec![], &[]), "time");
+    for (one, up_to) in counts.aggregations.iter_mut().zip([0, 2, 7]) {
+        one.operator = Some(Operator::Count(Count { up_to: Some(up_to) }));
+    }
+    replica.cost.take();
+    assert_eq!(replica.aggregate(counts), [int(0), int(2), int(7)]);
+    assert_eq!(replica.cost.take().scanned, 7);
+}

@@ -1,0 +1,103 @@
+//! Only a real overlap aborts, and every real overlap does.
+
+use quorate_entity::{Observed, Outcome, pb};
+
+use crate::build::*;
+use crate::cost::{mailbox, message, newest};
+use crate::replica::{Replica, listing, lookup, txn};
+
+fn aborts(mut replica: Replica, observed: Observed, meanwhile: pb::Mutation) -> bool {
+    replica.write([meanwhile]);
+    matches!(replica.commit(observed, vec![upsert("User/ada/Note/1", &[])]), Outcome::Aborted { .. })
+}
+
+#[test]
+fn a_key_that_was_read_conflicts_with_its_change_deletion_or_creation() {
+    let replica = mailbox("", 3);
+    let observed = replica.observe(lookup(&["User/ada/Message/1", "User/ada/Message/9"]));
+    for (write, expected) in
+        [(message(1), true), (delete("User/ada/Message/1"), true), (message(9), true), (message(2), false)]
+    {
+        assert_eq!(aborts(replica.clone(), observed.clone(), write), expected);
+    }
+}
+
+#[test]
+fn a_limited_query_conflicts_only_as_far_as_it_read() {
+    let replica = mailbox("", 100);
+    let observed = replica.observe(listing(&newest()));
+    for (number, expected) in [(101, true), (71, true), (70, false), (102, false)] {
+        assert_eq!(aborts(replica.clone(), observed.clone(), message(number)), expected, "{number}");
+    }
+}
+
+#[test]
+fn of_two_bookings_of_one_hour_in_one_slot_the_second_aborts() {
+    let mut replica = mailbox("", 0);
+    let book = |number: u64, minute: i64| {
+        let hour = minute / 60 * 60;
+        let range = vec![
+            filter("start", Op::GreaterThanOrEqual, int(hour)),
+            filter("start", Op::LessThan, int(hour + 60)),
+        ];
+        let clashes = replica.observe(listing(&query("User/ada", "Event", range, &[])));
+        txn(number, clashes, vec![insert(&format!("User/ada/Event/{number}"), &[("start", int(minute))])])
+    };
+    let outcomes = replica.apply(&[book(10, 600), book(11, 660), book(12, 659)]);
+    let [Outcome::Committed(first), Outcome::Committed(second), Outcome::Aborted { .. }] = &outcomes[..]
+    else {
+        panic!("{outcomes:?}")
+    };
+    assert!(first.version < second.version);
+    assert_eq!(replica.entity("User/ada/Event/12"), None);
+}
+
+#[test]
+fn write_skew_does_not_get_through() {
+    let mut replica = mailbox("", 2);
+    let both = replica.observe(lookup(&["User/ada/Message/1", "User/ada/Message/2"]));
+    let outcomes = replica.apply(&[txn(10, both.clone(), vec![message(1)]), txn(11, both, vec![message(2)])]);
+    let why = "another transaction changed User/ada/Message/1 after this one read it".into();
+    assert_eq!(outcomes[1], Outcome::Aborted { why });
+}
+
+#[test]
+fn a_distinct_result_that_is_replaced_by_an_older_one_is_a_conflict() {
+    let replica = mailbox("", 10);
+    let folders =
+        pb::Query { distinct_on: vec![property("folder")], ..query("User/ada", "Message", vec![], &[]) };
+    assert!(aborts(replica.clone(), replica.observe(listing(&folders)), delete("User/ada/Message/1")));
+}
+
+#[test]
+fn an_aggregation_conflicts_with_a_phantom() {
+    let replica = mailbox("", 10);
+    let read = quorate_entity::Read::aggregation(scope(), None, aggregation(newest(), "time")).unwrap().1;
+    assert!(aborts(replica.clone(), replica.observe(read), message(11)));
+}
+
+#[test]
+fn reads_that_saw_two_states_of_one_key_cannot_commit() {
+    let mut replica = mailbox("", 1);
+    let mut observed = replica.observe(lookup(&["User/ada/Message/2"]));
+    replica.write([message(2)]);
+    observed.merge(replica.observe(lookup(&["User/ada/Message/2"]))).unwrap();
+    assert!(aborts(replica.clone(), observed.clone(), message(1)));
+    assert!(aborts(replica, observed, delete("User/ada/Message/2")));
+}
+
+#[test]
+fn footprints_overlap_wherever_a_write_can_change_a_read() {
+    let writes = txn(1, Observed::default(), vec![message(1)]).writes;
+    let of_kind = |kind| listing(&query("User/ada", kind, vec![], &[]));
+    assert!(
+        [lookup(&["User/ada/Message/1"]), of_kind("Message"), of_kind("")]
+            .iter()
+            .all(|read| read.footprint().overlaps(&writes))
+    );
+    assert!(
+        [lookup(&["User/ada/Message/2"]), of_kind("Event")]
+            .iter()
+            .all(|read| !read.footprint().overlaps(&writes))
+    );
+}
