@@ -23,6 +23,9 @@ pub struct Config {
     pub optimistic_reads: bool,
     #[serde(default = "number::<600>")]
     pub catch_up_mbit: usize,
+    pub catch_up_window: Option<usize>,
+    pub pipeline: Option<usize>,
+    pub batch: Option<usize>,
     #[serde(default = "number::<512>")]
     pub cache_mib: usize,
     #[serde(default = "number::<131_072>")]
@@ -118,22 +121,36 @@ impl Config {
         self.threads.unwrap_or(if cores <= 4 { cores } else { (cores / 4).clamp(4, 8) })
     }
 
-    pub fn settings(&self) -> Settings {
+    /// The peer address that this node asks to be known by, unless the map is to keep what it has.
+    pub(crate) fn advertised(&self) -> Option<String> {
+        let is_founder = self.cluster.founders.iter().any(|founder| founder.name == self.name);
+        let listens_at = (!is_founder && !self.peer_listen.ip().is_unspecified()).then_some(self.peer_listen);
+        self.advertise.clone().or(listens_at.map(|address| address.to_string()))
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        let usual = Settings::default();
         Settings {
+            catch_up_window: self.catch_up_window.unwrap_or(usual.catch_up_window),
+            pipeline: self.pipeline.map_or(usual.pipeline, |slots| slots as u64),
+            batch: self.batch.unwrap_or(usual.batch),
             shards: self.cluster.shards,
             readers: self.readers,
             cached_groups: self.cached_groups,
             catch_up_budget: (self.catch_up_mbit as u64).saturating_mul(125_000),
-            ..Settings::default()
+            ..usual
         }
     }
 
     fn check(&self) -> Result<(), String> {
         check_name("name", &self.name)?;
+        self.advertise.as_deref().map_or(Ok(()), check_address)?;
         self.cluster.check()?;
         self.cluster.seat(&self.region)?;
         let sizes = [
             ("threads", self.threads.unwrap_or(1), 1024),
+            ("pipeline", self.pipeline.unwrap_or(1), 1024),
+            ("batch", self.batch.unwrap_or(1), 4096),
             ("cache_mib", self.cache_mib, 1 << 24),
             ("max_requests", self.max_requests, 1 << 24),
             ("max_request_mib", self.max_request_mib, 1 << 20),

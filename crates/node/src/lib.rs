@@ -1,9 +1,29 @@
 //! One node: it drives the protocol with real clocks, disks and sockets, and routes requests.
+//!
+//! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
+//! and served there (`seat`) by the protocol (`driver`), which talks to the other regions over
+//! links (`net`). `cluster` decides who holds what.
 
+mod admission;
+mod clock;
+mod cluster;
 mod config;
+mod disk;
+mod driver;
+mod net;
 mod node;
+mod notices;
+mod pins;
+mod questions;
 mod request;
+mod route;
+mod seat;
+mod start;
 
-pub use config::*;
-pub use node::*;
-pub use request::*;
+pub use admission::Permit;
+pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};
+pub use config::{ClusterConfig, Config, ConfigError, Founder, TlsFiles};
+pub use net::cert::issue_certificate;
+pub use node::Node;
+pub use request::{Consistency, Error, Pin, Pinning, Service};
+pub use start::{StartError, listen};

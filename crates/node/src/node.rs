@@ -1,49 +1,92 @@
 //! A node's public face.
-#![allow(unused)]
 
-use std::pin::Pin as Pinned;
+use std::borrow::Cow;
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{GroupId, NodeId, Txn};
+use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, Standing, Txn};
+use quorate_storage::Store;
+use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::{Config, Consistency, Error, Pin, Pinning, Service};
+use crate::admission::Gate;
+use crate::clock::WallClock;
+use crate::cluster::{Directory, Witness};
+use crate::driver::Driver;
+use crate::net::calls::Calls;
+use crate::net::links::Links;
+use crate::pins::Pins;
+use crate::questions::Question;
+use crate::request::Miss;
+use crate::{ClusterMap, Config, Consistency, Error, Permit, Pin, Pinning, Service, disk};
 
+/// Long enough for the farthest peer to hear that we have resigned.
+const FAREWELL: Duration = Duration::from_millis(300);
+const LONGEST_DRAIN: Duration = Duration::from_secs(5);
+
+type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
+
+/// It lives as long as the process.
 pub struct Node {
-    config: Config,
+    pub(crate) config: Config,
+    pub(crate) id: NodeId,
+    pub(crate) clock: WallClock,
+    pub(crate) store: Arc<Store>,
+    pub(crate) driver: Arc<Driver>,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) links: Arc<Links>,
+    pub(crate) calls: Arc<Calls>,
+    pub(crate) witness: Arc<Witness>,
+    pub(crate) pins: Pins,
+    /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
+    /// fill up with requests that wait for each other.
+    pub(crate) clients: Arc<Gate>,
+    pub(crate) forwarded: Arc<Gate>,
+    pub(crate) stalled: Arc<Gate>,
+    /// The round trip to each region that answered the latest gossip.
+    pub(crate) distances: Mutex<[Option<Duration>; SEATS]>,
+    pub(crate) handlers: RwLock<HashMap<Service, Handler>>,
+    /// Changes from one node take turns, instead of aborting each other.
+    pub(crate) changing_map: tokio::sync::Mutex<()>,
+    pub(crate) stopping: AtomicBool,
 }
 
-/// One admitted request. Dropping it makes room for another.
-pub struct Permit;
-
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct StartError(String);
-
 impl Node {
-    /// Must be called on a multi-threaded tokio runtime.
-    pub async fn start(config: Config, create: bool) -> Result<Arc<Node>, StartError> {
-        todo!()
-    }
-
     pub fn config(&self) -> &Config {
         &self.config
     }
 
     pub fn id(&self) -> NodeId {
-        todo!()
+        self.id
+    }
+
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
+    /// The members and their shards, as this node last heard.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.directory.map()
+    }
+
+    pub fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.config.cluster.shards)
     }
 
     /// Microseconds since 1970, by the regions' median. A correction may move it backwards.
     pub fn stamp(&self) -> u64 {
-        todo!()
+        self.clock.read()
     }
 
     /// Call once for each client request, with its size, and hold the permit until it is answered.
     pub fn admit(&self, bytes: usize) -> Result<Permit, Error> {
-        todo!()
+        self.clients.admit(bytes).ok_or_else(|| self.overloaded(self.id, false))
     }
 
     /// May be dropped at any time.
@@ -55,19 +98,45 @@ impl Node {
         read: Read,
         deadline: Instant,
     ) -> Result<(Reply, Option<Pin>), Error> {
-        todo!()
+        let read = &read;
+        let attempt = |node, deadline| async move {
+            if node == self.id {
+                return self.read_here(group, how, pinning, read).await;
+            }
+            self.ask(node, Question::Read { group, how, pinning, read: Cow::Borrowed(read) }, deadline).await
+        };
+        let Pinning::Reuse(pin) = pinning else {
+            return self.route(self.shard_of(group), deadline, attempt).await;
+        };
+        match timeout_at(deadline.into(), attempt(pin.node, deadline)).await {
+            Ok(Err(Miss::Overloaded)) => Err(self.overloaded(pin.node, false)),
+            Ok(result) => result.map_err(|_| Error::PinLost),
+            Err(_) => Err(Error::Deadline { sent: false }),
+        }
     }
 
     /// May be dropped at any time, after which the transaction may still commit.
     pub async fn commit(&self, group: GroupId, txn: Txn, deadline: Instant) -> Result<Outcome, Error> {
-        todo!()
+        let txn = &txn;
+        let attempt = |node, deadline| async move {
+            if node == self.id {
+                return self.commit_here(group, txn.clone()).await;
+            }
+            self.ask(node, Question::Commit { group, txn: txn.clone() }, deadline).await
+        };
+        let outcome: Bytes = self.route(self.shard_of(group), deadline, attempt).await?;
+        Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
     }
 
+    /// Lets a snapshot go before it expires.
     pub fn unpin(&self, pin: Pin) {
-        todo!()
+        if pin.node == self.id {
+            return self.pins.release(pin.id);
+        }
+        self.calls.tell(pin.node, &Question::Unpin(pin.id));
     }
 
-    /// Asks any node, this one too. Fails within about a second if that node is dead or paused.
+    /// Asks any node, this one too. Fails within about half a second if that node is dead or paused.
     pub async fn call(
         &self,
         to: NodeId,
@@ -75,7 +144,21 @@ impl Node {
         request: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, Error> {
-        todo!()
+        let call = async {
+            match self.directory.member(to) {
+                _ if to == self.id => self.call_here(service, request, deadline).await,
+                Some(_) => self.ask(to, Question::Call(service, request), deadline).await,
+                None => Err(Miss::Unreachable { sent: false }),
+            }
+        };
+        match timeout_at(deadline.into(), call).await.map_err(|_| Error::Deadline { sent: true })? {
+            Ok(answer) => Ok(answer),
+            Err(Miss::Overloaded) => Err(self.overloaded(to, false)),
+            Err(miss) => Err(Error::Unavailable {
+                why: format!("{} does not answer", self.directory.name(to)),
+                sent: miss == Miss::Unreachable { sent: true },
+            }),
+        }
     }
 
     /// Registers what answers [`Node::call`]s. The handler is given the caller's deadline.
@@ -83,16 +166,90 @@ impl Node {
     where
         F: Future<Output = Bytes> + Send + 'static,
     {
-        todo!()
+        self.handlers
+            .write()
+            .insert(service, Arc::new(move |request, deadline| handler(request, deadline).boxed()));
+    }
+
+    pub(crate) async fn call_here(
+        &self,
+        service: Service,
+        request: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, Miss> {
+        let handler = self.handlers.read().get(&service).cloned().ok_or(Miss::Elsewhere)?;
+        Ok(handler(request, deadline).await)
+    }
+
+    pub fn report(&self) -> Report {
+        self.driver.act(|host, now| {
+            host.tick(now);
+            host.report(now)
+        })
+    }
+
+    /// An operator's word that this node's disk is intact. Returns how many seats that concerned.
+    pub fn vouch(&self) -> usize {
+        self.driver.act(|host, now| host.vouch(now))
+    }
+
+    /// Until the next restart.
+    pub fn set_catch_up_budget(&self, bytes_per_second: u64) {
+        self.driver.act(|host, _| host.set_catch_up_budget(bytes_per_second));
     }
 
     /// `Ok` when all its seats are in good standing and a majority is in reach; otherwise why not.
     pub fn readiness(&self) -> Result<(), String> {
-        todo!()
+        if let Some(error) = &*self.driver.failure().borrow() {
+            return Err(error.to_string());
+        }
+        if self.stopping.load(Relaxed) {
+            return Err("the node is stopping".into());
+        }
+        let seats: HashMap<Shard, _> =
+            self.report().seats.into_iter().map(|seat| (seat.shard, seat)).collect();
+        let map = self.map();
+        for shard in
+            map.shards().filter(|&shard| map.place(shard, self.id.seat).is_settled_at(self.id.number))
+        {
+            let Some(seat) = seats.get(&shard).filter(|seat| seat.standing == Standing::Good) else {
+                let why = seats.get(&shard).and_then(|seat| seat.waiting_for.as_deref());
+                return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));
+            };
+            if seat.good_peers.without(self.id.seat).count() + 1 < MAJORITY {
+                return Err(format!("shard {} has no majority in reach", shard.0));
+            }
+        }
+        let reached = self.id.seat.others().filter(|&seat| self.distance(seat) < Duration::MAX).count();
+        if reached + 1 < MAJORITY { Err("no majority of the regions is in reach".into()) } else { Ok(()) }
     }
 
-    /// Gives up leases, and returns once the admitted requests are answered.
+    /// The round trip to a region, or the longest duration if it is out of reach.
+    pub(crate) fn distance(&self, region: Seat) -> Duration {
+        if region == self.id.seat {
+            return Duration::ZERO;
+        }
+        let linked = self.driver.look(|host, now| host.round_trip(now, region));
+        linked.or_else(|| self.distances.lock()[region.index()]).unwrap_or(Duration::MAX)
+    }
+
+    /// Gives up leases, and returns once the requests in progress are answered.
     pub async fn stop(&self) {
-        todo!()
+        self.stopping.store(true, Relaxed);
+        self.driver.act(|host, now| host.resign(now));
+        sleep(FAREWELL).await;
+        let drained = async {
+            while self.clients.in_progress() + self.forwarded.in_progress() > 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let _ = timeout(LONGEST_DRAIN, drained).await;
+    }
+
+    /// Returns when the disk has failed and looks usable again. Only a new process can use it:
+    /// after a failed sync, nothing that this one believes about the files can be trusted.
+    pub async fn needs_restart(&self) {
+        let _ = self.driver.failure().wait_for(Option::is_some).await;
+        disk::wait_for_room(&self.config.data).await;
     }
 }

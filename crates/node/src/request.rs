@@ -1,7 +1,7 @@
 //! The words of a request to a node, and the ways in which one fails.
 
 use quorate_entity::Invalid;
-use quorate_protocol::NodeId;
+use quorate_protocol::{Answer, NodeId, Seats};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,13 +43,14 @@ pub enum Pinning {
 pub enum Service {
     Transactions,
     Admin,
+    Tokens,
 }
 
 /// Says what happened. [`Error::may_take_effect`] says what it means for a write.
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     #[error("{0}")]
-    Invalid(Invalid),
+    Invalid(#[from] Invalid),
     #[error("the transaction's snapshot has expired, or the node that held it is gone")]
     PinLost,
     #[error("{why}")]
@@ -61,12 +62,46 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn refusal(why: impl ToString) -> Error {
+        Error::Invalid(Invalid::Argument(why.to_string()))
+    }
+
     /// Whether a commit or a call that ended so may have taken effect, or still may.
     pub fn may_take_effect(&self) -> bool {
         match self {
             Error::Invalid(_) | Error::PinLost => false,
             Error::Overloaded { sent, .. } | Error::Unavailable { sent, .. } | Error::Deadline { sent } => {
                 *sent
+            }
+        }
+    }
+}
+
+/// Why one node gave no answer. Another may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Miss {
+    /// It cannot serve that shard now, and has done nothing.
+    Elsewhere,
+    Unreachable {
+        sent: bool,
+    },
+    /// It tried, and heard from too few regions.
+    Undecided {
+        silent: Seats,
+    },
+    /// It has too much to do, and has done nothing.
+    Overloaded,
+    PinLost,
+}
+
+impl From<Answer> for Miss {
+    fn from(refusal: Answer) -> Miss {
+        match refusal {
+            Answer::Elsewhere => Miss::Elsewhere,
+            Answer::Shed => Miss::Overloaded,
+            Answer::Unavailable { silent } => Miss::Undecided { silent },
+            Answer::Readable | Answer::Decided(_) => {
+                unreachable!("a read was taken for a commit, or the reverse")
             }
         }
     }

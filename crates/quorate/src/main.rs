@@ -5,6 +5,7 @@ mod completions;
 mod data;
 mod demo;
 mod fault;
+mod node;
 
 use std::process::ExitCode;
 
@@ -29,6 +30,7 @@ struct Cli {
 enum Command {
     Demo(demo::Args),
     Fault(fault::Args),
+    Node(node::Args),
     Get(data::Get),
     Put(data::Put),
     Delete(data::Delete),
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
+        Command::Node(args) => node::run(&args),
         Command::Get(args) => data::get(args),
         Command::Put(args) => data::put(args),
         Command::Delete(args) => data::delete(args),

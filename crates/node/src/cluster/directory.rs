@@ -1,0 +1,82 @@
+//! This node's copy of the map. It only ever gets newer, also across restarts.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use quorate_protocol::{NodeId, Shard};
+use quorate_storage::{Error, Store};
+use tokio::sync::watch;
+
+use crate::{ClusterMap, Member, Node};
+
+const STORED_AS: &str = "map";
+
+pub struct Directory {
+    map: watch::Sender<Arc<ClusterMap>>,
+    adopting: Mutex<()>,
+}
+
+impl Directory {
+    pub fn new(map: ClusterMap) -> Arc<Directory> {
+        Arc::new(Directory { map: watch::Sender::new(Arc::new(map)), adopting: Mutex::new(()) })
+    }
+
+    pub fn load(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error> {
+        store
+            .local(STORED_AS)?
+            .map(|bytes| ClusterMap::decode(&bytes, shards).map_err(Error::Incompatible))
+            .transpose()
+    }
+
+    pub fn save(store: &Store, map: &ClusterMap) -> Result<(), Error> {
+        store.set_catalog(map.catalog.clone())?;
+        store.set_local(STORED_AS, &map.encode())
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.borrow().clone()
+    }
+
+    pub fn changes(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map.subscribe()
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<Member> {
+        self.map.borrow().member(id).cloned()
+    }
+
+    pub fn name(&self, id: NodeId) -> String {
+        self.member(id).map_or_else(|| "a node that is not in the map".into(), |member| member.name)
+    }
+
+    pub fn first_choice(&self, shard: Shard, me: NodeId) -> NodeId {
+        self.map.borrow().occupants(shard, me.seat).next().unwrap_or(me)
+    }
+}
+
+impl Node {
+    /// Keeps the map if it is newer. It is on disk before any seat is taken on its authority.
+    pub(super) async fn adopt(&self, map: ClusterMap) {
+        let (directory, store, driver) = (self.directory.clone(), self.store.clone(), self.driver.clone());
+        let is_newer = map.version > directory.map().version && map.member(self.id).is_some();
+        if !is_newer {
+            return;
+        }
+        let _ = tokio::task::spawn_blocking(move || {
+            let _alone = directory.adopting.lock();
+            if map.version > directory.map().version {
+                Directory::save(&store, &map).unwrap_or_else(|error| driver.halt(error));
+                tracing::debug!(map.version, "adopted a newer map");
+                directory.map.send_replace(Arc::new(map));
+            }
+        })
+        .await;
+    }
+
+    pub(crate) async fn adopt_encoded(&self, bytes: &[u8]) {
+        match ClusterMap::decode(bytes, self.config.cluster.shards) {
+            Ok(map) => self.adopt(map).await,
+            Err(error) => tracing::warn!(error, "ignored a peer's map"),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The cluster's map, as data.
+
+use bytes::Bytes;
+use quorate_entity::Catalog;
+use quorate_protocol::{NodeId, SEATS, Seat, Shard};
+use serde::{Deserialize, Serialize};
+
+const FORMAT: u8 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMap {
+    /// Each change raises it by one. Version 0 follows from the founders' configuration.
+    pub version: u64,
+    pub catalog: Catalog,
+    /// By region, then by number. Nobody is ever removed, so a number keeps its meaning.
+    pub(super) members: [Vec<Member>; SEATS],
+    pub(super) places: Vec<[Place; SEATS]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: NodeId,
+    pub name: String,
+    /// Its peer port.
+    pub address: String,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// It is to hold its share of the region's shards.
+    Active,
+    /// It is to hold none: it has only joined, or it has been drained.
+    Spare,
+    /// Its disk counts as lost, so its seats are taken over without waiting for their turn.
+    Dead,
+}
+
+/// One seat of one shard. The numbers are those of nodes in that seat's region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub holder: u16,
+    /// Who is taking it over now.
+    pub incoming: Option<u16>,
+    /// Who should have it in the end.
+    pub wanted: u16,
+}
+
+impl Place {
+    /// The one node that may try to occupy the seat.
+    pub fn rightful(self) -> u16 {
+        self.incoming.unwrap_or(self.holder)
+    }
+
+    pub fn is_settled_at(self, number: u16) -> bool {
+        self.holder == number && self.incoming.is_none() && self.wanted == number
+    }
+}
+
+impl ClusterMap {
+    /// Every region must have a member. Ranges are equal, so regions of one size are aligned.
+    pub(super) fn new(members: [Vec<Member>; SEATS], shards: u16, catalog: Catalog) -> ClusterMap {
+        let place = |shard: u16, nodes: usize| {
+            let holder = (usize::from(shard) * nodes / usize::from(shards)) as u16;
+            Place { holder, incoming: None, wanted: holder }
+        };
+        let places =
+            (0..shards).map(|shard| members.each_ref().map(|region| place(shard, region.len()))).collect();
+        ClusterMap { version: 0, catalog, members, places }
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().flatten()
+    }
+
+    pub fn region(&self, seat: Seat) -> &[Member] {
+        &self.members[seat.index()]
+    }
+
+    pub fn member(&self, id: NodeId) -> Option<&Member> {
+        self.region(id.seat).get(usize::from(id.number))
+    }
+
+    pub fn named(&self, name: &str) -> Option<&Member> {
+        self.members().find(|member| member.name == name)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        (0..self.places.len() as u16).map(Shard)
+    }
+
+    pub fn place(&self, shard: Shard, seat: Seat) -> Place {
+        self.places[usize::from(shard.0)][seat.index()]
+    }
+
+    pub fn holders(&self, shard: Shard) -> [NodeId; SEATS] {
+        Seat::ALL.map(|seat| NodeId { seat, number: self.place(shard, seat).holder })
+    }
+
+    /// The nodes that may be able to serve a seat, the likelier first.
+    pub(crate) fn occupants(&self, shard: Shard, seat: Seat) -> impl Iterator<Item = NodeId> + use<> {
+        let Place { holder, incoming, .. } = self.place(shard, seat);
+        let holder_is_dead = incoming.is_some() && self.is_dead(NodeId { seat, number: holder });
+        let numbers = if holder_is_dead { [incoming, Some(holder)] } else { [Some(holder), incoming] };
+        numbers.into_iter().flatten().map(move |number| NodeId { seat, number })
+    }
+
+    pub(super) fn is_dead(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| member.role == Role::Dead)
+    }
+
+    pub(super) fn member_mut(&mut self, id: NodeId) -> &mut Member {
+        &mut self.members[id.seat.index()][usize::from(id.number)]
+    }
+
+    pub(super) fn place_mut(&mut self, shard: Shard, seat: Seat) -> &mut Place {
+        &mut self.places[usize::from(shard.0)][seat.index()]
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(&(FORMAT, self)).expect("a map serializes").into()
+    }
+
+    /// Whatever this returns can be indexed without a panic.
+    pub(crate) fn decode(bytes: &[u8], shards: u16) -> Result<ClusterMap, String> {
+        let decoded =
+            bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes::<ClusterMap>(rest).ok());
+        let map = decoded.filter(|map| map.places.len() == usize::from(shards) && map.is_coherent());
+        map.ok_or("the cluster's map is damaged, or was written by a newer release".into())
+    }
+
+    fn is_coherent(&self) -> bool {
+        Seat::ALL.into_iter().all(|seat| {
+            let region = self.region(seat);
+            let known = |number: u16| usize::from(number) < region.len();
+            let numbered = |(number, member): (usize, &Member)| {
+                member.id.seat == seat && usize::from(member.id.number) == number
+            };
+            region.iter().enumerate().all(numbered)
+                && self.shards().map(|shard| self.place(shard, seat)).all(|place| {
+                    known(place.holder) && known(place.wanted) && place.incoming.is_none_or(known)
+                })
+        })
+    }
+}

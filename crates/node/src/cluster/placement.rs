@@ -1,0 +1,143 @@
+//! Deciding which node should have which shard.
+//!
+//! Only shards that must move do. Among equals the choice keeps regions aligned, so that the same
+//! few nodes share all their shards, and a node has few peers however large the cluster is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use quorate_protocol::{SEATS, Seat, Shard};
+
+use crate::{ClusterMap, Role};
+
+impl ClusterMap {
+    /// Gives the region's active nodes equal shares. `like` is the map whose alignment to follow.
+    pub(super) fn balance(&mut self, seat: Seat, like: &ClusterMap) {
+        let active = self.region(seat).iter().filter(|member| member.role == Role::Active);
+        let mut shares: BTreeMap<u16, Vec<Shard>> =
+            active.map(|member| (member.id.number, Vec::new())).collect();
+        let mut homeless = Vec::new();
+        for shard in self.shards() {
+            shares.get_mut(&self.place(shard, seat).wanted).unwrap_or(&mut homeless).push(shard);
+        }
+        let mut shares: Vec<(u16, Vec<Shard>)> = shares.into_iter().collect();
+        // Where shares cannot be equal, the larger ones go to the nodes that have most already.
+        shares.sort_by_key(|(_, share)| Reverse(share.len()));
+        let (shards, nodes) = (self.places.len(), shares.len());
+        let quota = |rank: usize| shards / nodes + usize::from(rank < shards % nodes);
+
+        for (rank, (_, share)) in shares.iter_mut().enumerate() {
+            self.sort_by_attachment(share, seat, like);
+            homeless.extend(share.drain(quota(rank).min(share.len())..));
+        }
+        homeless.sort_unstable_by_key(|&shard| Reverse(shard));
+        for (rank, (number, share)) in shares.iter().enumerate() {
+            for shard in homeless.split_off(homeless.len() - (quota(rank) - share.len())) {
+                self.place_mut(shard, seat).wanted = *number;
+            }
+        }
+    }
+
+    /// Last come the shards that have not arrived yet, and those that alone need some peer.
+    fn sort_by_attachment(&self, share: &mut [Shard], seat: Seat, like: &ClusterMap) {
+        let peers =
+            |shard| Seat::ALL.map(|other| if other == seat { 0 } else { like.place(shard, other).wanted });
+        let mut sharing = BTreeMap::<[u16; SEATS], usize>::new();
+        share.iter().for_each(|&shard| *sharing.entry(peers(shard)).or_default() += 1);
+        share.sort_by_cached_key(|&shard| {
+            let place = self.place(shard, seat);
+            (place.rightful() != place.wanted, Reverse(sharing[&peers(shard)]), shard)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quorate_protocol::NodeId;
+
+    use super::*;
+    use crate::{Command, Member};
+
+    fn name(seat: Seat, number: u16) -> String {
+        format!("n{}-{number}", seat.index())
+    }
+
+    fn cluster(nodes: u16, shards: u16) -> ClusterMap {
+        let member = |seat, number| Member {
+            id: NodeId { seat, number },
+            name: name(seat, number),
+            address: "h:1".into(),
+            role: Role::Active,
+        };
+        let members = Seat::ALL.map(|seat| (0..nodes).map(|number| member(seat, number)).collect());
+        ClusterMap::new(members, shards, Default::default())
+    }
+
+    fn enrol(map: &mut ClusterMap, seats: &[Seat], numbers: std::ops::Range<u16>) -> Vec<String> {
+        let nodes =
+            seats.iter().flat_map(|&seat| numbers.clone().map(move |number| (name(seat, number), seat)));
+        nodes.inspect(|(name, seat)| map.enrol(name, *seat, "h:1").unwrap()).map(|(name, _)| name).collect()
+    }
+
+    /// Obeys the command, lets all moves finish, and returns how many there were.
+    fn run(map: &mut ClusterMap, command: Command) -> usize {
+        map.obey(&command).unwrap();
+        let moving = map.places.iter_mut().flatten().filter(|place| place.holder != place.wanted);
+        moving.map(|place| place.holder = place.wanted).count()
+    }
+
+    fn most_peers(map: &ClusterMap) -> usize {
+        let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for holders in map.shards().map(|shard| map.holders(shard)) {
+            holders.iter().for_each(|&node| peers.entry(node).or_default().extend(holders));
+        }
+        peers.values().map(|peers| peers.len() - 1).max().unwrap()
+    }
+
+    #[test]
+    fn growing_and_shrinking_move_the_least_possible_and_stay_aligned() {
+        let mut map = cluster(2, 256);
+        let nodes = enrol(&mut map, &Seat::ALL, 2..8);
+        assert_eq!(run(&mut map, Command::Add { nodes }), 5 * 192);
+        assert_eq!(most_peers(&map), 4);
+        let nodes = enrol(&mut map, &Seat::ALL, 1..5);
+        assert_eq!(run(&mut map, Command::Drain { nodes }), 5 * 128);
+        assert_eq!(most_peers(&map), 4);
+        assert_eq!(run(&mut map, Command::Rebalance), 0);
+    }
+
+    #[test]
+    fn growing_one_node_and_one_region_at_a_time_stays_aligned() {
+        let mut map = cluster(1, 1024);
+        for number in 1..40 {
+            for seat in Seat::ALL {
+                let nodes = enrol(&mut map, &[seat], number..number + 1);
+                assert_eq!(run(&mut map, Command::Add { nodes }), 1024 / (usize::from(number) + 1));
+            }
+            assert_eq!(most_peers(&map), 4, "at {number}");
+        }
+    }
+
+    #[test]
+    fn a_new_node_takes_back_what_a_dead_one_scattered() {
+        let (mut map, seat) = (cluster(200, 4000), Seat::ALL[2]);
+        assert_eq!(run(&mut map, Command::Replace { node: name(seat, 77), with: None }), 20);
+        assert_eq!(most_peers(&map), 3 + 20);
+        let nodes = enrol(&mut map, &[seat], 200..201);
+        assert_eq!(run(&mut map, Command::Add { nodes }), 20);
+        assert_eq!(most_peers(&map), 4);
+    }
+
+    #[test]
+    fn what_would_endanger_data_is_refused() {
+        let mut map = cluster(2, 16);
+        let nodes = enrol(&mut map, &Seat::ALL[..1], 0..2);
+        assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
+        let mut replace =
+            |seat: usize| map.obey(&Command::Replace { node: name(Seat::ALL[seat], 0), with: None });
+        assert_eq!((replace(0), replace(1), replace(1)), (Ok(()), Ok(()), Ok(())));
+        assert!(replace(2).unwrap_err().contains("three"));
+    }
+}

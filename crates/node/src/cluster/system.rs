@@ -1,0 +1,100 @@
+//! The system group: reading and changing the map with the store's own transactions.
+
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, value::ValueType};
+use quorate_entity::{Catalog, Commit, Invalid, Mutation, Observed, Outcome, Read, Scope};
+use quorate_protocol::{GroupId, TxnId};
+
+use crate::{ClusterMap, Consistency, Error, Node, Pinning};
+
+/// No key hashes to this, so no client can reach it.
+pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
+const PROPERTY: &str = "encoded";
+/// Rivals spread out over about as long as a few transactions take.
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(600);
+
+fn scope() -> Result<Scope<'static>, Invalid> {
+    Scope::new("quorate-system", "")
+}
+
+fn key() -> pb::Key {
+    let element = pb::key::PathElement { kind: "Cluster".into(), id_type: Some(IdType::Name("map".into())) };
+    pb::Key { partition_id: None, path: vec![element] }
+}
+
+fn upsert(map: &ClusterMap) -> Result<Mutation, Invalid> {
+    let value_type = Some(ValueType::BlobValue(map.encode()));
+    let value = pb::Value { value_type, exclude_from_indexes: true, ..Default::default() };
+    let entity = pb::Entity { key: Some(key()), properties: [(PROPERTY.into(), value)].into() };
+    let mutation = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
+    Mutation::new(scope()?, mutation, || unreachable!("the key is complete"))
+}
+
+impl Node {
+    /// The declared indexes, by a current read.
+    pub async fn catalog(&self, deadline: Instant) -> Result<Catalog, Error> {
+        Ok(self.read_map(deadline).await?.0.catalog)
+    }
+
+    /// Every node's store follows within seconds. `change` may be called more than once.
+    pub async fn change_catalog(
+        &self,
+        change: impl Fn(&mut Catalog),
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.change_map(deadline, |map| {
+            change(&mut map.catalog);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Applies `change` to the current map, as a transaction. When this returns, the node's own
+    /// copy is at least that new. After an error it may have been applied, so it must be idempotent.
+    pub(super) async fn change_map(
+        &self,
+        deadline: Instant,
+        change: impl Fn(&mut ClusterMap) -> Result<(), String>,
+    ) -> Result<(), Error> {
+        let turn = tokio::time::timeout_at(deadline.into(), self.changing_map.lock()).await;
+        let _turn = turn.map_err(|_| Error::Deadline { sent: false })?;
+        loop {
+            let (before, observed) = self.read_map(deadline).await?;
+            let mut after = before.clone();
+            change(&mut after).map_err(Error::refusal)?;
+            if after == before {
+                return Ok(());
+            }
+            after.version += 1;
+            let (id, now) = (TxnId(rand::random()), self.stamp());
+            let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
+            match self.commit(SYSTEM_GROUP, txn, deadline).await? {
+                Outcome::Committed(_) => {
+                    self.adopt(after).await;
+                    return Ok(());
+                }
+                Outcome::Invalid(why) => return Err(why.into()),
+                _ => tokio::time::sleep(LONGEST_BACK_OFF.mul_f64(rand::random())).await,
+            }
+        }
+    }
+
+    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, Observed), Error> {
+        let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
+        let (reply, _) =
+            self.read(SYSTEM_GROUP, Consistency::Current, Pinning::None, read.observing(), deadline).await?;
+        let mut response = pb::LookupResponse::decode(reply.body).map_err(Error::refusal)?;
+        let entity = response.found.pop().and_then(|found| found.entity);
+        let map = match entity.and_then(|mut entity| entity.properties.remove(PROPERTY)?.value_type) {
+            Some(ValueType::BlobValue(bytes)) => {
+                ClusterMap::decode(&bytes, self.config.cluster.shards).map_err(Error::refusal)?
+            }
+            // Nobody has changed it yet. If ours has become newer meanwhile, a commit will abort.
+            _ => ClusterMap::clone(&self.map()),
+        };
+        self.adopt(map.clone()).await;
+        Ok((map, reply.observed))
+    }
+}

@@ -1,0 +1,246 @@
+//! The protocol's [`Host`] behind one lock, and its effects carried out.
+//!
+//! Whichever thread has an event takes the lock and delivers it, so no event changes threads on
+//! its way in. Under the lock, effects are only sorted. Wake-ups, loads and the encoding of large
+//! messages come after it.
+
+mod counter;
+mod pool;
+mod threads;
+mod warm;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+pub use counter::Counter;
+use parking_lot::{Condvar, Mutex};
+use pool::Pool;
+use quorate_protocol::{Answer, Done, Host, Instant, Job, Lane, Message, NodeId, Seats, Shard, Ticket};
+use quorate_storage::Store;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, oneshot, watch};
+use warm::Warm;
+
+use crate::clock;
+use crate::net::session::Session;
+
+pub struct Driver {
+    core: Mutex<Core>,
+    store: Arc<Store>,
+    batch_ready: Condvar,
+    alarm_moved: Notify,
+    foreground: Pool<Job>,
+    background: Pool<Job>,
+    /// How often each shard has been released.
+    releases: Vec<AtomicU32>,
+    halted: AtomicBool,
+    failure: watch::Sender<Option<quorate_storage::Error>>,
+}
+
+struct Core {
+    host: Host,
+    sessions: FxHashMap<NodeId, Arc<Session>>,
+    waiting: FxHashMap<Ticket, oneshot::Sender<Answer>>,
+    last_ticket: u64,
+    /// When the timer will next look at the host.
+    alarm: Instant,
+    writer_waits: bool,
+}
+
+/// What is left to do once the lock is released.
+#[derive(Default)]
+struct Effects {
+    streams: Vec<Arc<Session>>,
+    bulk: Vec<(Arc<Session>, Message)>,
+    answers: Vec<(oneshot::Sender<Answer>, Answer)>,
+    jobs: Vec<Job>,
+    wake_writer: bool,
+    wake_timer: bool,
+}
+
+enum Asked {
+    Answered(Answer),
+    Waiting(oneshot::Receiver<Answer>),
+}
+
+impl Driver {
+    pub fn new(host: Host, store: Arc<Store>, shards: u16) -> Arc<Driver> {
+        let core = Core {
+            host,
+            sessions: FxHashMap::default(),
+            waiting: FxHashMap::default(),
+            last_ticket: 0,
+            alarm: Instant::default(),
+            writer_waits: false,
+        };
+        Arc::new(Driver {
+            core: Mutex::new(core),
+            store,
+            batch_ready: Condvar::new(),
+            alarm_moved: Notify::new(),
+            foreground: Pool::new(8),
+            background: Pool::new(0),
+            releases: (0..shards).map(|_| AtomicU32::new(0)).collect(),
+            halted: false.into(),
+            failure: watch::Sender::new(None),
+        })
+    }
+
+    pub fn look<R>(&self, look: impl FnOnce(&Host, Instant) -> R) -> R {
+        let core = self.core.lock();
+        look(&core.host, clock::now())
+    }
+
+    pub fn act<R>(&self, act: impl FnOnce(&mut Host, Instant) -> R) -> R {
+        self.with(|core, now| act(&mut core.host, now))
+    }
+
+    /// Gives the host a request, and waits for its answer.
+    pub async fn ask(&self, request: impl FnOnce(&mut Host, Instant, Ticket)) -> Answer {
+        let asked = self.with(|core, now| {
+            if self.is_halted() {
+                return Asked::Answered(Answer::Elsewhere);
+            }
+            core.last_ticket += 1;
+            let ticket = Ticket(core.last_ticket);
+            request(&mut core.host, now, ticket);
+            if let Some((_, answer)) = core.host.output().answers.pop_if(|(answered, _)| *answered == ticket)
+            {
+                return Asked::Answered(answer);
+            }
+            let (sender, receiver) = oneshot::channel();
+            core.waiting.insert(ticket, sender);
+            Asked::Waiting(receiver)
+        });
+        match asked {
+            Asked::Answered(answer) => answer,
+            Asked::Waiting(answer) => answer.await.unwrap_or(Answer::Unavailable { silent: Seats::NONE }),
+        }
+    }
+
+    pub fn link_up(&self, session: &Arc<Session>) {
+        self.with(|core, now| {
+            core.sessions.insert(session.peer, session.clone());
+            core.host.link_up(now, session.peer);
+        });
+    }
+
+    pub fn link_down(&self, peer: NodeId) {
+        self.with(|core, now| {
+            core.sessions.remove(&peer);
+            core.host.link_down(now, peer);
+        });
+    }
+
+    /// Messages of a session that has ended are dropped.
+    pub fn receive(&self, session: &Arc<Session>, messages: impl Iterator<Item = Message>) {
+        self.with(|core, now| {
+            if core.sessions.get(&session.peer).is_some_and(|live| Arc::ptr_eq(live, session)) {
+                messages.for_each(|message| core.host.receive(now, session.peer, message));
+            }
+        });
+    }
+
+    /// Deletes a shard, unless the host refuses.
+    pub fn release(&self, shard: Shard) {
+        self.act(|host, now| {
+            self.releases[usize::from(shard.0)].fetch_add(host.release(now, shard).into(), SeqCst)
+        });
+    }
+
+    /// If this is the same after a view was taken as before the host allowed the read, the view
+    /// does not show a shard that has been deleted.
+    pub fn tenure(&self, shard: Shard) -> u32 {
+        self.releases[usize::from(shard.0)].load(SeqCst)
+    }
+
+    /// Takes this node's seats out of service for the rest of this process's life. It goes on
+    /// passing requests to other regions.
+    pub fn halt(&self, error: quorate_storage::Error) {
+        if !self.halted.swap(true, SeqCst) {
+            tracing::error!(%error, "this node's seats are out of service until it has restarted itself");
+            self.core.lock().waiting.clear();
+            self.failure.send_replace(Some(error));
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halted.load(SeqCst)
+    }
+
+    pub fn failure(&self) -> watch::Receiver<Option<quorate_storage::Error>> {
+        self.failure.subscribe()
+    }
+
+    fn with<R>(&self, act: impl FnOnce(&mut Core, Instant) -> R) -> R {
+        let (result, mut loaded) = self.step(act);
+        while !loaded.is_empty() {
+            loaded = self.step(|core, now| loaded.into_iter().for_each(|done| core.host.done(now, done))).1;
+        }
+        result
+    }
+
+    /// Also returns the results of the loads that the cache could serve.
+    fn step<R>(&self, act: impl FnOnce(&mut Core, Instant) -> R) -> (R, Vec<Done>) {
+        let mut core = self.core.lock();
+        // Read under the lock, so that the host never sees time go backwards.
+        let result = act(&mut core, clock::now());
+        let effects = core.drain();
+        drop(core);
+
+        if effects.wake_writer {
+            self.batch_ready.notify_one();
+        }
+        if effects.wake_timer {
+            self.alarm_moved.notify_one();
+        }
+        for (session, message) in effects.bulk {
+            session.send_bulk(message);
+        }
+        effects.streams.iter().for_each(|session| session.stream.wake());
+        for (waiter, answer) in effects.answers {
+            let _ = waiter.send(answer);
+        }
+        (result, self.dispatch(effects.jobs))
+    }
+
+    fn dispatch(&self, mut jobs: Vec<Job>) -> Vec<Done> {
+        let mut loaded = Vec::new();
+        if jobs.is_empty() || self.is_halted() {
+            return loaded;
+        }
+        self.background.add(jobs.extract_if(.., |job| job.is_background()).collect());
+        jobs.retain(|job| {
+            let done = job.is_load().then(|| job.clone().run(&Warm(&self.store)).ok()).flatten();
+            done.map(|done| loaded.push(done)).is_none()
+        });
+        self.foreground.add(jobs);
+        loaded
+    }
+}
+
+impl Core {
+    fn drain(&mut self) -> Effects {
+        let mut effects = Effects::default();
+        let output = self.host.output();
+        for (peer, lane, message) in output.messages.drain(..) {
+            let Some(session) = self.sessions.get(&peer) else { continue };
+            match lane {
+                Lane::Stream => effects.streams.extend(session.push_stream(message).then(|| session.clone())),
+                Lane::Bulk => effects.bulk.push((session.clone(), message)),
+            }
+        }
+        for (ticket, answer) in output.answers.drain(..) {
+            effects.answers.extend(self.waiting.remove(&ticket).map(|waiter| (waiter, answer)));
+        }
+        effects.jobs = std::mem::take(&mut output.jobs);
+
+        effects.wake_writer = self.writer_waits && self.host.has_batch();
+        self.writer_waits &= !effects.wake_writer;
+        let deadline = self.host.deadline();
+        effects.wake_timer = deadline < self.alarm;
+        self.alarm = self.alarm.min(deadline);
+        effects
+    }
+}

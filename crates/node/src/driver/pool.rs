@@ -1,0 +1,43 @@
+//! Work for threads that may block. Waking one costs more than most jobs do, so a burst wakes one,
+//! and that one calls for help only if much is left.
+
+use std::collections::VecDeque;
+
+use parking_lot::{Condvar, Mutex};
+
+/// The protocol bounds the queue: it has a few jobs out for each group that is in use.
+pub struct Pool<T> {
+    queue: Mutex<VecDeque<T>>,
+    arrived: Condvar,
+    /// How many items may wait behind a thread without another being woken.
+    slack: usize,
+}
+
+impl<T> Pool<T> {
+    pub fn new(slack: usize) -> Pool<T> {
+        Pool { queue: Mutex::default(), arrived: Condvar::new(), slack }
+    }
+
+    pub fn add(&self, items: Vec<T>) {
+        if !items.is_empty() {
+            self.queue.lock().extend(items);
+            self.arrived.notify_one();
+        }
+    }
+
+    /// Blocks until there is an item.
+    pub fn take(&self) -> T {
+        let mut queue = self.queue.lock();
+        loop {
+            if let Some(item) = queue.pop_front() {
+                let crowded = queue.len() > self.slack;
+                drop(queue);
+                if crowded {
+                    self.arrived.notify_one();
+                }
+                return item;
+            }
+            self.arrived.wait(&mut queue);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! What keeps the protocol going: the writer, the job threads and the timer.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::Builder;
+
+use quorate_protocol::Batch;
+use tokio::runtime::Handle;
+
+use super::{Counter, Driver};
+use crate::clock;
+
+/// Enough to give way to requests, and not so much that a lock of the store's is held for long.
+const BACKGROUND_NICENESS: i32 = 5;
+
+impl Driver {
+    /// `width` is the number of the runtime's threads. Jobs wait for the disk, so they get more.
+    pub fn start(self: &Arc<Self>, counter: Counter, width: usize) -> io::Result<()> {
+        let driver = self.clone();
+        Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
+        for _ in 0..2 * width {
+            let driver = self.clone();
+            Builder::new().name("quorate-jobs".into()).spawn(move || driver.run_foreground())?;
+        }
+        for _ in 0..width {
+            let (driver, runtime) = (self.clone(), Handle::current());
+            Builder::new().name("quorate-bulk".into()).spawn(move || driver.run_background(&runtime))?;
+        }
+        tokio::spawn(self.clone().keep_time());
+        Ok(())
+    }
+
+    /// Group commit: whatever arrives during one sync goes into the next.
+    fn write(&self, counter: &Counter) {
+        loop {
+            let batch = self.next_batch();
+            let stamp = batch.stamp;
+            match self.store.write(&[batch]).and_then(|()| Ok(counter.raise(stamp)?)) {
+                Ok(()) => self.act(|host, now| host.synced(now, stamp.seq)),
+                Err(error) => self.halt(error),
+            }
+        }
+    }
+
+    /// After a halt there is none, but the thread stays, since it holds the lock on the counter.
+    fn next_batch(&self) -> Batch {
+        let mut core = self.core.lock();
+        loop {
+            if !self.is_halted() {
+                if let Some(batch) = core.host.take_batch() {
+                    return batch;
+                }
+                core.writer_waits = true;
+            }
+            self.batch_ready.wait(&mut core);
+        }
+    }
+
+    fn run_foreground(&self) {
+        while !self.is_halted() {
+            match self.foreground.take().run(&*self.store) {
+                Ok(done) => self.act(|host, now| host.done(now, done)),
+                Err(error) => self.halt(error),
+            }
+        }
+    }
+
+    fn run_background(self: Arc<Self>, runtime: &Handle) {
+        let _ = rustix::process::nice(BACKGROUND_NICENESS);
+        while !self.is_halted() {
+            let driver = self.clone();
+            match self.background.take().run(&*self.store) {
+                // This thread is the first to be preempted, so it must never hold the protocol's lock.
+                Ok(done) => drop(runtime.spawn(async move { driver.act(|host, now| host.done(now, done)) })),
+                Err(error) => self.halt(error),
+            }
+        }
+    }
+
+    async fn keep_time(self: Arc<Self>) {
+        while !self.is_halted() {
+            let alarm = self.with(|core, now| {
+                if core.host.deadline() <= now {
+                    core.host.tick(now);
+                }
+                core.alarm = core.host.deadline();
+                core.alarm
+            });
+            let _ = tokio::time::timeout(alarm.since(clock::now()), self.alarm_moved.notified()).await;
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Calling other nodes, over connections that are made when needed.
+//!
+//! A call may rightly take seconds, so its duration says little about the callee. What counts is
+//! silence: while calls are waiting we ping, and if nothing at all comes back they fail together.
+//! From then on calls fail at once, until a new connection has been made in the background.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use quorate_protocol::NodeId;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::frame::{Connection, Inbox, Outbox, decode};
+use super::handshake::{Dialed, Purpose, Transport};
+use super::responder::{Header, PING};
+use crate::cluster::Directory;
+use crate::request::Miss;
+
+const PING_EVERY: Duration = Duration::from_millis(100);
+/// Two round trips are added to this.
+const TOLERATED_SILENCE: Duration = Duration::from_millis(400);
+const REDIAL_EVERY: Duration = Duration::from_millis(200);
+/// A first connection to another region takes three round trips, of a length not yet known.
+const FIRST_DIAL_ABROAD: Duration = Duration::from_millis(1200);
+/// A peer that nobody has called for this long is forgotten.
+const IDLE: Duration = Duration::from_secs(30);
+/// Calls that are larger than this share a second connection, and delay only each other.
+const LARGE_CALL: usize = 64 << 10;
+/// Bytes that may wait to be sent, before calls are refused.
+const LARGEST_BACKLOG: usize = 64 << 20;
+
+pub struct Calls {
+    me: NodeId,
+    transport: Arc<Transport>,
+    directory: Arc<Directory>,
+    channels: RwLock<FxHashMap<(NodeId, bool), Arc<Channel>>>,
+}
+
+struct Channel {
+    state: watch::Sender<State>,
+    used: AtomicBool,
+}
+
+#[derive(Clone)]
+enum State {
+    Dialing,
+    Up(Arc<Line>),
+    Down,
+}
+
+/// One connection.
+struct Line {
+    outbox: Outbox,
+    /// `None` once the connection has ended.
+    waiting: Mutex<Option<FxHashMap<u64, oneshot::Sender<Bytes>>>>,
+    last_id: AtomicU64,
+    busy: Notify,
+    heard: AtomicBool,
+    round_trip_us: AtomicU64,
+}
+
+impl Calls {
+    pub fn new(me: NodeId, transport: Arc<Transport>, directory: Arc<Directory>) -> Arc<Calls> {
+        Arc::new(Calls { me, transport, directory, channels: RwLock::default() })
+    }
+
+    /// `size` is about how many bytes the question has. The caller enforces the deadline.
+    pub async fn call<A: DeserializeOwned>(
+        self: &Arc<Self>,
+        peer: NodeId,
+        question: &impl Serialize,
+        size: usize,
+        deadline: Instant,
+    ) -> Result<A, Miss> {
+        let line =
+            self.channel(peer, size > LARGE_CALL).line().await.ok_or(Miss::Unreachable { sent: false })?;
+        if line.outbox.backlog() > LARGEST_BACKLOG {
+            return Err(Miss::Overloaded);
+        }
+        let (call, answer) = line.begin().ok_or(Miss::Unreachable { sent: false })?;
+        let patience = deadline.saturating_duration_since(Instant::now());
+        line.outbox.send(&(Header { id: call.id, patience }, question));
+        let lost = Miss::Unreachable { sent: true };
+        decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)?
+    }
+
+    /// Sends a question that needs no answer, if the peer is connected.
+    pub fn tell(&self, peer: NodeId, question: &impl Serialize) {
+        if let Some(line) = self.connected(peer) {
+            line.outbox.send(&(Header { id: line.next_id(), patience: Duration::ZERO }, question));
+        }
+    }
+
+    /// `None` unless the peer is connected.
+    pub fn round_trip(&self, peer: NodeId) -> Option<Duration> {
+        self.connected(peer).map(|line| line.round_trip())
+    }
+
+    /// Takes note of how long a call took that the peer answered without delay.
+    pub fn observe(&self, peer: NodeId, round_trip: Duration) {
+        if let Some(line) = self.connected(peer) {
+            line.round_trip_us.store(((line.round_trip() + round_trip) / 2).as_micros() as u64, Relaxed);
+        }
+    }
+
+    fn connected(&self, peer: NodeId) -> Option<Arc<Line>> {
+        self.channels.read().get(&(peer, false))?.state.borrow().line()
+    }
+
+    fn channel(self: &Arc<Self>, peer: NodeId, large: bool) -> Arc<Channel> {
+        let known = self.channels.read().get(&(peer, large)).cloned();
+        let channel = known.unwrap_or_else(|| {
+            let mut channels = self.channels.write();
+            let channel = channels.entry((peer, large)).or_insert_with(|| {
+                let channel =
+                    Arc::new(Channel { state: watch::Sender::new(State::Dialing), used: true.into() });
+                tokio::spawn(self.clone().tend(peer, large, channel.clone()));
+                channel
+            });
+            channel.clone()
+        });
+        channel.used.store(true, Relaxed);
+        channel
+    }
+
+    async fn tend(self: Arc<Self>, peer: NodeId, large: bool, channel: Arc<Channel>) {
+        let connections = async {
+            loop {
+                let Dialed { connection, round_trip } = self.connect(peer, &channel).await;
+                let line = Arc::new(Line::new(round_trip));
+                channel.state.send_replace(State::Up(line.clone()));
+                let (error, ()) = tokio::join!(line.run(connection, &channel), sleep(REDIAL_EVERY));
+                tracing::debug!(peer = self.directory.name(peer), ?error, "lost a connection for calls");
+            }
+        };
+        let unused = async {
+            while channel.used.swap(false, Relaxed) || channel.is_busy() {
+                sleep(IDLE).await;
+            }
+        };
+        tokio::select! { () = connections => {}, () = unused => {} }
+        self.channels.write().remove(&(peer, large));
+        channel.hang_up();
+    }
+
+    /// Attempts overlap, and the first to succeed wins.
+    async fn connect(&self, peer: NodeId, channel: &Channel) -> Dialed {
+        let patience = if peer.seat == self.me.seat { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
+        let mut attempts = JoinSet::new();
+        let mut waited = Duration::ZERO;
+        loop {
+            let (transport, member) = (self.transport.clone(), self.directory.member(peer));
+            attempts.spawn(async move { transport.dial(&member?, Purpose::Calls).await.ok() });
+            let success = timeout(REDIAL_EVERY, async {
+                while let Some(attempt) = attempts.join_next().await {
+                    match attempt {
+                        Ok(Some(dialed)) => return dialed,
+                        _ => channel.hang_up(),
+                    }
+                }
+                std::future::pending().await
+            });
+            if let Ok(dialed) = success.await {
+                return dialed;
+            }
+            waited += REDIAL_EVERY;
+            if waited >= patience {
+                channel.hang_up();
+            }
+        }
+    }
+}
+
+impl State {
+    fn line(&self) -> Option<Arc<Line>> {
+        match self {
+            State::Up(line) => Some(line.clone()),
+            State::Dialing | State::Down => None,
+        }
+    }
+}
+
+impl Channel {
+    async fn line(&self) -> Option<Arc<Line>> {
+        if let Some(line) = self.state.borrow().line() {
+            return Some(line);
+        }
+        self.state.subscribe().wait_for(|state| !matches!(state, State::Dialing)).await.ok()?.line()
+    }
+
+    fn is_busy(&self) -> bool {
+        self.state.borrow().line().is_some_and(|line| line.is_busy())
+    }
+
+    fn hang_up(&self) {
+        if let Some(line) = self.state.send_replace(State::Down).line() {
+            line.waiting.lock().take();
+        }
+    }
+}
+
+/// A call's place among those that wait, which it gives up when dropped.
+struct Call<'a> {
+    line: &'a Line,
+    id: u64,
+}
+
+impl Drop for Call<'_> {
+    fn drop(&mut self) {
+        self.line.take(self.id);
+    }
+}
+
+impl Line {
+    fn new(round_trip: Duration) -> Line {
+        Line {
+            outbox: Outbox::default(),
+            waiting: Mutex::new(Some(FxHashMap::default())),
+            last_id: PING.into(),
+            busy: Notify::new(),
+            heard: false.into(),
+            round_trip_us: (round_trip.as_micros() as u64).into(),
+        }
+    }
+
+    fn round_trip(&self) -> Duration {
+        Duration::from_micros(self.round_trip_us.load(Relaxed))
+    }
+
+    fn next_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Relaxed) + 1
+    }
+
+    fn begin(&self) -> Option<(Call<'_>, oneshot::Receiver<Bytes>)> {
+        let (sender, receiver) = oneshot::channel();
+        let id = self.next_id();
+        self.waiting.lock().as_mut()?.insert(id, sender);
+        self.busy.notify_one();
+        Some((Call { line: self, id }, receiver))
+    }
+
+    fn take(&self, id: u64) -> Option<oneshot::Sender<Bytes>> {
+        self.waiting.lock().as_mut()?.remove(&id)
+    }
+
+    fn is_busy(&self) -> bool {
+        self.waiting.lock().as_ref().is_some_and(|waiting| !waiting.is_empty())
+    }
+
+    async fn run(self: &Arc<Self>, connection: Connection, channel: &Channel) -> Option<io::Error> {
+        let mut tasks = JoinSet::new();
+        let line = self.clone();
+        tasks.spawn(async move { line.outbox.pump(connection.writer).await });
+        tasks.spawn(self.clone().listen(connection.inbox));
+        tasks.spawn(self.clone().watch());
+        let end = tasks.join_next().await;
+        channel.hang_up();
+        end?.ok()?.err()
+    }
+
+    async fn listen(self: Arc<Self>, mut inbox: Inbox) -> io::Result<()> {
+        loop {
+            inbox.fill().await?;
+            self.heard.store(true, Relaxed);
+            while let Some(frame) = inbox.pop()? {
+                let (id, answer) = postcard::take_from_bytes::<u64>(&frame).map_err(io::Error::other)?;
+                if let Some(caller) = self.take(id) {
+                    let _ = caller.send(frame.slice_ref(answer));
+                }
+            }
+        }
+    }
+
+    /// Counts its own wake-ups instead of time, so that our own pause is not held against the peer.
+    /// A call that has been given up still counts, or short deadlines would hide a paused peer.
+    async fn watch(self: Arc<Self>) -> io::Result<()> {
+        loop {
+            if !self.is_busy() {
+                self.busy.notified().await;
+            }
+            let mut silence = Duration::ZERO;
+            loop {
+                sleep(PING_EVERY).await;
+                if self.heard.swap(false, Relaxed) {
+                    break;
+                }
+                silence += PING_EVERY;
+                if silence >= TOLERATED_SILENCE + 2 * self.round_trip() {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                self.outbox.send(&Header { id: PING, patience: Duration::ZERO });
+            }
+        }
+    }
+}

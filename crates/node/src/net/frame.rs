@@ -1,0 +1,208 @@
+//! Frames: a length of four bytes, then postcard. All that waits is written with one system call.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::{Buf, Bytes, BytesMut};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+const HEADER: usize = 4;
+/// What may arrive before the sender has said who it is.
+const LARGEST_GREETING: usize = 4 << 10;
+const LARGEST_FRAME: usize = 64 << 20;
+/// Bytes that may wait for one connection. A peer that is further behind is cut off.
+const LARGEST_BACKLOG: usize = 128 << 20;
+/// A buffer that a burst has grown past this is given back.
+const KEPT_BUFFER: usize = 256 << 10;
+const READ_SIZE: usize = 32 << 10;
+
+pub type Reader = Box<dyn AsyncRead + Send + Unpin>;
+pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER]);
+    postcard::to_io(value, &mut *buffer).expect("our messages serialize");
+    let length = u32::try_from(buffer.len() - start - HEADER).unwrap_or(u32::MAX);
+    buffer[start..start + HEADER].copy_from_slice(&length.to_le_bytes());
+}
+
+pub struct Connection {
+    pub inbox: Inbox,
+    pub writer: Writer,
+}
+
+impl Connection {
+    pub fn new(reader: Reader, writer: Writer) -> Connection {
+        Connection { inbox: Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING }, writer }
+    }
+
+    /// Writes one frame at once, for handshakes.
+    pub async fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        encode(value, &mut buffer);
+        self.writer.write_all(&buffer).await?;
+        self.writer.flush().await
+    }
+}
+
+pub struct Inbox {
+    reader: Reader,
+    buffer: BytesMut,
+    largest: usize,
+}
+
+impl Inbox {
+    /// Allows frames of full size, once the peer is known.
+    pub fn trust(&mut self) {
+        self.largest = LARGEST_FRAME;
+    }
+
+    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
+    pub async fn fill(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(KEPT_BUFFER) {
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(READ_SIZE.min(self.largest));
+        match self.reader.read_buf(&mut self.buffer).await? {
+            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection")),
+            _ => Ok(()),
+        }
+    }
+
+    /// The next frame, if all of it has arrived.
+    pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*header) as usize;
+        if length > self.largest {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is too long"));
+        }
+        if self.buffer.len() < HEADER + length {
+            return Ok(None);
+        }
+        self.buffer.advance(HEADER);
+        Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    pub async fn frame(&mut self) -> io::Result<Bytes> {
+        loop {
+            match self.pop()? {
+                Some(frame) => return Ok(frame),
+                None => self.fill().await?,
+            }
+        }
+    }
+
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode(&self.frame().await?)
+    }
+}
+
+/// Frames on their way to one connection. Senders never wait.
+#[derive(Default)]
+pub struct Outbox {
+    queue: Mutex<Vec<u8>>,
+    /// Queued, or being written. Past the limit it never falls, so that no later frame hides a loss.
+    backlog: AtomicUsize,
+    ready: Notify,
+}
+
+impl Outbox {
+    pub fn send(&self, value: &impl Serialize) {
+        if self.push(value) {
+            self.wake();
+        }
+    }
+
+    /// Returns whether [`Outbox::wake`] is due, which a caller that holds a lock leaves for later.
+    #[must_use]
+    pub fn push(&self, value: &impl Serialize) -> bool {
+        let mut queue = self.queue.lock();
+        if self.overflowed() {
+            return false;
+        }
+        let before = queue.len();
+        encode(value, &mut queue);
+        self.backlog.fetch_add(queue.len() - before, Relaxed);
+        before == 0
+    }
+
+    pub fn wake(&self) {
+        self.ready.notify_one();
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.backlog.load(Relaxed)
+    }
+
+    pub fn overflowed(&self) -> bool {
+        self.backlog() > LARGEST_BACKLOG
+    }
+
+    /// Writes until something goes wrong.
+    pub async fn pump(&self, mut writer: Writer) -> io::Result<()> {
+        let mut writing = Vec::new();
+        loop {
+            self.ready.notified().await;
+            // Tasks that are ready to run may have more for this connection.
+            tokio::task::yield_now().await;
+            std::mem::swap(&mut writing, &mut self.queue.lock());
+            writer.write_all(&writing).await?;
+            writer.flush().await?;
+            let lower = |backlog| (backlog <= LARGEST_BACKLOG).then(|| backlog - writing.len());
+            if self.backlog.fetch_update(Relaxed, Relaxed, lower).is_err() {
+                return Err(io::Error::other("too much was waiting to be sent"));
+            }
+            writing.clear();
+            writing.shrink_to(KEPT_BUFFER);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pipe() -> (Writer, Inbox) {
+        let (near, far) = tokio::io::duplex(7);
+        (Box::new(near), Connection::new(Box::new(far), Box::new(tokio::io::sink())).inbox)
+    }
+
+    #[tokio::test]
+    async fn frames_arrive_whole_and_in_order_however_they_are_cut() {
+        let (writer, mut inbox) = pipe();
+        let outbox = Outbox::default();
+        (0..100).for_each(|length| outbox.send(&"x".repeat(length)));
+        let read = async {
+            for length in 0..100 {
+                assert_eq!(inbox.next::<String>().await.unwrap().len(), length);
+            }
+        };
+        tokio::select! { () = read => {}, end = outbox.pump(writer) => panic!("{end:?}") }
+    }
+
+    #[tokio::test]
+    async fn a_stranger_cannot_claim_a_large_frame() {
+        let (mut writer, mut inbox) = pipe();
+        writer.write_all(b"GET /").await.unwrap();
+        assert_eq!(inbox.frame().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
+    async fn an_overflow_ends_the_connection_instead_of_leaving_a_hole() {
+        let outbox = Outbox::default();
+        let page = Bytes::from(vec![0; 1 << 20]);
+        (0..200).for_each(|_| outbox.send(&page));
+        assert!(outbox.backlog() < LARGEST_BACKLOG + 2 * page.len());
+        assert!(outbox.pump(Box::new(tokio::io::sink())).await.is_err());
+        assert!(outbox.overflowed());
+    }
+}

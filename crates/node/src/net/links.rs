@@ -1,0 +1,242 @@
+//! Keeping one session with each peer that shares a shard.
+//!
+//! Either end may dial, and many attempts may be under way at once, so that none waits behind a
+//! dead one. The end with the lower seat picks the connection that becomes the session.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorate_protocol::NodeId;
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, timeout};
+
+use super::frame::{Connection, Inbox, Outbox, decode};
+use super::handshake::{Purpose, Transport};
+use super::session::{BULK_CONNECTIONS, Frame, Session};
+use crate::cluster::Directory;
+use crate::driver::Driver;
+
+/// Silence is counted in inspections, not in time, so that our own pause is not held against a peer.
+const INSPECT_EVERY: Duration = Duration::from_millis(200);
+/// TCP backs off while a path is dark, so after a second a new connection would be back sooner.
+const REPLACEABLE_AFTER: u32 = 5;
+const DEAD_AFTER: u32 = 15;
+
+pub struct Links {
+    me: NodeId,
+    transport: Arc<Transport>,
+    directory: Arc<Directory>,
+    driver: Arc<Driver>,
+    live: Mutex<BTreeMap<NodeId, Link>>,
+    /// Why each peer last could not be dialed, so that the log says it once.
+    complaints: Mutex<BTreeMap<NodeId, String>>,
+}
+
+struct Link {
+    session: Arc<Session>,
+    /// Dropping them closes the connections.
+    tasks: JoinSet<()>,
+    bulk_attached: usize,
+    silent_for: u32,
+    told_wanted: bool,
+}
+
+impl Links {
+    pub fn new(
+        me: NodeId,
+        transport: Arc<Transport>,
+        directory: Arc<Directory>,
+        driver: Arc<Driver>,
+    ) -> Arc<Links> {
+        Arc::new(Links {
+            me,
+            transport,
+            directory,
+            driver,
+            live: Mutex::default(),
+            complaints: Mutex::default(),
+        })
+    }
+
+    pub async fn maintain(self: Arc<Self>) {
+        let mut inspections = tokio::time::interval(INSPECT_EVERY);
+        inspections.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            inspections.tick().await;
+            let halted = self.driver.is_halted();
+            let wanted = if halted { BTreeSet::new() } else { self.driver.look(|host, _| host.peers()) };
+            let mut live = self.live.lock();
+            live.retain(|peer, link| {
+                let end = if halted {
+                    Some("this node's disk failed")
+                } else {
+                    link.inspect(wanted.contains(peer))
+                };
+                end.inspect(|why| self.close(link, why)).is_none()
+            });
+            for peer in wanted.into_iter().filter(|peer| live.get(peer).is_none_or(Link::is_replaceable)) {
+                tokio::spawn(self.clone().dial(peer));
+            }
+        }
+    }
+
+    async fn dial(self: Arc<Self>, peer: NodeId) {
+        let Some(member) = self.directory.member(peer) else { return };
+        match self.transport.dial(&member, Purpose::Stream).await {
+            Ok(dialed) => self.offer(peer, dialed.connection, true).await,
+            Err(_) if self.is_linked(peer) => {}
+            Err(error) => {
+                let error = error.to_string();
+                if self.complaints.lock().insert(peer, error.clone()).as_ref() != Some(&error) {
+                    tracing::warn!(
+                        peer = member.name,
+                        member.address,
+                        error,
+                        "cannot link, and will keep trying"
+                    );
+                }
+            }
+        }
+    }
+
+    fn is_linked(&self, peer: NodeId) -> bool {
+        self.live.lock().get(&peer).is_some_and(|link| !link.is_replaceable())
+    }
+
+    /// Makes this connection the stream of a new session, unless there is one that works.
+    pub async fn offer(self: Arc<Self>, peer: NodeId, mut connection: Connection, dialed: bool) {
+        let we_pick = self.me.seat < peer.seat;
+        let id = match we_pick {
+            true => rand::random(),
+            false => match timeout(INSPECT_EVERY * DEAD_AFTER, connection.inbox.next()).await {
+                Ok(Ok(id)) => id,
+                _ => return,
+            },
+        };
+        let mut live = self.live.lock();
+        if peer.seat == self.me.seat
+            || self.driver.is_halted()
+            || live.get(&peer).is_some_and(|link| !link.is_replaceable())
+        {
+            return;
+        }
+        if let Some(old) = live.remove(&peer) {
+            self.close(&old, "a new connection answered first");
+        }
+        let session = Arc::new(Session::new(id, peer));
+        if we_pick {
+            session.stream.send(&id);
+        }
+        self.driver.link_up(&session);
+        self.complaints.lock().remove(&peer);
+        tracing::info!(peer = self.directory.name(peer), "link up");
+
+        let mut link =
+            Link { session, tasks: JoinSet::new(), bulk_attached: 0, silent_for: 0, told_wanted: true };
+        self.run(&mut link, connection, None);
+        for _ in (0..BULK_CONNECTIONS).filter(|_| dialed) {
+            let dial = self.clone().dial_bulk(link.session.clone());
+            self.spawn(&mut link, dial);
+        }
+        live.insert(peer, link);
+    }
+
+    async fn dial_bulk(self: Arc<Self>, session: Arc<Session>) -> io::Result<()> {
+        let member =
+            self.directory.member(session.peer).ok_or(io::Error::other("the peer is not in the map"))?;
+        let dialed = self.transport.dial(&member, Purpose::Bulk { session: session.id }).await?;
+        self.attach_bulk(session.peer, session.id, dialed.connection);
+        Ok(())
+    }
+
+    /// A connection that belongs to no session is closed, which ends that session at the peer.
+    pub fn attach_bulk(self: &Arc<Self>, peer: NodeId, session: u64, connection: Connection) {
+        if let Some(link) = self.live.lock().get_mut(&peer)
+            && link.session.id == session
+            && link.bulk_attached < BULK_CONNECTIONS
+        {
+            self.run(link, connection, Some(link.bulk_attached));
+            link.bulk_attached += 1;
+        }
+    }
+
+    fn run(self: &Arc<Self>, link: &mut Link, connection: Connection, bulk: Option<usize>) {
+        let Connection { inbox, writer } = connection;
+        let session = link.session.clone();
+        self.spawn(link, listen(self.driver.clone(), session.clone(), inbox, bulk.is_none()));
+        self.spawn(link, async move {
+            let outbox: &Outbox = bulk.map_or(&session.stream, |index| &session.bulk[index]);
+            outbox.pump(writer).await
+        });
+    }
+
+    /// If the task fails, the whole session ends, since a link may lose nothing.
+    fn spawn(self: &Arc<Self>, link: &mut Link, task: impl Future<Output = io::Result<()>> + Send + 'static) {
+        let (links, session) = (self.clone(), link.session.clone());
+        link.tasks.spawn(async move {
+            let Err(error) = task.await else { return };
+            let mut live = links.live.lock();
+            if let Some(link) = live.get(&session.peer).filter(|link| Arc::ptr_eq(&link.session, &session)) {
+                links.close(link, &error.to_string());
+                live.remove(&session.peer);
+            }
+        });
+    }
+
+    fn close(&self, link: &Link, why: &str) {
+        self.driver.link_down(link.session.peer);
+        tracing::info!(peer = self.directory.name(link.session.peer), why, "link down");
+    }
+}
+
+impl Link {
+    fn is_replaceable(&self) -> bool {
+        self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
+    }
+
+    /// Returns why the session must end, if it must.
+    fn inspect(&mut self, wanted: bool) -> Option<&'static str> {
+        let session = &self.session;
+        self.silent_for = if session.heard.swap(false, Relaxed) { 0 } else { self.silent_for + 1 };
+        if !session.spoke.swap(false, Relaxed) || wanted != self.told_wanted {
+            session.stream.send(&Frame::Beat { wanted });
+            self.told_wanted = wanted;
+        }
+        if self.silent_for >= DEAD_AFTER {
+            Some("the peer went silent")
+        } else if session.overflowed() {
+            Some("the peer does not keep up")
+        } else if !wanted && !session.wanted_by_peer.load(Relaxed) {
+            Some("no shard is shared any more")
+        } else {
+            None
+        }
+    }
+}
+
+/// All that one read brings goes to the protocol under one lock.
+async fn listen(
+    driver: Arc<Driver>,
+    session: Arc<Session>,
+    mut inbox: Inbox,
+    is_stream: bool,
+) -> io::Result<()> {
+    let mut messages = Vec::new();
+    loop {
+        while let Some(frame) = inbox.pop()? {
+            match decode(&frame)? {
+                Frame::Message(message) => messages.push(message),
+                Frame::Beat { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
+            }
+        }
+        if !messages.is_empty() {
+            driver.receive(&session, messages.drain(..));
+        }
+        inbox.fill().await?;
+        session.heard.fetch_or(is_stream, Relaxed);
+    }
+}

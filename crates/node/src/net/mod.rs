@@ -1,0 +1,11 @@
+//! Everything between nodes. A node has one peer port, and a connection's handshake says what it is for.
+
+pub mod calls;
+pub mod cert;
+pub mod frame;
+pub mod handshake;
+pub mod links;
+pub mod responder;
+pub mod session;
+mod socket;
+mod tls;

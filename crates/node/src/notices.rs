@@ -1,0 +1,60 @@
+//! The protocol's notices in the log: one line for each thing that happened, not for each shard.
+
+use quorate_protocol::{Notice, Shard, Standing};
+
+use crate::Node;
+
+impl Node {
+    pub(crate) fn log_notices(&self) {
+        let mut standings: Vec<(Standing, Vec<Shard>)> = Vec::new();
+        for notice in self.driver.act(|host, _| std::mem::take(&mut host.output().notices)) {
+            match notice {
+                Notice::Standing { shard, standing } => {
+                    match standings.iter_mut().find(|(seen, _)| *seen == standing) {
+                        Some((_, shards)) => shards.push(shard),
+                        None => standings.push((standing, vec![shard])),
+                    }
+                }
+                Notice::Health { peer, healthy } => {
+                    tracing::info!(peer = self.directory.name(peer), healthy, "a peer's health changed");
+                }
+                Notice::Shunned { peer, millis } => {
+                    tracing::warn!(
+                        peer = self.directory.name(peer),
+                        millis,
+                        "a write had to wait a peer out, so it gets no lease for a time"
+                    );
+                }
+            }
+        }
+        for (standing, shards) in standings {
+            tracing::info!(
+                ?standing,
+                count = shards.len(),
+                shards = ranges(shards),
+                "seats changed their standing"
+            );
+        }
+    }
+}
+
+/// `0-3,7`
+pub fn ranges(mut shards: Vec<Shard>) -> String {
+    shards.sort_unstable();
+    shards.dedup();
+    let runs = shards.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| match run {
+        [first, .., last] => format!("{}-{}", first.0, last.0),
+        _ => run[0].0.to_string(),
+    });
+    runs.collect::<Vec<_>>().join(",")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neighbours_become_ranges() {
+        assert_eq!(ranges([7, 1, 0, 3, 2, 2].map(Shard).to_vec()), "0-3,7");
+    }
+}

@@ -1,0 +1,139 @@
+//! What nodes ask each other, and who answers it.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use quorate_entity::Read;
+use quorate_protocol::{GroupId, NodeId, Txn};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::{self, Command};
+use crate::net::handshake::{Accepted, Purpose};
+use crate::net::responder::{Responder, respond};
+use crate::request::Miss;
+use crate::{Consistency, Node, Pinning, Service};
+
+#[derive(Serialize, Deserialize)]
+pub enum Question<'a> {
+    Read {
+        group: GroupId,
+        how: Consistency,
+        pinning: Pinning,
+        read: Cow<'a, Read>,
+    },
+    Commit {
+        group: GroupId,
+        txn: Txn,
+    },
+    /// Gets no answer.
+    Unpin(u64),
+    Call(Service, Bytes),
+    /// How is the node, and which version of the map has it?
+    News,
+    Map,
+    AdoptMap(Bytes),
+    Manage(Command),
+}
+
+impl Question<'_> {
+    fn size(&self) -> usize {
+        match self {
+            Question::Commit { txn: Txn { body, .. }, .. }
+            | Question::Call(_, body)
+            | Question::AdoptMap(body) => body.len(),
+            _ => 0,
+        }
+    }
+}
+
+impl Node {
+    /// Ends when the peer answers, or goes silent.
+    pub(crate) async fn ask<A: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        question: Question<'_>,
+        deadline: Instant,
+    ) -> Result<A, Miss> {
+        self.calls.call(peer, &question, question.size(), deadline).await
+    }
+
+    /// The same, or at the deadline.
+    pub(crate) async fn ask_by<A: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        question: Question<'_>,
+        deadline: Instant,
+    ) -> Result<A, Miss> {
+        let answer = tokio::time::timeout_at(deadline.into(), self.ask(peer, question, deadline)).await;
+        answer.unwrap_or(Err(Miss::Unreachable { sent: true }))
+    }
+
+    /// Takes over a connection that has passed the handshake.
+    pub(crate) fn accept(self: &Arc<Self>, Accepted { connection, from, purpose }: Accepted) {
+        // A node that our map does not know yet may ask questions, which is how we get a newer map.
+        let member =
+            from.id.filter(|&id| self.directory.member(id).is_some_and(|member| member.name == from.name));
+        let node = self.clone();
+        match (purpose, member) {
+            (Purpose::Stream, Some(peer)) => {
+                drop(tokio::spawn(self.links.clone().offer(peer, connection, false)))
+            }
+            (Purpose::Bulk { session }, Some(peer)) => self.links.attach_bulk(peer, session, connection),
+            (Purpose::Stream | Purpose::Bulk { .. }, None) => {}
+            (Purpose::Calls, _) => {
+                tokio::spawn(respond(connection, move |question, responder| {
+                    node.receive(question, responder)
+                }));
+            }
+            (Purpose::Witness { attempt, founders }, _) => {
+                tokio::spawn(self.witness.clone().testify(connection, from.name, attempt, founders));
+            }
+            (Purpose::Join { seat, address }, _) => {
+                tokio::spawn(cluster::welcome(node, connection, from.name, seat, address));
+            }
+        }
+    }
+
+    fn receive(self: &Arc<Self>, question: Question<'static>, responder: Responder) {
+        match question {
+            Question::News => responder.send(Ok(self.news())),
+            Question::Unpin(id) => self.pins.release(id),
+            question => {
+                let Some(permit) = self.forwarded.admit(responder.size) else {
+                    return responder.send::<()>(Err(Miss::Overloaded));
+                };
+                let node = self.clone();
+                tokio::spawn(async move {
+                    node.answer(question, responder).await;
+                    drop(permit);
+                });
+            }
+        }
+    }
+
+    async fn answer(self: Arc<Self>, question: Question<'static>, responder: Responder) {
+        let deadline = responder.deadline;
+        if Instant::now() >= deadline {
+            return responder.send::<()>(Err(Miss::Elsewhere));
+        }
+        match question {
+            Question::Read { group, how, pinning, read } => {
+                responder.send(self.read_here(group, how, pinning, &read).await)
+            }
+            Question::Commit { group, txn } => responder.send(self.commit_here(group, txn).await),
+            Question::Call(service, request) => {
+                responder.send(self.call_here(service, request, deadline).await)
+            }
+            Question::Map => responder.send(Ok(self.directory.map().encode())),
+            Question::AdoptMap(map) => {
+                Box::pin(self.adopt_encoded(&map)).await;
+                responder.send(Ok(()));
+            }
+            Question::Manage(command) => responder.send(Ok(Box::pin(self.manage(command, deadline)).await)),
+            Question::News | Question::Unpin(_) => unreachable!("these are answered as they arrive"),
+        }
+    }
+}

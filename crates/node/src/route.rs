@@ -1,0 +1,153 @@
+//! Finding a node that can answer: the seat's node in this region, or else the nearest other.
+//!
+//! Sending a request to several nodes is always safe, because the log applies a transaction once.
+//! So a stale map, a dead node or a failover costs a hop, and the client sees none of them.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use quorate_protocol::{NodeId, SEATS, Seat, Seats, Shard};
+use tokio::time::{sleep_until, timeout_at};
+
+use crate::request::Miss;
+use crate::{Error, Node};
+
+/// Long enough for any failover, and short enough for a client to hear within five seconds.
+const PATIENCE: Duration = Duration::from_millis(4500);
+/// A node that shows signs of life, but has not answered by now, gets a rival.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+
+/// What the attempts at one request have come to.
+struct Search<'a, T> {
+    running: FuturesUnordered<BoxFuture<'a, (NodeId, Result<T, Miss>)>>,
+    asked: BTreeSet<NodeId>,
+    silent: Seats,
+    /// An attempt that has ended may have had an effect.
+    sent: bool,
+}
+
+impl Node {
+    /// `attempt` is given a node to ask, and the time after which nobody waits for its answer.
+    pub(crate) async fn route<T: Send, F: Future<Output = Result<T, Miss>> + Send>(
+        &self,
+        shard: Shard,
+        deadline: Instant,
+        attempt: impl Fn(NodeId, Instant) -> F,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        if began >= deadline {
+            return Err(Error::Deadline { sent: false });
+        }
+        let give_up = deadline.min(began + PATIENCE);
+        let first = self.directory.first_choice(shard, self.id);
+        let mut opening = std::pin::pin!(attempt(first, give_up));
+        let miss = match timeout_at(give_up.min(began + HEDGE_AFTER).into(), &mut opening).await {
+            Ok(Ok(answer)) => return Ok(answer),
+            Ok(Err(miss)) => Some(miss),
+            Err(_) => None,
+        };
+
+        let mut search = Search {
+            running: FuturesUnordered::new(),
+            asked: BTreeSet::new(),
+            silent: Seats::NONE,
+            sent: false,
+        };
+        match miss {
+            Some(miss) => self.note(&mut search, first, miss)?,
+            None => search.add(first, opening),
+        }
+        let mut untried = self.candidates(shard);
+        untried.retain(|&node| node != first);
+        let mut stalled = None;
+        while Instant::now() < give_up {
+            // Requests that cannot succeed must leave room for those that can, such as snapshot reads.
+            if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
+                stalled = Some(self.stalled.admit(0).ok_or_else(|| self.unavailable(&search))?);
+            }
+            let mut wait = HEDGE_AFTER;
+            match untried.pop() {
+                Some(node) if search.asked.contains(&node) => continue,
+                Some(node) => search.add(node, attempt(node, give_up)),
+                None => (untried, wait) = (self.candidates(shard), PAUSE_BETWEEN_ROUNDS),
+            }
+            tokio::select! {
+                Some((node, result)) = search.running.next() => match result {
+                    Ok(answer) => return Ok(answer),
+                    Err(miss) => self.note(&mut search, node, miss)?,
+                },
+                () = sleep_until(give_up.min(Instant::now() + wait).into()) => {}
+            }
+        }
+        Err(if give_up < deadline {
+            self.unavailable(&search)
+        } else {
+            Error::Deadline { sent: search.may_take_effect() }
+        })
+    }
+
+    /// The nodes that may hold the shard, with the best last.
+    fn candidates(&self, shard: Shard) -> Vec<NodeId> {
+        let map = self.directory.map();
+        let mut seats = Seat::ALL;
+        seats.sort_by_cached_key(|&seat| self.distance(seat));
+        let mut nodes: Vec<NodeId> = seats.into_iter().flat_map(|seat| map.occupants(shard, seat)).collect();
+        nodes.reverse();
+        nodes
+    }
+
+    /// Passing an overloaded node's work to other regions would only spread the overload.
+    fn note<T>(&self, search: &mut Search<T>, node: NodeId, miss: Miss) -> Result<(), Error> {
+        search.asked.remove(&node);
+        match miss {
+            Miss::Overloaded if search.running.is_empty() => return Err(self.overloaded(node, search.sent)),
+            Miss::Elsewhere | Miss::Overloaded | Miss::PinLost => {}
+            Miss::Unreachable { sent } => {
+                search.silent = search.silent.with(node.seat);
+                search.sent |= sent;
+            }
+            Miss::Undecided { silent } => {
+                search.silent = search.silent.iter().chain(silent.iter()).collect();
+                search.sent = true;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn overloaded(&self, node: NodeId, sent: bool) -> Error {
+        let why =
+            format!("{} has too many requests in progress, or this group has", self.directory.name(node));
+        Error::Overloaded { why, sent }
+    }
+
+    fn unavailable<T>(&self, search: &Search<T>) -> Error {
+        let silent = Seat::ALL
+            .into_iter()
+            .filter(|&seat| search.silent.contains(seat) || self.distance(seat) == Duration::MAX);
+        let silent: Vec<&str> =
+            silent.map(|seat| self.config.cluster.regions[seat.index()].as_str()).collect();
+        let why = match silent.len() {
+            0 => "no region could serve this group in time: `quorate status` shows what they wait for"
+                .to_owned(),
+            count => {
+                format!("only {} of {SEATS} regions answered (silent: {})", SEATS - count, silent.join(", "))
+            }
+        };
+        Error::Unavailable { why, sent: search.may_take_effect() }
+    }
+}
+
+impl<'a, T> Search<'a, T> {
+    fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, Miss>> + Send + 'a) {
+        self.asked.insert(node);
+        self.running.push(attempt.map(move |result| (node, result)).boxed());
+    }
+
+    fn may_take_effect(&self) -> bool {
+        self.sent || !self.running.is_empty()
+    }
+}

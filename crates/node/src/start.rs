@@ -1,0 +1,164 @@
+//! Starting a node: finding out who it is and what its disk is worth, and setting it going.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_protocol::{Batch, Host, NodeId, Record, Saved, SeatRecord, Stamp};
+use quorate_storage::Store;
+use tokio::net::TcpListener;
+
+use crate::admission::Gate;
+use crate::clock::{self, WallClock};
+use crate::cluster::{self, Directory, Witness};
+use crate::driver::{Counter, Driver};
+use crate::net::calls::Calls;
+use crate::net::handshake::{Accepted, Purpose, Transport};
+use crate::net::links::Links;
+use crate::{ClusterMap, Config, Node, disk};
+
+const OWNER: &str = "owner";
+const HOUSEKEEPING_EVERY: Duration = Duration::from_millis(500);
+
+pub type StartError = Box<dyn std::error::Error + Send + Sync>;
+
+impl Node {
+    /// `create` counts only at a founder's very first start, and then waits for other founders.
+    /// Must be called on a multi-threaded runtime.
+    pub async fn start(config: Config, create: bool) -> Result<Arc<Node>, StartError> {
+        let counter = Counter::lock(&config.counter_dir, &config.cluster.id, &config.name)?;
+        let listener =
+            listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
+        let (store, mut saved) = disk::open(&config).await?;
+        let store = Arc::new(store);
+        saved.counter = counter.read();
+        check_owner(&store, &config)?;
+        let witness = Witness::new(store.clone())?;
+
+        let stored_map = Directory::load(&store, config.cluster.shards)?;
+        let is_new = stored_map.is_none() && saved.counter.is_none();
+        let (map, is_founding_map) = match stored_map {
+            Some(map) => (map, false),
+            None => match cluster::founding_map(&config)? {
+                Some(map) => (map, true),
+                None => (cluster::join(&config).await?, false),
+            },
+        };
+        let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
+        let transport = Arc::new(Transport::new(&config, Some(id))?);
+        let founding = create
+            && is_new
+            && is_founding_map
+            && is_first_start(&witness, &transport, &listener, &map, id).await?;
+        Directory::save(&store, &map)?;
+        if founding {
+            saved = found(&store, &counter, &map, id)?;
+        } else if create {
+            tracing::warn!("ignoring --create, which is only for a founder's very first start");
+        }
+
+        let host = Host::new(config.settings(), id, saved, rand::random(), clock::now());
+        let driver = Driver::new(host, store.clone(), config.cluster.shards);
+        driver.start(counter, config.runtime_threads())?;
+        let node = Node::assemble(config, id, store, driver, &transport, Directory::new(map), witness);
+        node.spawn_tasks(transport, listener);
+        Ok(node)
+    }
+
+    fn assemble(
+        config: Config,
+        id: NodeId,
+        store: Arc<Store>,
+        driver: Arc<Driver>,
+        transport: &Arc<Transport>,
+        directory: Arc<Directory>,
+        witness: Arc<Witness>,
+    ) -> Arc<Node> {
+        let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
+        Arc::new(Node {
+            id,
+            clock: WallClock::new(id.seat),
+            links: Links::new(id, transport.clone(), directory.clone(), driver.clone()),
+            calls: Calls::new(id, transport.clone(), directory.clone()),
+            clients: gate(config.max_requests),
+            forwarded: gate(config.max_requests),
+            stalled: gate(config.max_requests.div_ceil(4)),
+            pins: Default::default(),
+            distances: Default::default(),
+            handlers: Default::default(),
+            changing_map: Default::default(),
+            stopping: false.into(),
+            config,
+            store,
+            driver,
+            directory,
+            witness,
+        })
+    }
+
+    fn spawn_tasks(self: &Arc<Self>, transport: Arc<Transport>, listener: TcpListener) {
+        let node = self.clone();
+        tokio::spawn(async move { transport.listen(&listener, move |accepted| node.accept(accepted)).await });
+        tokio::spawn(self.clone().keep_seats());
+        tokio::spawn(self.links.clone().maintain());
+        tokio::spawn(self.clone().gossip());
+        let node = self.clone();
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(HOUSEKEEPING_EVERY).await;
+                node.log_notices();
+                node.pins.expire();
+            }
+        });
+    }
+}
+
+/// With a long backlog, for when a whole region connects at once.
+pub fn listen(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
+    let explain = |error| std::io::Error::other(format!("{address}: {error}"));
+    let socket =
+        if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).and_then(|()| socket.listen(4096)).map_err(explain)
+}
+
+/// Voting with another node's disk would count that disk twice.
+fn check_owner(store: &Store, config: &Config) -> Result<(), StartError> {
+    let me = format!("node {} in region {} of cluster {}", config.name, config.region, config.cluster.id);
+    match store.local(OWNER)?.as_deref().map(String::from_utf8_lossy) {
+        None => Ok(store.set_local(OWNER, me.as_bytes())?),
+        Some(owner) if owner == me => Ok(()),
+        Some(owner) => Err(format!("{} belongs to {owner}, and this is {me}", config.data.display()).into()),
+    }
+}
+
+/// The other founders are starting too, and need our testimony as we need theirs.
+async fn is_first_start(
+    witness: &Arc<Witness>,
+    transport: &Arc<Transport>,
+    listener: &TcpListener,
+    map: &ClusterMap,
+    me: NodeId,
+) -> Result<bool, String> {
+    let ours = witness.clone();
+    let testify = move |Accepted { connection, from, purpose }| {
+        if let Purpose::Witness { attempt, founders } = purpose {
+            tokio::spawn(ours.clone().testify(connection, from.name, attempt, founders));
+        }
+    };
+    tokio::select! {
+        biased;
+        verdict = witness.may_found(transport, map, me.seat) => verdict,
+        () = transport.listen(listener, testify) => unreachable!("listening never ends"),
+    }
+}
+
+fn found(store: &Store, counter: &Counter, map: &ClusterMap, me: NodeId) -> Result<Saved, StartError> {
+    let ours = map.shards().filter(|&shard| map.holders(shard).contains(&me));
+    let seats: Vec<_> = ours.map(|shard| (shard, SeatRecord::founding(map.holders(shard)))).collect();
+    let stamp = Stamp { life: rand::random(), ..Stamp::default() };
+    let records = seats.iter().map(|(shard, seat)| Record::Seat(*shard, seat.clone())).collect();
+    store.write(&[Batch { records, stamp }])?;
+    counter.raise(stamp)?;
+    tracing::info!(shards = seats.len(), "founded this node's seats");
+    Ok(Saved { stamp, counter: Some(stamp), seats, unsettled: Vec::new() })
+}

@@ -1,0 +1,86 @@
+//! `quorate node`
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow};
+use quorate_node::{Config, Node};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Reads that wait for the disk, at once.
+const BLOCKING_THREADS: usize = 32;
+
+/// Run one node of a cluster.
+///
+/// It recovers by itself from an old, empty or damaged data folder. SIGTERM stops it gracefully.
+/// RUST_LOG sets how much it logs.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Create the cluster. Every founder needs this at its first start; later it is ignored.
+    #[arg(long)]
+    create: bool,
+    /// Log one JSON object per line.
+    #[arg(long)]
+    log_json: bool,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let config = Config::load(&args.config)?;
+    start_logging(args.log_json);
+    // A node that has lost one of its threads would look alive to the others, and do nothing.
+    std::panic::set_hook(Box::new(|panic| {
+        tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping at once");
+        std::process::abort();
+    }));
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.runtime_threads())
+        .max_blocking_threads(BLOCKING_THREADS)
+        .thread_name("quorate-io")
+        .enable_all()
+        .build()
+        .context("cannot start threads")?;
+    runtime.block_on(serve(config, args.create))?;
+    // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
+    signal_hook::low_level::exit(0)
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("info"));
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).with_target(false);
+    // With its disk full a node cannot log, and complaining of that would panic.
+    let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
+    if json { logger.json().init() } else { logger.init() }
+}
+
+async fn serve(config: Config, create: bool) -> Result<()> {
+    let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
+    let node = Node::start(config, create).await.map_err(|error| anyhow!(error))?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let Config { name, region, client_listen, peer_listen, .. } = node.config();
+    tracing::info!(name, region, %client_listen, %peer_listen, "serving");
+
+    let stopped = async {
+        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        tracing::info!("stopping");
+        node.stop().await;
+    };
+    tokio::select! {
+        served = quorate_api::serve(node.clone(), listener, stopped) => Ok(served?),
+        () = node.needs_restart() => Err(restart()),
+    }
+}
+
+/// Replaces this process with a fresh one of the same id, so no supervisor is needed.
+fn restart() -> anyhow::Error {
+    tracing::warn!("restarting, to open the store again");
+    let program =
+        std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    anyhow!(std::process::Command::new(program).args(std::env::args_os().skip(1)).exec())
+        .context("cannot restart")
+}
