@@ -1,13 +1,13 @@
 //! A handle on a running demo, in this process or another.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
 use crate::control::{self, Request};
-use crate::{Fault, Region};
+use crate::{Fault, Region, probe};
 
 /// One line of `cluster.json`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +98,25 @@ impl Cluster {
 
     /// Waits until every node that is running says that it is ready.
     pub async fn ready(&self, patience: Duration) -> Result<()> {
-        tokio::time::timeout(patience, self.nodes()).await.context("not ready")?.map(drop)
+        let running = self.nodes().await?.into_iter().filter(|node| node.state == NodeState::Running);
+        self.wait_for(running.collect(), patience).await
+    }
+
+    pub(crate) async fn wait_for(&self, nodes: Vec<NodeInfo>, patience: Duration) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        for node in &nodes {
+            while let Err(why) = probe::get(&node.endpoint, "/readyz").await {
+                let awaited = |other: &NodeInfo| nodes.iter().any(|node| node.name == other.name);
+                if let Some(ended) = self.nodes().await?.iter().find(|n| n.pid.is_none() && awaited(n)) {
+                    bail!(probe::obituary(ended));
+                }
+                if Instant::now() > deadline {
+                    let (name, log) = (&node.name, node.log.display());
+                    bail!("{name} is not ready after {} s: {why:#}. Its log is {log}", patience.as_secs());
+                }
+                tokio::time::sleep(Duration::from_millis(25)).await;
+            }
+        }
+        Ok(())
     }
 }

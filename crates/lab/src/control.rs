@@ -2,25 +2,34 @@
 //!
 //! It is a Unix socket in the demo's folder, so only someone who may write there can break things.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::UnixStream;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{UnixListener, UnixStream};
 
 use crate::{Fault, Region};
+
+const LONGEST_REQUEST: u64 = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "kebab-case")]
 pub enum Request {
     Nodes,
     Traffic,
+    /// The network faults in force.
+    Conditions,
+    /// The nodes are ready: write `cluster.json`.
+    Announce,
     Inject(Fault),
-    AddNode { region: Region },
+    AddNode {
+        region: Region,
+    },
 }
 
 /// A socket's path may have 108 bytes at most, so it is named through its open folder.
@@ -40,4 +49,49 @@ pub async fn call<T: DeserializeOwned>(dir: &Path, request: &Request) -> Result<
     let reply: Result<T, String> =
         serde_json::from_slice(&reply).context("the demo stopped before it answered")?;
     reply.map_err(|why| anyhow!(why))
+}
+
+pub struct Listener {
+    socket: UnixListener,
+    dir: File,
+}
+
+impl Listener {
+    /// The caller has locked the folder, so a socket that is there already is a dead demo's.
+    pub fn bind(dir: &Path) -> Result<Self> {
+        let dir = File::open(dir)?;
+        let _ = fs::remove_file(socket_path(&dir));
+        let socket = UnixListener::bind(socket_path(&dir)).context("cannot make the control socket")?;
+        Ok(Self { socket, dir })
+    }
+
+    pub async fn accept(&self) -> Call {
+        loop {
+            match self.socket.accept().await {
+                Ok((socket, _)) => return Call(socket),
+                Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(socket_path(&self.dir));
+    }
+}
+
+pub struct Call(UnixStream);
+
+impl Call {
+    pub async fn answer(mut self, handle: impl AsyncFnOnce(Request) -> Result<serde_json::Value>) {
+        let reply = async {
+            let mut line = String::new();
+            BufReader::new((&mut self.0).take(LONGEST_REQUEST)).read_line(&mut line).await?;
+            handle(serde_json::from_str(&line).context("the demo does not understand the request")?).await
+        };
+        let reply = serde_json::json!(reply.await.map_err(|error| format!("{error:#}")));
+        // A caller that has left needs no answer.
+        let _ = self.0.write_all(format!("{reply}\n").as_bytes()).await;
+    }
 }

@@ -1,21 +1,78 @@
 //! A demo that runs in this process.
 
 use std::ops::Deref;
+use std::rc::Rc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+use tokio::task::LocalSet;
 
+use crate::control::{self, Request};
+use crate::layout::Layout;
+use crate::supervisor::Supervisor;
 use crate::{Cluster, DemoOptions};
+
+/// Enough for a thousand nodes on a small machine, or for recovery after a reboot.
+const START_PATIENCE: Duration = Duration::from_secs(300);
 
 /// The WAN emulator and the nodes' parent. Dropping it stops every node; their data stays.
 pub struct Demo {
     cluster: Cluster,
+    supervisor: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Demo {
     /// Returns once every node is ready.
     pub async fn start(options: DemoOptions) -> Result<Self> {
-        Ok(Self { cluster: Cluster::attach(options.dir).await? })
+        let layout = Layout::open(&options)?;
+        let cluster = Cluster { dir: layout.dir.clone() };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (stop, stopped) = oneshot::channel();
+        let (report, launched) = oneshot::channel();
+        let thread = thread::Builder::new().name("quorate-demo".into()).spawn(move || {
+            LocalSet::new().block_on(&runtime, supervise(layout, options, report, stopped));
+        })?;
+        let demo = Self { cluster, supervisor: Some((stop, thread)) };
+        launched.await.context("the demo's thread has failed")??;
+        demo.wait_for(demo.nodes().await?, START_PATIENCE).await?;
+        control::call::<()>(demo.dir(), &Request::Announce).await?;
+        Ok(demo)
     }
+}
+
+async fn supervise(
+    layout: Layout,
+    options: DemoOptions,
+    report: oneshot::Sender<Result<()>>,
+    mut stopped: oneshot::Receiver<()>,
+) {
+    let launch = || {
+        let (listener, exits) = (control::Listener::bind(&layout.dir)?, signal(SignalKind::child())?);
+        Ok((listener, exits, Rc::new(Supervisor::launch(layout, options)?)))
+    };
+    let (listener, mut exits, supervisor) = match launch() {
+        Ok(launched) => launched,
+        Err(error) => return drop(report.send(Err(error))),
+    };
+    let _ = report.send(Ok(()));
+    let mut calls = tokio::task::JoinSet::new();
+    loop {
+        tokio::select! {
+            call = listener.accept() => {
+                let supervisor = supervisor.clone();
+                calls.spawn_local(call.answer(async move |request| supervisor.handle(request).await));
+            }
+            Some(_) = calls.join_next() => {}
+            _ = exits.recv() => supervisor.reap(),
+            _ = &mut stopped => break,
+        }
+    }
+    drop(listener);
+    calls.shutdown().await;
+    supervisor.stop().await;
 }
 
 impl Deref for Demo {
@@ -23,5 +80,14 @@ impl Deref for Demo {
 
     fn deref(&self) -> &Cluster {
         &self.cluster
+    }
+}
+
+impl Drop for Demo {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.supervisor.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
     }
 }

@@ -1,7 +1,10 @@
 //! `quorate demo`.
 
+use std::io::Write;
+use std::path::PathBuf;
+
 use anyhow::Result;
-use quorate_lab::{Demo, DemoOptions};
+use quorate_lab::{Cluster, Demo, DemoOptions, NodeInfo, Region};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Run five regions on this machine, behind an emulated WAN
@@ -9,15 +12,67 @@ use tokio::signal::unix::{SignalKind, signal};
 /// Each node is a process with its own sockets and folder. Data is kept across restarts. When the
 /// nodes are ready they are listed in DIR/cluster.json. Stop with Ctrl-C.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
     #[command(flatten)]
     options: DemoOptions,
+    #[command(subcommand)]
+    change: Option<Change>,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// Start one more node in a running demo, for `quorate cluster` to give shards to
+    AddNode {
+        /// The demo's folder
+        #[arg(long, default_value = quorate_lab::DEFAULT_DIR)]
+        dir: PathBuf,
+        /// The new node's region
+        region: Region,
+    },
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let demo = Demo::start(args.options).await?;
-    interrupt.recv().await;
-    drop(demo);
-    Ok(())
+    if let Some(Change::AddNode { dir, region }) = args.change {
+        let node = Cluster::attach(dir).await?.add_node(region).await?;
+        println!("{} is up at {}", node.name, node.endpoint);
+        return Ok(());
+    }
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        failure = serve(args.options) => failure,
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+/// Runs until it is dropped, which stops the nodes.
+async fn serve(options: DemoOptions) -> Result<()> {
+    let dir = options.dir.display().to_string();
+    eprintln!("Starting five regions in {dir} ...");
+    let demo = Demo::start(options).await?;
+    // The demo is of use even if nobody reads its output.
+    let _ = std::io::stdout().write_all(welcome(&demo.nodes().await?, &dir).as_bytes());
+    std::future::pending().await
+}
+
+fn welcome(nodes: &[NodeInfo], dir: &str) -> String {
+    let line = |region: Region| {
+        let endpoints: Vec<_> = nodes.iter().filter(|n| n.region == region).map(|n| &*n.endpoint).collect();
+        match endpoints.split_at_checked(4) {
+            Some((some, more @ [_, ..])) => {
+                format!("  {region:12}{} and {} more\n", some.join("  "), more.len())
+            }
+            _ => format!("  {region:12}{}\n", endpoints.join("  ")),
+        }
+    };
+    let (count, regions, first) = (nodes.len(), Region::ALL.map(line).concat(), &nodes[0].endpoint);
+    format!(
+        "\nQuorate is ready: {count} nodes, listed in {dir}/cluster.json\n\n{regions}\n\
+         Connect   export DATASTORE_EMULATOR_HOST={first}\n\
+         Watch     http://{first}/\n\
+         Break     quorate fault --dir {dir} dark eu-west\n\
+         Mend      quorate fault --dir {dir} heal\n\
+         Stop      Ctrl-C. The data is kept.\n"
+    )
 }

@@ -1,0 +1,208 @@
+//! A demo's folder: what is remembered in it between runs, and where each node's files and ports are.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::wan::Subnet;
+use crate::{DemoOptions, NodeInfo, NodeState, Region};
+
+const FORMAT: u32 = 1;
+const DEFAULT_PORT: u16 = 8081;
+const MAIL_INDEXES: &str = include_str!("../../bench/index.yaml");
+
+/// The contents of `demo.json`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Saved {
+    format: u32,
+    pub cluster_id: String,
+    pub subnet: Subnet,
+    pub shards: u32,
+    first_port: u16,
+    /// Peer ports stay as they were at creation, because the cluster remembers them.
+    first_peer_port: u16,
+    /// Each node's region, in the order of their ports. The founders come first.
+    pub regions: Vec<Region>,
+    pub founders: usize,
+    /// From then on an empty data folder is a lost disk, and no longer a founder's first start.
+    pub has_been_ready: bool,
+}
+
+pub struct Layout {
+    pub dir: PathBuf,
+    pub saved: Saved,
+    _lock: File,
+}
+
+impl Layout {
+    /// Takes the folder for this process. Nothing is written to it unless the options are good.
+    pub fn open(options: &DemoOptions) -> Result<Self> {
+        let indexes = options.indexes.as_ref().map(|path| {
+            fs::read_to_string(path).with_context(|| format!("cannot read the indexes in {}", path.display()))
+        });
+        let indexes = indexes.transpose()?;
+        let dir = fs::create_dir_all(&options.dir).and_then(|()| options.dir.canonicalize());
+        let dir = dir.with_context(|| format!("cannot use the folder {}", options.dir.display()))?;
+        let lock = File::open(&dir)?;
+        ensure!(lock.try_lock().is_ok(), "a demo is already running in {}", dir.display());
+
+        let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
+        saved.check_against(options, &dir)?;
+        saved.first_port = choose_ports(options.port.unwrap_or(saved.first_port), saved.regions.len())?;
+        if saved.first_peer_port == 0 {
+            saved.first_peer_port = saved.first_port;
+        }
+        let layout = Self { dir, saved, _lock: lock };
+        layout.withdraw();
+        if indexes.is_some() || !layout.indexes().exists() {
+            fs::write(layout.indexes(), indexes.as_deref().unwrap_or(MAIL_INDEXES))?;
+        }
+        layout.save()?;
+        Ok(layout)
+    }
+
+    pub fn save(&self) -> Result<()> {
+        replace(&self.dir.join("demo.json"), &self.saved, true)
+    }
+
+    /// Rewrites `cluster.json`.
+    pub fn publish(&self, nodes: &[NodeInfo]) -> Result<()> {
+        replace(&self.dir.join("cluster.json"), &serde_json::json!({ "nodes": nodes }), false)
+    }
+
+    /// Removes `cluster.json`, whose presence tells a script that the demo is ready.
+    pub fn withdraw(&self) {
+        let _ = fs::remove_file(self.dir.join("cluster.json"));
+    }
+
+    pub fn indexes(&self) -> PathBuf {
+        self.dir.join("index.yaml")
+    }
+
+    /// Makes room for one more node, and returns its index.
+    pub fn add_node(&mut self, region: Region) -> Result<usize> {
+        let index = self.saved.regions.len();
+        let last = usize::from(self.saved.first_port.max(self.saved.first_peer_port)) + index;
+        ensure!(last <= u16::MAX.into(), "there is no port left for another node");
+        choose_ports(self.saved.first_port + index as u16, 1)?;
+        self.saved.regions.push(region);
+        self.save()?;
+        Ok(index)
+    }
+
+    /// The node as it is before it starts.
+    pub fn node(&self, index: usize) -> NodeInfo {
+        let Saved { regions, subnet, first_port, first_peer_port, .. } = &self.saved;
+        let region = regions[index];
+        let name = format!("{region}-{}", regions[..=index].iter().filter(|&&other| other == region).count());
+        let home = self.dir.join(&name);
+        NodeInfo {
+            name,
+            region,
+            endpoint: SocketAddr::from((Ipv4Addr::LOCALHOST, first_port + index as u16)).to_string(),
+            pid: None,
+            data: home.join("data"),
+            state: NodeState::Down,
+            peer: SocketAddr::from((subnet.address(region), first_peer_port + index as u16)).to_string(),
+            config: home.join("node.toml"),
+            log: home.join("node.log"),
+        }
+    }
+
+    /// A folder in memory for the nodes' freshness counters, which must outlive the demo but not the
+    /// machine. Each links back to its demo, so that those of deleted demos can be swept away.
+    pub fn counter_dir(&self) -> Result<PathBuf> {
+        const PREFIX: &str = "quorate-demo-";
+        let memory = Some(PathBuf::from("/dev/shm")).filter(|dir| dir.is_dir());
+        let memory = memory.context("the demo needs /dev/shm")?;
+        for other in fs::read_dir(&memory)?.flatten() {
+            let owner = other.path().join("demo");
+            let orphaned = owner.is_symlink() && matches!(owner.try_exists(), Ok(false));
+            if orphaned && other.file_name().to_string_lossy().starts_with(PREFIX) {
+                let _ = fs::remove_dir_all(other.path());
+            }
+        }
+        let dir = memory.join(format!("{PREFIX}{}", self.saved.cluster_id));
+        if fs::create_dir(&dir).is_ok() {
+            std::os::unix::fs::symlink(self.dir.join("demo.json"), dir.join("demo"))?;
+        }
+        Ok(dir)
+    }
+}
+
+impl Saved {
+    fn new(options: &DemoOptions) -> Self {
+        let per_region = options.nodes_per_region.unwrap_or(1);
+        let founders = usize::from(per_region) * Region::ALL.len();
+        Self {
+            format: FORMAT,
+            cluster_id: format!("{:016x}", fastrand::u64(..)),
+            subnet: Subnet::random(),
+            shards: options.shards.unwrap_or((u32::from(per_region) * 10).max(256)),
+            first_port: DEFAULT_PORT,
+            first_peer_port: 0,
+            regions: Region::ALL.into_iter().cycle().take(founders).collect(),
+            founders,
+            has_been_ready: false,
+        }
+    }
+
+    fn load(path: &Path) -> Result<Option<Self>> {
+        let damaged = || format!("cannot read {}", path.display());
+        let saved: Self = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            json => serde_json::from_slice(&json.with_context(damaged)?).with_context(damaged)?,
+        };
+        ensure!(saved.format == FORMAT, "{} is from another version of Quorate", path.display());
+        Ok(Some(saved))
+    }
+
+    fn check_against(&self, options: &DemoOptions, dir: &Path) -> Result<()> {
+        let per_region = (self.founders / Region::ALL.len()) as u32;
+        for (flag, asked, fixed) in [
+            ("--nodes-per-region", options.nodes_per_region.map(u32::from), per_region),
+            ("--shards", options.shards, self.shards),
+        ] {
+            ensure!(
+                asked.is_none_or(|asked| asked == fixed),
+                "the demo in {} was created with {flag} {fixed}. Leave the flag out, or use another --dir",
+                dir.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Checks that `count` ports from `first` are free, or for 0 finds some.
+fn choose_ports(first: u16, count: usize) -> Result<u16> {
+    let taken = |first: u16| {
+        (first..=u16::MAX).take(count).find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
+    };
+    if first == 0 {
+        // Below the ports that Linux gives to outgoing connections, which could take a stopped node's.
+        let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..19_000)).take(100);
+        return candidates.find(|&first| taken(first).is_none()).context("found no free ports");
+    }
+    ensure!(usize::from(first) + count <= 1 << 16, "{count} nodes do not fit in the ports from {first} up");
+    if let Some(port) = taken(first) {
+        bail!("cannot listen on port {port}. Choose others with --port FIRST, or free ones with --port 0");
+    }
+    Ok(first)
+}
+
+/// A reader sees the old file or the new one, never a part.
+fn replace(path: &Path, value: &impl Serialize, durably: bool) -> Result<()> {
+    let draft = path.with_extension("new");
+    let write = || {
+        fs::write(&draft, serde_json::to_string_pretty(value)? + "\n")?;
+        if durably {
+            File::open(&draft)?.sync_all()?;
+        }
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

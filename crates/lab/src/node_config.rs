@@ -1,0 +1,86 @@
+//! The nodes' configuration files, written anew whenever the demo starts.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use toml::{Table, Value, toml};
+
+use crate::layout::Layout;
+use crate::{DemoOptions, NodeInfo, Region};
+
+/// What the caches of all the nodes may take together, once there are many of them.
+const SHARED_CACHE_MIB: usize = 4096;
+
+/// What the files of all nodes have in common.
+pub struct Template {
+    settings: Table,
+    founders: Vec<NodeInfo>,
+}
+
+impl Template {
+    pub fn new(layout: &Layout, options: &DemoOptions) -> Result<Self> {
+        let saved = &layout.saved;
+        let mut settings = toml! {
+            indexes = (layout.indexes().display().to_string())
+            counter_dir = (layout.counter_dir()?.display().to_string())
+            optimistic_reads = (options.optimistic_reads)
+            [cluster]
+            id = (saved.cluster_id.as_str())
+            regions = (Region::ALL.map(Region::name).to_vec())
+            shards = (saved.shards)
+        };
+        let mut set =
+            |key: &str, value: Option<Value>| settings.extend(value.map(|value| (key.into(), value)));
+        set("readers", options.readers.clone().map(Value::from));
+        set("catch_up_mbit", options.catch_up_budget.map(Value::from));
+        if saved.founders > Region::ALL.len() {
+            // A node's defaults suppose that it has the machine to itself.
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            set("threads", Some((cores.div_ceil(saved.founders).min(4) as u32).into()));
+            set("cache_mib", Some(((SHARED_CACHE_MIB / saved.founders).max(8) as u32).into()));
+        }
+        for setting in &options.settings {
+            let (key, value) =
+                setting.split_once('=').with_context(|| format!("--set {setting} is not KEY=VALUE"))?;
+            set(key.trim(), Some(value.trim().parse().unwrap_or_else(|_| value.trim().into())));
+        }
+        Ok(Self { settings, founders: (0..saved.founders).map(|index| layout.node(index)).collect() })
+    }
+
+    pub fn write(&self, node: &NodeInfo, wan_proxy: SocketAddr) -> Result<()> {
+        let mut config = self.settings.clone();
+        config.extend(toml! {
+            name = (node.name.as_str())
+            region = (node.region.name())
+            data = (node.data.display().to_string())
+            client_listen = (node.endpoint.as_str())
+            peer_listen = (node.peer.as_str())
+            wan_proxy = (wan_proxy.to_string())
+        });
+        if let Some(Value::Table(cluster)) = config.get_mut("cluster") {
+            cluster.extend(self.membership(node));
+        }
+        let text = format!("# Written by `quorate demo` each time that it starts.\n{config}");
+        fs::create_dir_all(&node.data)
+            .and_then(|()| fs::write(&node.config, text))
+            .with_context(|| format!("cannot write {}", node.config.display()))
+    }
+
+    fn membership(&self, node: &NodeInfo) -> Table {
+        if !self.founders.iter().any(|founder| founder.name == node.name) {
+            let neighbours = self.founders.iter().filter(|founder| founder.region == node.region);
+            let seeds: Vec<_> = neighbours.take(3).map(|founder| founder.peer.as_str()).collect();
+            return toml! { seeds = seeds };
+        }
+        let describe = |founder: &NodeInfo| {
+            toml! {
+                name = (founder.name.as_str())
+                region = (founder.region.name())
+                address = (founder.peer.as_str())
+            }
+        };
+        let founders: Vec<_> = self.founders.iter().map(describe).collect();
+        toml! { founders = founders }
+    }
+}

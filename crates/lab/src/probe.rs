@@ -1,0 +1,40 @@
+//! Asking how a node is, as its operator would.
+
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::NodeInfo;
+
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The body of a node's answer to a plain HTTP GET. Any status but 200 is an error.
+pub async fn get(endpoint: &str, path: &str) -> Result<String> {
+    let exchange = async {
+        let mut socket = TcpStream::connect(endpoint).await?;
+        socket.write_all(format!("GET {path} HTTP/1.0\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await?;
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.map(|_| response)
+    };
+    let response = tokio::time::timeout(PATIENCE, exchange).await.context("no answer")??;
+    let (head, body) = response.split_once("\r\n\r\n").context("no HTTP answer")?;
+    let status = head.split(' ').nth(1).unwrap_or_default();
+    ensure!(status == "200", "{path} answers {status}: {}", body.trim());
+    Ok(body.to_owned())
+}
+
+/// Says that a node has ended, with its last words.
+pub fn obituary(node: &NodeInfo) -> String {
+    let mut tail = Vec::new();
+    if let Ok(mut log) = File::open(&node.log) {
+        // A shorter log is read from its start.
+        let _ = log.seek(SeekFrom::End(-1000));
+        let _ = log.read_to_end(&mut tail);
+    }
+    let tail = String::from_utf8_lossy(&tail);
+    format!("{} has ended. The end of {}:\n{}", node.name, node.log.display(), tail.trim())
+}

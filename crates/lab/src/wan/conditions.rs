@@ -1,0 +1,44 @@
+//! The network faults in force, and what they mean for the path from one region to another.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Region;
+
+/// Arrays are indexed by region. The default is a healthy network.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Conditions {
+    pub dark: [bool; 5],
+    /// Added to each of the region's round trips, half in each direction.
+    pub slow_ms: [u32; 5],
+    /// By sender, then receiver.
+    pub cut: [[bool; 5]; 5],
+    pub loss_percent: f64,
+    pub cap_mbit: [Option<f64>; 5],
+}
+
+/// One direction between two regions.
+#[derive(Clone, Copy, Debug)]
+pub struct Path {
+    pub open: bool,
+    /// One way. The way back takes as long.
+    pub delay: Duration,
+    /// The chance that a packet is lost.
+    pub loss: f64,
+    /// In bytes a second: the sender's uplink, and the receiver's downlink.
+    pub caps: [Option<f64>; 2],
+}
+
+impl Conditions {
+    pub(super) fn path(&self, from: Region, to: Region) -> Path {
+        let (a, b) = (from.index(), to.index());
+        let extra = Duration::from_millis(u64::from(self.slow_ms[a]) + u64::from(self.slow_ms[b]));
+        Path {
+            open: !(self.dark[a] || self.dark[b] || self.cut[a][b] || self.loss_percent >= 100.0),
+            delay: (from.round_trip(to) + extra) / 2,
+            loss: self.loss_percent / 100.0,
+            caps: [a, b].map(|region| self.cap_mbit[region].map(|mbit| mbit * 125_000.0)),
+        }
+    }
+}
