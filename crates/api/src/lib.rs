@@ -4,6 +4,7 @@
 //! which keeps open transactions in `transaction`. Every other path is one of `routes`.
 
 mod datastore;
+mod membership;
 mod port;
 mod routes;
 mod transaction;

@@ -81,7 +81,9 @@ impl Node {
             (Purpose::Stream, Some(peer)) => {
                 drop(tokio::spawn(self.links.clone().offer(peer, connection, false)))
             }
-            (Purpose::Bulk { session }, Some(peer)) => self.links.attach_bulk(peer, session, connection),
+            (Purpose::Bulk { session }, Some(peer)) => {
+                tokio::spawn(self.links.clone().attach_bulk(peer, session, connection));
+            }
             (Purpose::Stream | Purpose::Bulk { .. }, None) => {}
             (Purpose::Calls, _) => {
                 tokio::spawn(respond(connection, move |question, responder| {

@@ -41,6 +41,10 @@ pub struct Client {
 }
 
 impl Target {
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let (mut token, mut ca) = (self.token.clone(), self.ca.clone());
         let endpoint = match &self.endpoint {

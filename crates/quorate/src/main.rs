@@ -1,6 +1,8 @@
 //! The one binary: commands, flags and output. Each family of commands has a file of its own.
 
+mod cert;
 mod client;
+mod cluster;
 mod completions;
 mod data;
 mod demo;
@@ -31,6 +33,8 @@ enum Command {
     Demo(demo::Args),
     Fault(fault::Args),
     Node(node::Args),
+    Cluster(cluster::Args),
+    Cert(cert::Args),
     Get(data::Get),
     Put(data::Put),
     Delete(data::Delete),
@@ -43,6 +47,8 @@ fn main() -> ExitCode {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Node(args) => node::run(&args),
+        Command::Cluster(args) => cluster::run(args),
+        Command::Cert(args) => cert::run(&args),
         Command::Get(args) => data::get(args),
         Command::Put(args) => data::put(args),
         Command::Delete(args) => data::delete(args),

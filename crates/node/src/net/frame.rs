@@ -72,9 +72,10 @@ impl Inbox {
             self.buffer = BytesMut::new();
         }
         self.buffer.reserve(READ_SIZE.min(self.largest));
-        match self.reader.read_buf(&mut self.buffer).await? {
-            0 => Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection")),
-            _ => Ok(()),
+        match self.reader.read_buf(&mut self.buffer).await {
+            Ok(1..) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Err(io::Error::other("the peer closed the connection")),
         }
     }
 

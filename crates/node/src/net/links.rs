@@ -149,18 +149,23 @@ impl Links {
         let member =
             self.directory.member(session.peer).ok_or(io::Error::other("the peer is not in the map"))?;
         let dialed = self.transport.dial(&member, Purpose::Bulk { session: session.id }).await?;
-        self.attach_bulk(session.peer, session.id, dialed.connection);
+        self.attach_bulk(session.peer, session.id, dialed.connection).await;
         Ok(())
     }
 
-    /// A connection that belongs to no session is closed, which ends that session at the peer.
-    pub fn attach_bulk(self: &Arc<Self>, peer: NodeId, session: u64, connection: Connection) {
-        if let Some(link) = self.live.lock().get_mut(&peer)
-            && link.session.id == session
-            && link.bulk_attached < BULK_CONNECTIONS
-        {
-            self.run(link, connection, Some(link.bulk_attached));
-            link.bulk_attached += 1;
+    /// It may have overtaken the start of its session. If that never comes, the connection is
+    /// closed, which ends the session at the peer.
+    pub async fn attach_bulk(self: Arc<Self>, peer: NodeId, session: u64, connection: Connection) {
+        for _ in 0..20 * REPLACEABLE_AFTER {
+            if let Some(link) = self.live.lock().get_mut(&peer)
+                && link.session.id == session
+                && link.bulk_attached < BULK_CONNECTIONS
+            {
+                self.run(link, connection, Some(link.bulk_attached));
+                link.bulk_attached += 1;
+                return;
+            }
+            tokio::time::sleep(INSPECT_EVERY / 20).await;
         }
     }
 

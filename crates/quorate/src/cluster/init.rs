@@ -1,0 +1,134 @@
+//! `quorate cluster init`
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use quorate_node::{Config, Founder, issue_certificate};
+use toml::toml;
+
+use crate::cert::DEFAULT_DAYS;
+
+/// Write the configuration files and certificates of a new cluster's first nodes
+#[derive(clap::Args)]
+pub struct Args {
+    /// At least one node in each of five regions. The ports are 9081 and 8081 unless given
+    #[arg(required = true, value_name = "REGION=HOST[:PEER_PORT[:CLIENT_PORT]]", value_parser = parse_machine)]
+    machines: Vec<Machine>,
+    /// The folder to make. Each node needs its own files from it, in the same layout
+    #[arg(long, value_name = "DIR", default_value = "quorate-cluster")]
+    out: PathBuf,
+    /// Fixed for ever. Allow 10 or more for each node that a region may ever have
+    #[arg(long, default_value_t = 256)]
+    shards: u16,
+    /// Composite indexes, in Datastore's index.yaml format
+    #[arg(long, value_name = "FILE")]
+    indexes: Option<PathBuf>,
+    /// No TLS between nodes: anybody who can reach a peer port can read and change all data
+    #[arg(long)]
+    no_tls: bool,
+}
+
+#[derive(Clone)]
+struct Machine {
+    region: String,
+    host: String,
+    peer_port: u16,
+    client_port: u16,
+}
+
+fn parse_machine(text: &str) -> Result<Machine> {
+    let (region, address) = text.split_once('=').context("write it as REGION=HOST")?;
+    let host_end =
+        address.find(']').map_or(address.find(':').unwrap_or(address.len()), |bracket| bracket + 1);
+    let (host, ports) = address.split_at(host_end);
+    let mut ports =
+        ports.split(':').skip(1).map(|port| port.parse().context("a port is a number up to 65535"));
+    let (peer_port, client_port) = (ports.next().unwrap_or(Ok(9081))?, ports.next().unwrap_or(Ok(8081))?);
+    Ok(Machine { region: region.into(), host: host.into(), peer_port, client_port })
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let out = &args.out;
+    let is_unused = fs::read_dir(out).map_or(true, |mut files| files.next().is_none());
+    ensure!(
+        is_unused,
+        "{} is not empty, and may describe a cluster that exists. Choose another --out",
+        out.display()
+    );
+    let id = format!("q{:016x}", rand::random::<u64>());
+    let (regions, founders) = name_founders(&args.machines);
+    ensure!(regions.len() == 5, "a cluster has five regions, and these nodes are in {}", regions.len());
+    let indexes = args.indexes.as_ref().map(|path| read_indexes(path)).transpose()?;
+
+    let cluster = toml! {
+        id = (id.as_str())
+        regions = regions
+        shards = (args.shards)
+        founders = (toml::Value::try_from(&founders)?)
+    };
+    let files = founders.iter().zip(&args.machines).map(|(founder, machine)| {
+        let text = configure(args, founder, machine, cluster.clone()).to_string();
+        Config::parse(&text, out).map(|_| (&founder.name, text)).map_err(|problem| anyhow!(problem))
+    });
+    let files = files.collect::<Result<Vec<_>>>()?;
+
+    fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
+    indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
+    println!("Cluster {id}. Start these together, each on its machine, with --create only this once:");
+    for (name, text) in files {
+        let path = out.join(format!("{name}.toml"));
+        fs::write(&path, text)?;
+        if !args.no_tls {
+            issue_certificate(&out.join("certs"), &id, name, DEFAULT_DAYS)?;
+        }
+        println!("  quorate node --config {} --create", path.display());
+    }
+    if !args.no_tls {
+        println!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display());
+    }
+    Ok(())
+}
+
+fn read_indexes(path: &Path) -> Result<String> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    quorate_entity::Catalog::from_yaml(&text).with_context(|| format!("cannot use {}", path.display()))?;
+    Ok(text)
+}
+
+fn name_founders(machines: &[Machine]) -> (Vec<String>, Vec<Founder>) {
+    let (mut regions, mut founders) = (Vec::new(), Vec::<Founder>::new());
+    for Machine { region, host, peer_port, .. } in machines {
+        let number = founders.iter().filter(|founder| founder.region == *region).count() + 1;
+        regions.extend((number == 1).then(|| region.clone()));
+        let (name, address) = (format!("{region}-{number}"), format!("{host}:{peer_port}"));
+        founders.push(Founder { name, region: region.clone(), address });
+    }
+    (regions, founders)
+}
+
+fn configure(args: &Args, founder: &Founder, machine: &Machine, cluster: toml::Table) -> toml::Table {
+    let name = founder.name.as_str();
+    let ip = machine.host.trim_matches(['[', ']']).parse().unwrap_or(IpAddr::from([0; 4]));
+    let mut config = toml! {
+        name = name
+        region = (founder.region.as_str())
+        data = (format!("data/{name}"))
+        client_listen = (SocketAddr::new(ip, machine.client_port).to_string())
+        peer_listen = (SocketAddr::new(ip, machine.peer_port).to_string())
+        cluster = cluster
+    };
+    if args.indexes.is_some() {
+        config.extend(toml! { indexes = "index.yaml" });
+    }
+    if !args.no_tls {
+        config.extend(toml! {
+            [tls]
+            ca = "certs/ca.pem"
+            cert = (format!("certs/{name}.pem"))
+            key = (format!("certs/{name}.key"))
+        });
+    }
+    config
+}

@@ -1,0 +1,154 @@
+//! `quorate cluster`
+
+mod init;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use indicatif::{ProgressBar, ProgressStyle};
+use quorate_lab::{Cluster, Region};
+use quorate_node::{Command, Progress, Role};
+
+use crate::client::{Client, Target};
+
+const PATH: &str = "/admin/cluster";
+const POLL_EVERY: Duration = Duration::from_millis(250);
+/// Without progress for this long, say what is being waited for.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
+
+/// Create a cluster, or change its nodes while it runs
+///
+/// The nodes carry out an order by themselves. Interrupting a command only stops the watching, and
+/// running it again is safe.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Return once the order is taken, without waiting for shards to move
+    #[arg(long, global = true)]
+    no_wait: bool,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Init(init::Args),
+    /// List the nodes, and how many shards each holds
+    List,
+    /// Give nodes their share of the shards. Naming several at once moves the least data
+    Add {
+        /// Nodes that have joined, by being started with `seeds` in their configuration
+        #[arg(required_unless_present = "new")]
+        nodes: Vec<String>,
+        /// In a demo: start N new nodes in each region first, and add those
+        #[arg(long, value_name = "N", conflicts_with = "endpoint")]
+        new: Option<usize>,
+        /// With --new: only in this region
+        #[arg(long, requires = "new")]
+        region: Option<Region>,
+    },
+    /// Move all shards off nodes, which can then be switched off
+    Drain {
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Write a dead node off, and rebuild its shards from the other regions
+    Replace {
+        node: String,
+        /// A node of the same region that has joined [default: spread them over the region]
+        #[arg(long, value_name = "NODE")]
+        with: Option<String>,
+    },
+    /// Even out the nodes' shares, and wait for all moves that are under way
+    Rebalance,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let command = match args.action {
+        Action::Init(init) => return init::run(&init),
+        Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
+        Action::Add { mut nodes, new, region } => {
+            let regions = Region::ALL.into_iter().filter(|&each| region.is_none_or(|only| only == each));
+            crate::block_on(start_demo_nodes(&args.target, regions.collect(), new.unwrap_or(0), &mut nodes))?;
+            Command::Add { nodes }
+        }
+        Action::Drain { nodes } => Command::Drain { nodes },
+        Action::Replace { node, with } => Command::Replace { node, with },
+        Action::Rebalance => Command::Rebalance,
+    };
+    let client = args.target.connect()?;
+    let mut progress: Progress = client.post(PATH, &command)?;
+    if !args.no_wait {
+        progress = watch(&client, progress)
+            .context("the moves go on; `quorate cluster rebalance` waits for them")?;
+    }
+    show(&progress, args.json)
+}
+
+async fn start_demo_nodes(
+    target: &Target,
+    regions: Vec<Region>,
+    each: usize,
+    names: &mut Vec<String>,
+) -> Result<()> {
+    for region in std::iter::repeat_n(regions, each).flatten() {
+        let node = Cluster::attach(target.dir()).await?.add_node(region).await?;
+        eprintln!("started {}", node.name);
+        names.push(node.name);
+    }
+    Ok(())
+}
+
+fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
+    let total = progress.moves_left;
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seats moved, {eta} left")?;
+    let bar = ProgressBar::new(total as u64).with_style(style);
+    let (mut changed, mut version) = (Instant::now(), progress.version);
+    while progress.moves_left > 0 {
+        std::thread::sleep(POLL_EVERY);
+        progress = client.get(PATH)?;
+        bar.set_position(total.saturating_sub(progress.moves_left) as u64);
+        if progress.version != version {
+            (changed, version) = (Instant::now(), progress.version);
+            if bar.is_hidden() {
+                eprintln!("{} of {total} seats moved", bar.position());
+            }
+        } else if changed.elapsed() > STUCK_AFTER {
+            changed = Instant::now();
+            let short = progress.nodes.iter().filter(|node| node.incoming > 0 || node.held < node.wanted);
+            let names = short.map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ");
+            bar.suspend(|| eprintln!("still waiting for {names}; `quorate status` says what they wait for"));
+        }
+    }
+    bar.finish_and_clear();
+    Ok(progress)
+}
+
+fn show(progress: &Progress, json: bool) -> Result<()> {
+    if json {
+        println!("{}", serde_json::to_string_pretty(progress)?);
+        return Ok(());
+    }
+    println!("{:<20} {:<14} {:<22} {:<9} SHARDS", "NODE", "REGION", "PEER ADDRESS", "ROLE");
+    for node in &progress.nodes {
+        let role = match node.role {
+            Role::Active => "active",
+            Role::Spare if node.held > 0 => "draining",
+            Role::Spare => "spare",
+            Role::Dead => "dead",
+        };
+        let change = if node.held == node.wanted { String::new() } else { format!(" -> {}", node.wanted) };
+        println!(
+            "{:<20} {:<14} {:<22} {role:<9} {}{change}",
+            node.name, node.region, node.address, node.held
+        );
+    }
+    if progress.moves_left > 0 {
+        println!("{} seats are still to move.", progress.moves_left);
+    }
+    Ok(())
+}
