@@ -74,6 +74,11 @@ impl Env {
         let ceiling = earned(BURST_MICROS).max(REPLY_BYTES as i64);
         backlog.allowance = (backlog.allowance + earned(elapsed)).min(ceiling);
         for (&peer, source) in &mut backlog.sources {
+            if !self.links.get(peer).is_some_and(|link| link.is_reachable(self.now)) {
+                // What is set aside for a silent peer's replies must not starve fetches from the others.
+                backlog.allowance += (std::mem::take(&mut source.in_flight) * REPLY_BYTES) as i64;
+                continue;
+            }
             while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.wants.is_empty() {
                 let wants = source.wants.drain(..source.wants.len().min(WANTS_PER_FETCH)).collect();
                 source.in_flight += 1;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::backlog::Backlog;
+use crate::job::Jobs;
 use crate::link::Links;
 use crate::replica::Replica;
 use crate::report::{Counts, Event};
@@ -21,6 +22,7 @@ pub(crate) struct Env {
     pub settings: Settings,
     pub links: Links,
     pub writer: Writer,
+    pub jobs: Jobs,
     pub backlog: Backlog,
     pub out: Output,
     pub counts: Counts,

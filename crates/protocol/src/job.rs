@@ -4,10 +4,11 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
+use crate::context::Env;
 use crate::rules::Rule;
 use crate::{
-    Disk, Entry, Goods, GroupId, Head, Items, NodeId, Page, Pledge, Scope, Shard, ShardMessage, Slot, Stored,
-    Survey, TxnId, Want,
+    Disk, Entry, Goods, GroupId, Head, Instant, Items, NodeId, Page, Pledge, Scope, Shard, ShardMessage,
+    Slot, Stored, Survey, TxnId, Want,
 };
 
 /// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
@@ -88,6 +89,36 @@ pub(crate) enum Finished {
         token: u64,
         items: Items,
     },
+}
+
+/// The jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these show it.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Jobs {
+    running: usize,
+    /// When one last came back, or the first of them went out.
+    moved: Instant,
+}
+
+impl Jobs {
+    pub fn finish(&mut self, now: Instant) {
+        self.running = self.running.saturating_sub(1);
+        self.moved = now;
+    }
+}
+
+impl Env {
+    pub fn start(&mut self, work: Work) {
+        if self.jobs.running == 0 {
+            self.jobs.moved = self.now;
+        }
+        self.jobs.running += 1;
+        self.out.jobs.push(Job(work));
+    }
+
+    /// Script: health/a_hung_disk_is_a_dark_node
+    pub fn is_disk_hung(&self) -> bool {
+        self.jobs.running > 0 && self.now.since(self.jobs.moved) > 2 * self.settings.suspect_after
+    }
 }
 
 impl Job {

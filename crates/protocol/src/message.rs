@@ -161,11 +161,17 @@ pub enum GroupMessage {
     Forward {
         txn: Txn,
         leader: Ballot,
+        serial: u32,
     },
-    /// Answers `Forward`. `None`: the transaction was shed.
+    /// Answers `Forward`.
     Outcome {
         id: TxnId,
-        outcome: Option<Bytes>,
+        outcome: Bytes,
+    },
+    /// Refuses the `Forward` with that serial. A later one of the same transaction may be taken.
+    Shed {
+        id: TxnId,
+        serial: u32,
     },
     /// Asks the leader to see that every slot up to this one gets a value.
     Fill {

@@ -10,8 +10,7 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, Footprint, Grants, Head, Instant, Job, MAJORITY, Record, SEATS, Seat, Seats, Slot, TxnId,
-    Vote,
+    Ballot, Entry, Footprint, Grants, Head, Instant, MAJORITY, Record, SEATS, Seat, Seats, Slot, TxnId, Vote,
 };
 
 /// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -244,7 +243,7 @@ impl Group {
             return;
         };
         self.learner.is_writing = true;
-        cx.env.out.jobs.push(Job(work));
+        cx.env.start(work);
     }
 
     pub(super) fn on_written(&mut self, cx: &mut Cx, head: Option<Head>, outcomes: Vec<(TxnId, Bytes)>) {

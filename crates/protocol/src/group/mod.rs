@@ -189,12 +189,12 @@ impl Group {
             GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
-            GroupMessage::Forward { txn, leader } => {
+            GroupMessage::Forward { txn, leader, serial } => {
                 self.hear_ballot(cx, leader);
-                self.on_txn(cx, Asker::Peer(peer), txn);
+                self.on_txn(cx, Asker::Peer(peer, serial), txn);
             }
-            GroupMessage::Outcome { id, outcome: Some(outcome) } => self.on_outcome(cx, id, outcome),
-            GroupMessage::Outcome { id, outcome: None } => self.on_shed(cx, peer, id),
+            GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
+            GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),
             GroupMessage::Fill { slot, leader } => {
                 self.hear_ballot(cx, leader);
                 self.on_fill(cx, peer, slot);

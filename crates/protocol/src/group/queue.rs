@@ -23,7 +23,8 @@ const QUEUE_BYTES: usize = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Asker {
     Client(Ticket),
-    Peer(NodeId),
+    /// With the serial of its `Forward`.
+    Peer(NodeId, u32),
 }
 
 #[derive(Clone, Debug, Default)]
@@ -40,6 +41,8 @@ pub(super) struct Queue {
 struct Pending {
     txn: Txn,
     askers: Vec<Asker>,
+    /// Tells a refusal of this from a late one of the same transaction, which was given up on here.
+    serial: u32,
     expires: Instant,
     /// How often it has left the queue.
     copies: u32,
@@ -87,7 +90,10 @@ impl Asker {
     fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
         match self {
             Asker::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
-            Asker::Peer(peer) => cx.tell(peer, group, GroupMessage::Outcome { id, outcome }),
+            Asker::Peer(peer, serial) => {
+                let decided = outcome.map(|outcome| GroupMessage::Outcome { id, outcome });
+                cx.tell(peer, group, decided.unwrap_or(GroupMessage::Shed { id, serial }));
+            }
         }
     }
 }
@@ -113,9 +119,8 @@ impl Group {
         } else {
             queue.bytes += txn.body.len();
             queue.unsent.push_back(txn.id);
-            queue
-                .pending
-                .insert(txn.id, Pending { txn, askers: vec![asker], expires, copies: 0, sent: None });
+            let (askers, serial) = (vec![asker], cx.env.random.draw() as u32);
+            queue.pending.insert(txn.id, Pending { txn, askers, serial, expires, copies: 0, sent: None });
         }
     }
 
@@ -128,9 +133,11 @@ impl Group {
     }
 
     /// It is shed here too only if that was its only copy.
-    pub(super) fn on_shed(&mut self, cx: &mut Cx, peer: NodeId, id: TxnId) {
+    pub(super) fn on_shed(&mut self, cx: &mut Cx, peer: NodeId, id: TxnId, serial: u32) {
         let is_only_copy = |pending: &Pending| {
-            pending.copies == 1 && matches!(pending.sent, Some((_, Place::Peer(to, _))) if to == peer)
+            pending.copies == 1
+                && pending.serial == serial
+                && matches!(pending.sent, Some((_, Place::Peer(to, _))) if to == peer)
         };
         if self.queue.pending.get(&id).is_some_and(is_only_copy)
             && let Some(pending) = self.queue.remove(id)
@@ -199,7 +206,10 @@ impl Group {
             cx.env.send_on(
                 lane,
                 peer,
-                Message::Group(self.id, GroupMessage::Forward { txn: pending.txn.clone(), leader }),
+                Message::Group(
+                    self.id,
+                    GroupMessage::Forward { txn: pending.txn.clone(), leader, serial: pending.serial },
+                ),
             );
         }
         let slot = self.proposer.fill_to;
@@ -219,7 +229,7 @@ impl Group {
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
-            let origin = if let Asker::Peer(peer) = pending.askers[0] { peer.seat } else { cx.seat() };
+            let origin = if let Asker::Peer(peer, _) = pending.askers[0] { peer.seat } else { cx.seat() };
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());

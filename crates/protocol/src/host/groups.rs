@@ -8,7 +8,7 @@ use crate::context::Cx;
 use crate::group::{Group, Input};
 use crate::job::Work;
 use crate::report::Event;
-use crate::{GroupId, Instant, Job, Report, Seats, Shard, Slot, Standing, Stored};
+use crate::{Answer, GroupId, Instant, Report, Seats, Shard, Slot, Standing, Stored};
 
 /// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
 const TURN_SECONDS: usize = 600;
@@ -76,7 +76,7 @@ impl Host {
             woken.insert(Group::wake(id, resting, env.now))
         } else {
             let background = !is_client && env.backlog.admitted.contains_key(&id);
-            env.out.jobs.push(Job(Work::Load { group: id, background }));
+            env.start(Work::Load { group: id, background });
             groups.loading.insert(id, inputs.collect());
             return;
         };
@@ -125,6 +125,18 @@ impl Host {
         self.enter(id, Input::Poll);
     }
 
+    /// Nothing has been done yet for a client whose group is being loaded, so another region can serve it.
+    pub(super) fn turn_away_loading(&mut self) {
+        for inputs in self.groups.loading.values_mut() {
+            inputs.retain(|input| {
+                let (Input::Read(ticket, ..) | Input::Commit(ticket, _)) = input else { return true };
+                self.env.count(Event::Elsewhere);
+                self.env.answer(*ticket, Answer::Elsewhere);
+                false
+            });
+        }
+    }
+
     pub(super) fn poll_groups(&mut self) {
         let now = self.env.now;
         let due: Vec<GroupId> =
@@ -150,6 +162,7 @@ impl Host {
 
     pub(super) fn age_cache(&mut self) {
         let cache = &mut self.groups.cache;
+        cache.shrink_to(self.env.settings.cached_groups, self.env.writer.synced());
         cache.turn(cache.len().div_ceil(TURN_SECONDS).min(cache.len() / 64), self.env.writer.synced());
     }
 }

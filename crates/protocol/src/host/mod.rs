@@ -11,16 +11,15 @@ use groups::Groups;
 use crate::backlog::Backlog;
 use crate::context::{Env, Random};
 use crate::group::Input;
-use crate::job::{Finished, Work};
+use crate::job::{Finished, Jobs, Work};
 use crate::link::Links;
 use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
-    Answer, Batch, Done, Footprint, Freshness, Goods, GroupId, GroupMessage, Instant, Job, LONGEST_LEASE,
-    Lane, LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Ticket,
-    Txn,
+    Answer, Batch, Done, Footprint, Freshness, Goods, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
+    LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -65,6 +64,7 @@ impl Host {
             settings,
             links: Links::default(),
             writer: Writer::new(life, saved.stamp.seq, now),
+            jobs: Jobs::default(),
             backlog: Backlog::default(),
             out: Output::default(),
             counts: Counts::ZERO,
@@ -122,6 +122,8 @@ impl Host {
         self.begin(now);
         match message {
             _ if !self.env.links.is_up(peer) => {}
+            // Peers would go on sending it writes and fetches for as long as it answered.
+            Message::Ping(_) if self.env.is_disk_hung() => {}
             Message::Ping(ping) => self.env.on_ping(peer, ping),
             Message::Pong(pong) => {
                 self.env.links.on_pong(now, peer, pong);
@@ -137,9 +139,7 @@ impl Host {
                     self.enter(group, Input::Message(peer, message));
                 }
             }
-            Message::Fetch { wants, background } => {
-                self.env.out.jobs.push(Job(Work::Supply { peer, wants, background }))
-            }
+            Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
             Message::Supply { goods, background } => {
                 self.env.backlog.on_supply(peer, size_of_all(&goods), background);
                 for (group, goods) in goods {
@@ -202,6 +202,7 @@ impl Host {
 
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
+        self.env.jobs.finish(now);
         match done.0 {
             Finished::Loaded { group, stored } => self.on_loaded(group, stored),
             Finished::Written { group, head, outcomes } => self.enter(group, Input::Written(head, outcomes)),
@@ -229,6 +230,9 @@ impl Host {
     pub fn tick(&mut self, now: Instant) {
         self.begin(now);
         self.env.review_links();
+        if self.env.is_disk_hung() {
+            self.turn_away_loading();
+        }
         if self.groups_due <= now {
             self.groups_due = now + POLL_GROUPS_EVERY;
             self.poll_groups();

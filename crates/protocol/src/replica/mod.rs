@@ -17,7 +17,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Grants, GroupId, Incarnation, Instant, Items, Job, LONGEST_LEASE, Lane, Message, NodeId,
+    Claim, Cursor, Grants, GroupId, Incarnation, Instant, Items, LONGEST_LEASE, Lane, Message, NodeId,
     Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage, Slot,
     Standing, Stored, Survey, Table,
 };
@@ -190,7 +190,12 @@ impl Replica {
         }
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.seat) && !Rule::StopWhenSuperseded.is_off() {
-            return self.stand(env, Standing::Superseded);
+            self.stand(env, Standing::Superseded);
+        }
+        // An attempt that this node has forgotten may have drawn the higher incarnation. Nobody else will come.
+        let is_named = newer.contains(env.me.seat) && self.holder(env.me.seat) == Some(env.me);
+        if is_named && self.standing == Standing::Superseded {
+            return self.revive(env, Mandate::Resume);
         }
         self.save(env);
         if !Rule::TableFirst.is_off() || newer.contains(env.me.seat) {
@@ -287,7 +292,7 @@ impl Replica {
             }
         }
         let (_, last) = self.shard.bounds(env.settings.shards);
-        env.out.jobs.push(Job(Work::Survey { peer, shard: self.shard, survey, last }));
+        env.start(Work::Survey { peer, shard: self.shard, survey, last });
     }
 
     pub fn on_surveyed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::context::Env;
 use crate::job::Work;
 use crate::report::Event;
-use crate::{GroupId, Instant, Items, Job, Message, NodeId, Scope, Shard, ShardMessage, Survey};
+use crate::{GroupId, Instant, Items, Message, NodeId, Scope, Shard, ShardMessage, Survey};
 
 /// A link loses nothing, but a peer ignores a survey that crosses a change of its standing.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -116,7 +116,7 @@ impl Replica {
         if items.len() <= FEW.min(env.settings.page / FULL_PAGE) {
             self.on_sifted(env, token, items);
         } else {
-            env.out.jobs.push(Job(Work::Sift { shard: self.shard, token, items }));
+            env.start(Work::Sift { shard: self.shard, token, items });
         }
     }
 

@@ -22,10 +22,22 @@ use crate::{
 pub enum Mandate {
     /// Only if the peers' tables name this very node. It is safe to give from a stale shard map.
     Resume,
-    /// A current read of the shard map gives this node the seat of that dead one.
+    /// A current read of the shard map gives this node the seat of that dead one. If the table names
+    /// yet another, such as one whose own move was abandoned, the next such call displaces that.
     Replace(NodeId),
     /// The same, for one that lives. The move waits until the other four seats are in good standing.
+    /// That does not keep two moves apart: the shard map must allow a shard only one at a time.
     Move(NodeId),
+}
+
+impl Mandate {
+    fn against(self, holder: NodeId) -> Mandate {
+        match self {
+            Mandate::Resume => Mandate::Resume,
+            Mandate::Move(node) if node == holder => self,
+            Mandate::Move(_) | Mandate::Replace(_) => Mandate::Replace(holder),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -108,18 +120,22 @@ impl Recovery {
 impl Replica {
     pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
         let has_new_hints = self.hints.replace(nodes) != Some(nodes);
+        let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
-            (None, Standing::Superseded) if mandate != Mandate::Resume => {
-                self.life = env.random.draw();
-                self.recovery = Some(Recovery::new(env, mandate));
-                self.stand(env, Standing::Recovering { blank: true });
-            }
+            (None, Standing::Superseded) if mandate != Mandate::Resume => self.revive(env, mandate),
             _ => {}
         }
         if has_new_hints && self.recovery.is_some() {
             self.announce(env);
         }
+    }
+
+    /// Takes a superseded seat into recovery. Its disk has missed all that its successor voted for.
+    pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate) {
+        self.life = env.random.draw();
+        self.recovery = Some(Recovery::new(env, mandate));
+        self.stand(env, Standing::Recovering { blank: true });
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
@@ -224,6 +240,8 @@ impl Replica {
         table[env.me.seat.index()] = recovery.drawn;
         self.merge(env, table);
         recovery.counted = counted;
+        // It is used up. Two nodes that each held one against the other would fence each other for ever.
+        recovery.mandate = Mandate::Resume;
         for peer in &recovery.counted {
             self.tell(env, peer.node, ShardMessage::Record { token: recovery.token });
         }
