@@ -1,0 +1,265 @@
+//! A disk in memory that keeps the protocol's contract and no more: it forgets what is not synced,
+//! trims logs, and lets transfers expire.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use bytes::{Buf, BufMut, Bytes};
+use quorate_protocol::{
+    Batch, Disk, Entry, GroupId, Head, Page, Pledge, Record, Saved, SeatRecord, Shard, Slot, Stamp, Stored,
+    Vote,
+};
+
+use crate::rows::Rows;
+
+#[derive(Clone, Debug, Default)]
+pub struct Group {
+    pub pledge: Pledge,
+    pub head: Head,
+    pub rows: Rows,
+    pub votes: BTreeMap<Slot, Vote>,
+    /// The last entries up to the head.
+    log: VecDeque<Entry>,
+}
+
+impl Group {
+    pub fn undecided(&self) -> impl DoubleEndedIterator<Item = &Vote> {
+        self.votes.range(self.head.applied.next()..).map(|(_, vote)| vote)
+    }
+}
+
+/// One atomic change.
+#[derive(Clone, Debug)]
+pub enum Change {
+    Batch(Batch),
+    Apply(GroupId, Vec<Entry>, Head),
+    Install(GroupId, Rows, Head),
+}
+
+/// All that is on a disk at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Image {
+    pub stamp: Stamp,
+    pub seats: BTreeMap<Shard, SeatRecord>,
+    pub groups: BTreeMap<GroupId, Group>,
+}
+
+impl Image {
+    /// Returns the outcomes of the transactions that it applied.
+    fn change(&mut self, change: &Change, shards: u16) -> Vec<Bytes> {
+        let mut outcomes = Vec::new();
+        match change {
+            Change::Batch(batch) => {
+                batch.records.iter().for_each(|record| self.record(record, shards));
+                self.stamp = batch.stamp;
+            }
+            Change::Apply(group, entries, head) => {
+                let group = self.groups.entry(*group).or_default();
+                for entry in entries {
+                    let slot = group.head.applied.next();
+                    outcomes.extend(entry.txns.iter().map(|txn| group.rows.apply(slot, txn)));
+                    group.log.push_back(entry.clone());
+                    group.head.applied = slot;
+                }
+                assert_eq!(group.head.applied, head.applied, "disk: the entries do not lead to the head");
+                group.head = *head;
+            }
+            Change::Install(group, rows, head) => {
+                let group = self.groups.entry(*group).or_default();
+                assert!(
+                    head.applied >= group.head.applied,
+                    "disk: an installed state is older than the last"
+                );
+                (group.rows, group.head) = (rows.clone(), *head);
+                group.log.clear();
+            }
+        }
+        outcomes
+    }
+
+    fn record(&mut self, record: &Record, shards: u16) {
+        match record {
+            Record::Pledge(group, pledge) => self.groups.entry(*group).or_default().pledge = *pledge,
+            Record::Vote(group, vote) => {
+                self.groups.entry(*group).or_default().votes.insert(vote.slot, vote.clone());
+            }
+            Record::Unvote(group, slot) => {
+                if let Some(group) = self.groups.get_mut(group) {
+                    assert!(
+                        *slot <= group.head.applied,
+                        "disk: a vote was deleted before its slot was applied"
+                    );
+                    group.votes.remove(slot);
+                }
+            }
+            Record::Seat(shard, seat) => drop(self.seats.insert(*shard, seat.clone())),
+            Record::Forget(shard) => {
+                self.seats.remove(shard);
+                self.groups.retain(|group, _| group.shard(shards) != *shard);
+            }
+        }
+    }
+
+    pub fn applied(&self, group: GroupId) -> Slot {
+        self.groups.get(&group).map_or(Slot(0), |group| group.head.applied)
+    }
+
+    /// Whether a Prepare would find `entry` in `slot` here, or be told that the slot is decided.
+    pub fn holds(&self, group: GroupId, slot: Slot, entry: &Entry) -> bool {
+        self.groups.get(&group).is_some_and(|group| {
+            slot <= group.head.applied || group.votes.get(&slot).is_some_and(|vote| vote.entry == *entry)
+        })
+    }
+
+    pub fn saved(&self, counter: Option<Stamp>) -> Saved {
+        let unsettled = |(id, group): (&GroupId, &Group)| Some((*id, group.undecided().next_back()?.slot));
+        Saved {
+            stamp: self.stamp,
+            counter,
+            seats: self.seats.clone().into_iter().collect(),
+            unsettled: self.groups.iter().filter_map(unsettled).collect(),
+        }
+    }
+}
+
+/// A machine's storage.
+#[derive(Debug, Default)]
+pub struct Drive {
+    shards: u16,
+    rows_per_page: usize,
+    pub visible: Image,
+    pub durable: Image,
+    /// What leads from `durable` to `visible`.
+    pub unsynced: VecDeque<Change>,
+    exports: BTreeMap<u64, (GroupId, Head, Rows)>,
+    next_export: u64,
+    /// The rows so far, and the `from` that the next page must have.
+    staged: BTreeMap<GroupId, (Rows, Option<Bytes>)>,
+}
+
+impl Drive {
+    /// `first_export` keeps the names of this drive's transfers apart from all others.
+    pub fn new(image: Image, shards: u16, rows_per_page: usize, first_export: u64) -> Drive {
+        let (visible, durable) = (image.clone(), image);
+        Drive { shards, rows_per_page, visible, durable, next_export: first_export, ..Drive::default() }
+    }
+
+    pub fn change(&mut self, change: Change) -> Vec<Bytes> {
+        let outcomes = self.visible.change(&change, self.shards);
+        self.unsynced.push_back(change);
+        outcomes
+    }
+
+    /// Makes the oldest unsynced change durable.
+    pub fn sync_one(&mut self) -> Option<Change> {
+        let change = self.unsynced.pop_front()?;
+        self.durable.change(&change, self.shards);
+        Some(change)
+    }
+
+    pub fn forget_unsynced(&mut self) {
+        self.restore(self.durable.clone());
+    }
+
+    pub fn restore(&mut self, image: Image) {
+        *self = Drive::new(image, self.shards, self.rows_per_page, self.next_export);
+    }
+
+    /// Keeps only the last `keep` entries of each log.
+    pub fn trim(&mut self, keep: usize) {
+        for group in self.visible.groups.values_mut().chain(self.durable.groups.values_mut()) {
+            group.log.drain(..group.log.len().saturating_sub(keep));
+        }
+    }
+
+    pub fn expire_exports(&mut self) {
+        self.exports.clear();
+    }
+
+    fn export(&mut self, group: GroupId, from: Option<&Bytes>) -> Option<Page> {
+        let (export, start) = match from {
+            Some(from) => {
+                let mut from = &from[..];
+                (from.try_get_u64().ok()?, from.try_get_u64().ok()? as usize)
+            }
+            None => {
+                let state = self.visible.groups.get(&group).cloned().unwrap_or_default();
+                self.next_export += 1;
+                self.exports.insert(self.next_export, (group, state.head, state.rows));
+                (self.next_export, 0)
+            }
+        };
+        let (_, head, rows) = self.exports.get(&export).filter(|(exported, ..)| *exported == group)?;
+        let end = rows.0.len().min(start + self.rows_per_page);
+        let next = (end < rows.0.len()).then(|| {
+            let mut next = Vec::new();
+            next.put_u64(export);
+            next.put_u64(end as u64);
+            next.into()
+        });
+        Some(Page { head: *head, from: from.cloned(), next, rows: Rows::encode(&rows.0[start..end]) })
+    }
+
+    fn install(&mut self, group: GroupId, page: &Page) {
+        let staged = self.staged.remove(&group).filter(|_| page.from.is_some());
+        let (mut rows, expected) = staged.unwrap_or_default();
+        assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
+        rows.extend_from(&page.rows);
+        if page.next.is_some() {
+            self.staged.insert(group, (rows, page.next.clone()));
+        } else {
+            self.change(Change::Install(group, rows, page.head));
+        }
+    }
+}
+
+/// A drive, lent to one job.
+pub struct Lent<'a>(pub RefCell<&'a mut Drive>);
+
+impl Disk for Lent<'_> {
+    type Error = Infallible;
+
+    fn load(&self, group: GroupId) -> Result<Stored, Infallible> {
+        let stored = |group: &Group| Stored {
+            pledge: group.pledge,
+            head: group.head,
+            votes: group.undecided().filter(|vote| vote.slot <= group.pledge.highest).cloned().collect(),
+        };
+        Ok(self.0.borrow().visible.groups.get(&group).map(stored).unwrap_or_default())
+    }
+
+    fn scan(
+        &self,
+        first: GroupId,
+        last: GroupId,
+        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+    ) -> Result<(), Infallible> {
+        let drive = self.0.borrow();
+        let mut groups = drive.visible.groups.range(first..).take_while(|(id, _)| **id <= last);
+        let _ = groups.try_for_each(|(id, group)| visit(*id, group.pledge, group.head));
+        Ok(())
+    }
+
+    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Infallible> {
+        Ok(self.0.borrow_mut().change(Change::Apply(group, entries.to_vec(), head)))
+    }
+
+    fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Infallible> {
+        let entry = |group: &Group| {
+            let back = group.head.applied.0.checked_sub(slot.0)?;
+            group.log.iter().nth_back(back as usize).cloned()
+        };
+        Ok(self.0.borrow().visible.groups.get(&group).and_then(entry))
+    }
+
+    fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>, Infallible> {
+        Ok(self.0.borrow_mut().export(group, from))
+    }
+
+    fn install(&self, group: GroupId, page: &Page) -> Result<(), Infallible> {
+        self.0.borrow_mut().install(group, page);
+        Ok(())
+    }
+}

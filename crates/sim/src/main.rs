@@ -1,0 +1,98 @@
+//! The simulator's command line.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use quorate_protocol::rules::{self, Rule};
+use quorate_sim::model::Check;
+use quorate_sim::random::Plan;
+use quorate_sim::sweep::Sweep;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Tries to break Quorate's protocol.
+#[derive(Parser)]
+struct Args {
+    #[command(subcommand)]
+    command: Command,
+    /// Switch off one safety rule, to see whether the checks notice.
+    #[arg(long, global = true, value_parser = rule)]
+    without: Option<Rule>,
+    #[arg(long, global = true, default_value_t = 4)]
+    threads: usize,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run many seeds, and count the paths that they take.
+    Seeds {
+        count: u64,
+        #[arg(long, default_value_t = 0)]
+        first: u64,
+        /// Stop after this many have failed.
+        #[arg(long, default_value_t = 20)]
+        failures: usize,
+    },
+    /// Run one seed, and print everything that happens.
+    Trace {
+        seed: u64,
+        /// First drop the faults that its failure does not need.
+        #[arg(long)]
+        shrink: bool,
+    },
+    /// Check the models exhaustively.
+    Models {
+        /// Also those that take minutes.
+        #[arg(long)]
+        long: bool,
+    },
+}
+
+fn rule(name: &str) -> Result<Rule, String> {
+    let named = Rule::ALL.iter().find(|rule| format!("{rule:?}") == name);
+    named.copied().ok_or_else(|| format!("the rules are {:?}", Rule::ALL))
+}
+
+fn main() -> ExitCode {
+    let Args { command, without, threads } = Args::parse();
+    rules::switch_off(without);
+    let passed = match command {
+        Command::Seeds { count, first, failures } => {
+            seeds(&Sweep { seeds: first..first + count, threads, without, most_failures: failures })
+        }
+        Command::Trace { seed, shrink } => {
+            trace(if shrink { Plan::draw(seed).shrink() } else { Plan::draw(seed) })
+        }
+        Command::Models { long } => {
+            let checks = Check::SHORT.iter().chain(Check::LONG.iter().filter(|_| long));
+            checks.filter(|check| !model(check, without, threads)).count() == 0
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn seeds(sweep: &Sweep) -> bool {
+    let findings = sweep.run();
+    println!("{:>9} {:>12}  path", "runs", "times");
+    findings.paths.iter().for_each(|(path, (runs, times))| println!("{runs:9} {times:12}  {path}"));
+    findings.failures.iter().for_each(|(seed, failure)| println!("seed {seed}: {failure}"));
+    println!("{} of {} seeds failed", findings.failures.len(), findings.runs);
+    findings.failures.is_empty()
+}
+
+fn trace(plan: Plan) -> bool {
+    let outcome = plan.run(true);
+    println!("{plan:?}\n{}\n{}", outcome.trace.join("\n"), outcome.failure.as_deref().unwrap_or("passed"));
+    outcome.failure.is_none()
+}
+
+fn model(check: &Check, without: Option<Rule>, threads: usize) -> bool {
+    let verdict = check.run(without, threads);
+    println!(
+        "{check:?}: {} states: {}",
+        verdict.states,
+        verdict.counterexample.as_deref().unwrap_or("holds")
+    );
+    verdict.counterexample.is_none()
+}

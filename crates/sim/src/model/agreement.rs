@@ -1,0 +1,151 @@
+//! Each slot gets one value, although a promise covers all slots, a leader skips Prepare for as long
+//! as its disk says that it leads, and a seat forgets its vote in a slot that it has applied.
+//!
+//! Each ballot has a value of its own, and its leader stands outside the five seats. A request and
+//! its answer are one step, since a late answer is the same as a leader that is late to act on it.
+
+use quorate_protocol::rules::Rule;
+use quorate_protocol::{MAJORITY, SEATS};
+use stateright::{Model, Property};
+
+const MOST_SLOTS: usize = 2;
+const MOST_BALLOTS: usize = 3;
+
+pub struct Agreement {
+    pub without: Option<Rule>,
+    pub slots: usize,
+    pub ballots: u8,
+}
+
+/// Ballots count from 1.
+type Ballot = u8;
+type Value = u8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Acceptor {
+    promise: Ballot,
+    applied: usize,
+    votes: [Option<(Ballot, Value)>; MOST_SLOTS],
+    /// For each slot, the ballots at which the learners have heard its vote, as bits.
+    heard: [u8; MOST_SLOTS],
+    /// The ballots whose leaders have counted its promise, as bits.
+    counted: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Leader {
+    leading: bool,
+    /// The slots that some promise said were decided.
+    decided: usize,
+    /// While it prepares, the highest vote reported. Afterwards, what it has proposed.
+    values: [Option<(Ballot, Value)>; MOST_SLOTS],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    /// Sorted, since they are alike.
+    acceptors: [Acceptor; SEATS],
+    leaders: [Leader; MOST_BALLOTS],
+    /// The values chosen in each slot, as bits.
+    chosen: [u8; MOST_SLOTS],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Promise(Ballot, usize),
+    Lead(Ballot),
+    Vote { ballot: Ballot, slot: usize, seat: usize },
+    Apply(usize),
+}
+
+impl Agreement {
+    fn promise(&self, state: &mut State, ballot: Ballot, seat: usize) -> Option<()> {
+        let (leader, acceptor) = (&mut state.leaders[usize::from(ballot) - 1], &mut state.acceptors[seat]);
+        (!leader.leading && acceptor.promise <= ballot).then_some(())?;
+        acceptor.promise = ballot;
+        acceptor.counted |= 1 << ballot;
+        leader.decided = leader.decided.max(acceptor.applied);
+        leader.values = std::array::from_fn(|slot| leader.values[slot].max(acceptor.votes[slot]));
+        Some(())
+    }
+
+    fn lead(&self, state: &mut State, ballot: Ballot) -> Option<()> {
+        let promises =
+            state.acceptors.iter().filter(|acceptor| acceptor.counted & (1 << ballot) != 0).count();
+        let needed = if self.without == Some(Rule::LeadOnlyAfterPrepare) { 1 } else { MAJORITY };
+        state.acceptors.iter_mut().for_each(|acceptor| acceptor.counted &= !(1 << ballot));
+        let leader = &mut state.leaders[usize::from(ballot) - 1];
+        leader.leading = true;
+        for (slot, found) in leader.values.iter_mut().enumerate() {
+            *found = (slot >= leader.decided).then_some((ballot, found.map_or(ballot, |(_, value)| value)));
+        }
+        (promises >= needed).then_some(())
+    }
+
+    fn vote(&self, state: &mut State, ballot: Ballot, slot: usize, seat: usize) -> Option<()> {
+        let (leader, acceptor) = (state.leaders[usize::from(ballot) - 1], &mut state.acceptors[seat]);
+        let (_, value) = leader.values[slot].filter(|_| leader.leading)?;
+        (acceptor.promise <= ballot && slot >= acceptor.applied).then_some(())?;
+        (acceptor.promise, acceptor.votes[slot]) = (ballot, Some((ballot, value)));
+        acceptor.heard[slot] |= u8::from(state.chosen[slot] & (1 << value) == 0) << ballot;
+        if state.acceptors.iter().filter(|acceptor| acceptor.heard[slot] & (1 << ballot) != 0).count()
+            >= MAJORITY
+        {
+            state.chosen[slot] |= 1 << value;
+            state.acceptors.iter_mut().for_each(|acceptor| acceptor.heard[slot] &= !(1 << ballot));
+        }
+        Some(())
+    }
+}
+
+impl Model for Agreement {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        actions.extend((0..SEATS).map(Action::Apply));
+        for ballot in 1..=self.ballots {
+            actions.push(Action::Lead(ballot));
+            for seat in 0..SEATS {
+                actions.push(Action::Promise(ballot, seat));
+                actions.extend((0..self.slots).map(|slot| Action::Vote { ballot, slot, seat }));
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = *state;
+        match action {
+            Action::Promise(ballot, seat) => self.promise(&mut state, ballot, seat)?,
+            Action::Lead(ballot) => self.lead(&mut state, ballot)?,
+            Action::Vote { ballot, slot, seat } => self.vote(&mut state, ballot, slot, seat)?,
+            Action::Apply(seat) => {
+                let acceptor = &mut state.acceptors[seat];
+                state.chosen.get(acceptor.applied).filter(|chosen| **chosen != 0)?;
+                acceptor.votes[acceptor.applied] = None;
+                acceptor.applied += 1;
+            }
+        }
+        state.acceptors.sort_unstable();
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("one value a slot", |_, state: &State| {
+                state.chosen.iter().all(|values| values.count_ones() <= 1)
+            }),
+            Property::sometimes(
+                "the last ballot finishes another's slot",
+                |model: &Agreement, state: &State| {
+                    let last = state.leaders[usize::from(model.ballots) - 1];
+                    last.leading && last.values[0] == Some((model.ballots, 1)) && state.chosen[0] != 0
+                },
+            ),
+        ]
+    }
+}

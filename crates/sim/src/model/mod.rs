@@ -1,0 +1,91 @@
+//! Exhaustive checks of three small models of the protocol. A real host has far too many states.
+
+mod agreement;
+mod lease;
+mod recovery;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use quorate_protocol::rules::Rule;
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+use self::agreement::Agreement;
+use self::lease::Leases;
+use self::recovery::{Mishap, Recovery};
+
+/// One model, with its bounds.
+#[derive(Clone, Debug)]
+pub enum Check {
+    Agreement { slots: usize, ballots: u8 },
+    Leases { is_reader: [bool; 2], faults: u8 },
+    Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
+}
+
+#[derive(Debug)]
+pub struct Verdict {
+    pub states: usize,
+    /// The steps to a state that breaks the model's promise.
+    pub counterexample: Option<String>,
+}
+
+impl Check {
+    /// Each takes seconds.
+    pub const SHORT: &[Check] = {
+        use Mishap::*;
+        &[
+            Check::Agreement { slots: 1, ballots: 3 },
+            Check::Agreement { slots: 2, ballots: 2 },
+            Check::Leases { is_reader: [true, false], faults: 1 },
+            Check::Leases { is_reader: [true, true], faults: 1 },
+            Check::Leases { is_reader: [false, true], faults: 1 },
+            Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
+            Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 2 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 2 },
+        ]
+    };
+
+    /// Each takes minutes.
+    pub const LONG: &[Check] = {
+        use Mishap::*;
+        &[
+            Check::Leases { is_reader: [true, false], faults: 4 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 3 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 3 },
+            Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Reboot, 3), (Wipe, 2)], draws: 2 },
+        ]
+    };
+
+    pub fn run(&self, without: Option<Rule>, threads: usize) -> Verdict {
+        match *self {
+            Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
+            Check::Leases { is_reader, faults } => explore(Leases { without, is_reader, faults }, threads),
+            Check::Recovery { mishaps, draws } => {
+                explore(Recovery { without, mishaps: mishaps.to_vec(), draws }, threads)
+            }
+        }
+    }
+}
+
+fn explore<M>(model: M, threads: usize) -> Verdict
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Debug + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let properties = model.properties();
+    let checker =
+        model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    let (always, sometimes): (Vec<_>, Vec<_>) =
+        properties.iter().partition(|property| property.expectation == Expectation::Always);
+    let path = always.iter().find_map(|property| checker.discovery(property.name));
+    if path.is_none() {
+        // A model that can do nothing would pass too.
+        sometimes.iter().for_each(|property| drop(checker.assert_any_discovery(property.name)));
+    }
+    Verdict {
+        states: checker.unique_state_count(),
+        counterexample: path.map(|path| format!("{:?}", path.into_actions())),
+    }
+}

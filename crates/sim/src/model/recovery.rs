@@ -1,0 +1,394 @@
+//! Recovery keeps majorities intersecting.
+//!
+//! Paxos rests on one fact: a vote at one ballot, and a promise of a higher ballot that does not
+//! report that vote, cannot both be gathered from majorities. Barriers rest on the same. So the model
+//! has just those two deeds, and a disk that holds either refuses the other.
+//!
+//! A request and its answer are one step, and whoever gathers a deed stands outside the seats and
+//! learns tables only from answers. Delay and gossip would only make it discard more. A page of an
+//! inventory brings no table, since it may overtake one. Any node may try to take its seat at any time.
+
+use quorate_protocol::rules::Rule;
+use quorate_protocol::{MAJORITY, SEATS};
+use stateright::{Model, Property};
+
+pub struct Recovery {
+    pub without: Option<Rule>,
+    /// What happens, in this order, at any moments at which no more than two disks are then lost.
+    pub mishaps: Vec<(Mishap, usize)>,
+    /// Incarnations drawn in all, so attempts at recovery that get as far as fencing.
+    pub draws: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Mishap {
+    /// The node keeps its disk, but cannot prove it.
+    Reboot,
+    /// The node's disk is as it was at the start, which an empty one soon is too.
+    Wipe,
+    /// Another node begins to recover the seat, and the old one runs on.
+    Replace,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Holder {
+    counter: u8,
+    nonce: u8,
+    /// Which of its region's nodes.
+    number: u8,
+}
+
+type Table = [Holder; SEATS];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Standing {
+    Good,
+    Recovering,
+    Superseded,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Deed {
+    Vote,
+    Promise,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Node {
+    seat: u8,
+    number: u8,
+    standing: Standing,
+    /// The incarnation under which it acts or recovers.
+    own: Holder,
+    table: Table,
+    /// By deed.
+    holds: [bool; 2],
+    attempt: Option<Attempt>,
+}
+
+/// Sets of nodes, as bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Attempt {
+    counted: u8,
+    unrecorded: u8,
+    uncopied: u8,
+    /// Those that have started again since they were counted.
+    reborn: u8,
+    /// What each counted peer in good standing claimed to be.
+    claims: [Option<Holder>; SEATS],
+}
+
+/// The answers gathered for one deed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Tally {
+    table: Table,
+    seats: [bool; SEATS],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    nodes: Vec<Node>,
+    /// By deed. `None` once it has had a majority.
+    tallies: [Option<Tally>; 2],
+    /// The seats whose newest node has lost its disk and not recovered since.
+    lost: [bool; SEATS],
+    mishaps: u8,
+    draws: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Action {
+    Suffer,
+    Do(Deed, usize),
+    Draw {
+        node: usize,
+        counted: u8,
+        nonce: u8,
+    },
+    Record {
+        node: usize,
+        peer: usize,
+    },
+    /// A claim arrives from a counted peer that is itself recovering.
+    Hear {
+        node: usize,
+        peer: usize,
+    },
+    Copy {
+        node: usize,
+        peer: usize,
+    },
+    Finish(usize),
+}
+
+fn members(set: u8) -> impl Iterator<Item = usize> + Clone {
+    (0..8).filter(move |node| set & (1 << node) != 0)
+}
+
+impl Node {
+    fn new(seat: usize, number: u8, standing: Standing) -> Node {
+        let (own, table, holds) = Default::default();
+        Node { seat: seat as u8, number, standing, own, table, holds, attempt: None }
+    }
+
+    fn seat(&self) -> usize {
+        usize::from(self.seat)
+    }
+}
+
+impl State {
+    /// No mishap strikes the seats from `first` on, so they are alike, and may be put in order.
+    fn sort(&mut self, first: usize) {
+        for one in (first..SEATS).flat_map(|_| first..SEATS - 1) {
+            if self.describe(one) > self.describe(one + 1) {
+                self.swap(one, one + 1);
+            }
+        }
+    }
+
+    fn describe(&self, seat: usize) -> impl Ord {
+        let attempts = self.nodes.iter().filter_map(|node| node.attempt);
+        let sets = attempts.flat_map(|attempt| [attempt.counted, attempt.unrecorded, attempt.uncopied]);
+        let memberships = sets.fold(0u32, |bits, set| bits << 1 | u32::from(set >> seat & 1));
+        (self.nodes[seat].holds, memberships, self.nodes[seat].table)
+    }
+
+    fn swap(&mut self, one: usize, other: usize) {
+        self.nodes.swap(one, other);
+        (self.nodes[one].seat, self.nodes[other].seat) = (one as u8, other as u8);
+        self.tallies.iter_mut().flatten().for_each(|tally| tally.seats.swap(one, other));
+        for attempt in self.nodes.iter_mut().filter_map(|node| node.attempt.as_mut()) {
+            attempt.claims.swap(one, other);
+            for set in [&mut attempt.counted, &mut attempt.unrecorded, &mut attempt.uncopied] {
+                let differ = (*set >> one ^ *set >> other) & 1;
+                *set ^= differ << one | differ << other;
+            }
+        }
+    }
+}
+
+impl Recovery {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn merge(&self, node: &mut Node, table: Table) {
+        node.table = std::array::from_fn(|seat| node.table[seat].max(table[seat]));
+        let superseded = node.table[node.seat()] > node.own;
+        if superseded && node.standing == Standing::Good && self.keeps(Rule::StopWhenSuperseded) {
+            *node = Node::new(node.seat(), node.number, Standing::Superseded);
+        }
+        let zombie = |(claim, newest): (&Option<Holder>, Holder)| claim.is_some_and(|claim| claim < newest);
+        let counts_a_zombie =
+            node.attempt.is_some_and(|attempt| attempt.claims.iter().zip(node.table).any(zombie));
+        if superseded || (counts_a_zombie && self.keeps(Rule::IgnoreSuperseded)) {
+            node.attempt = None;
+        }
+    }
+
+    fn hear(&self, state: &mut State, node: usize, peer: usize) {
+        let (peer, node) = (state.nodes[peer], &mut state.nodes[node]);
+        match (peer.standing, &mut node.attempt) {
+            (Standing::Superseded, attempt) => *attempt = None,
+            (Standing::Good, Some(attempt)) => attempt.claims[peer.seat()] = Some(peer.own),
+            _ => {}
+        }
+        self.merge(node, peer.table);
+    }
+
+    fn may_count(&self, state: &State, node: usize, counted: u8) -> bool {
+        let peers = members(counted).map(|peer| &state.nodes[peer]);
+        let seats = peers.clone().fold(1 << state.nodes[node].seat, |seats, peer| seats | (1u8 << peer.seat));
+        let count = peers.clone().count();
+        let good = peers.clone().all(|peer| peer.standing == Standing::Good);
+        let enough = match count {
+            MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
+            _ => {
+                count == SEATS - 1 && peers.filter(|peer| peer.standing == Standing::Good).count() < MAJORITY
+            }
+        };
+        enough && seats.count_ones() as usize == count + 1
+    }
+
+    fn draw(&self, state: &mut State, node: usize, counted: u8, nonce: u8) -> Option<()> {
+        let attempt = Attempt { counted, unrecorded: counted, uncopied: counted, ..Attempt::default() };
+        members(counted).for_each(|peer| self.hear(state, node, peer));
+        let (seat, number) = (state.nodes[node].seat(), state.nodes[node].number);
+        let own = Holder { counter: state.nodes[node].table[seat].counter + 1, nonce, number };
+        let own =
+            if self.keeps(Rule::IncarnationNonce) { own } else { Holder { nonce: 0, number: 0, ..own } };
+        let drawer = &mut state.nodes[node];
+        (drawer.own, drawer.table[seat], drawer.attempt) = (own, own, Some(attempt));
+        members(counted).for_each(|peer| self.hear(state, node, peer));
+        state.draws += 1;
+        state.nodes[node].attempt.map(drop)
+    }
+
+    fn suffer(&self, state: &mut State) -> Option<()> {
+        let &(mishap, seat) = self.mishaps.get(usize::from(state.mishaps))?;
+        state.mishaps += 1;
+        let index = state.nodes.iter().rposition(|node| node.seat() == seat)?;
+        let old = state.nodes[index];
+        match mishap {
+            Mishap::Reboot if old.standing == Standing::Superseded => return None,
+            Mishap::Reboot => {
+                state.nodes[index] = Node { standing: Standing::Recovering, attempt: None, ..old }
+            }
+            Mishap::Wipe => state.nodes[index] = Node::new(seat, old.number, Standing::Recovering),
+            Mishap::Replace => state.nodes.push(Node::new(seat, old.number + 1, Standing::Recovering)),
+        }
+        if !matches!(mishap, Mishap::Replace) && self.keeps(Rule::PeerKeepsItsLife) {
+            let attempts = state.nodes.iter_mut().filter_map(|node| node.attempt.as_mut());
+            attempts.for_each(|attempt| attempt.reborn |= attempt.counted & (1 << index));
+        }
+        state.lost[seat] |= !matches!(mishap, Mishap::Reboot);
+        (state.lost.iter().filter(|lost| **lost).count() <= SEATS - MAJORITY).then_some(())
+    }
+
+    fn act(&self, state: &mut State, deed: Deed, node: usize) -> Option<()> {
+        let node = &mut state.nodes[node];
+        let tally = state.tallies[deed as usize].as_mut()?;
+        node.holds[deed as usize] = true;
+        for seat in (0..SEATS).filter(|seat| self.keeps(Rule::TableFirst) || *seat == node.seat()) {
+            if node.table[seat] > tally.table[seat] {
+                tally.table[seat] = node.table[seat];
+                tally.seats[seat] &= !self.keeps(Rule::ForgetSuperseded);
+            }
+        }
+        tally.seats[node.seat()] |=
+            node.own == tally.table[node.seat()] || !self.keeps(Rule::IgnoreSuperseded);
+        if tally.seats.iter().filter(|counted| **counted).count() >= MAJORITY {
+            state.tallies[deed as usize] = None;
+        }
+        Some(())
+    }
+
+    fn copy(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
+        let (source, node) = (state.nodes[peer], &mut state.nodes[node]);
+        node.attempt.as_mut()?.uncopied &= !(1 << peer);
+        for (deed, rule) in [(Deed::Vote, Rule::CopyVotes), (Deed::Promise, Rule::CopyPromises)] {
+            node.holds[deed as usize] |= source.holds[deed as usize] && self.keeps(rule);
+        }
+        (source.standing != Standing::Superseded).then_some(())
+    }
+
+    /// A disk only gains within one life, so the earliest copy is the worst, and the only one to try.
+    fn copy_at_once(&self, state: &mut State, node: usize) -> Option<()> {
+        let recorded = state.nodes[node].attempt.filter(|attempt| attempt.unrecorded == 0);
+        let Some(attempt) = recorded.filter(|_| self.keeps(Rule::PeerKeepsItsLife)) else { return Some(()) };
+        (attempt.reborn == 0).then_some(())?;
+        members(attempt.uncopied).try_for_each(|peer| self.copy(state, node, peer))
+    }
+
+    fn finish(&self, state: &mut State, index: usize) -> Option<()> {
+        let node = state.nodes[index];
+        let is_named = |peer: &Node| {
+            node.table[peer.seat()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
+        };
+        let named = members(node.attempt?.counted).all(|peer| is_named(&state.nodes[peer]));
+        state.nodes[index] = Node { standing: Standing::Good, attempt: None, ..node };
+        let mut rivals = state.nodes.iter().filter(|rival| rival.seat == node.seat);
+        state.lost[node.seat()] &= rivals.any(|rival| rival.number > node.number || rival.own > node.own);
+        (named || !self.keeps(Rule::IgnoreSuperseded)).then_some(())
+    }
+
+    fn steps_of_attempt(&self, state: &State, node: usize, attempt: Attempt, actions: &mut Vec<Action>) {
+        let alive = |peers: u8| members(peers & !attempt.reborn);
+        actions.extend(alive(attempt.unrecorded).map(|peer| Action::Record { node, peer }));
+        if attempt.unrecorded == 0 || !self.keeps(Rule::RecordBeforeCopy) {
+            actions.extend(alive(attempt.uncopied).map(|peer| Action::Copy { node, peer }));
+        }
+        if attempt.unrecorded | attempt.uncopied == 0 {
+            let unnamed = |peer: &usize| {
+                let peer = &state.nodes[*peer];
+                state.nodes[node].table[peer.seat()].number != peer.number
+            };
+            actions.extend(alive(attempt.counted).filter(unnamed).map(|peer| Action::Hear { node, peer }));
+            actions.push(Action::Finish(node));
+        }
+    }
+
+    /// Nonces matter only between nodes of one seat, which may draw them in either order.
+    fn nonces(&self, state: &State, seat: usize) -> Vec<u8> {
+        let has_rivals = self.mishaps.iter().filter(|(_, struck)| *struck == seat).count() > 1;
+        let middle = self.draws;
+        if has_rivals { vec![middle + state.draws + 1, middle - state.draws] } else { vec![middle] }
+    }
+}
+
+impl Model for Recovery {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let nodes = (0..SEATS).map(|seat| Node::new(seat, 0, Standing::Good)).collect();
+        vec![State {
+            nodes,
+            tallies: [Some(Tally::default()); 2],
+            lost: [false; SEATS],
+            mishaps: 0,
+            draws: 0,
+        }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.push(Action::Suffer);
+        for (index, node) in state.nodes.iter().enumerate() {
+            match (node.standing, node.attempt) {
+                (Standing::Good, _) => {
+                    let free = |deed: &Deed| !node.holds[1 - *deed as usize];
+                    actions.extend(
+                        [Deed::Vote, Deed::Promise]
+                            .into_iter()
+                            .filter(free)
+                            .map(|deed| Action::Do(deed, index)),
+                    );
+                }
+                (Standing::Recovering, Some(attempt)) => {
+                    self.steps_of_attempt(state, index, attempt, actions)
+                }
+                (Standing::Recovering, None) if state.draws < self.draws => {
+                    let sets = (0..=u8::MAX >> (8 - state.nodes.len()))
+                        .filter(|set| self.may_count(state, index, *set));
+                    for counted in sets {
+                        let draw = |nonce| Action::Draw { node: index, counted, nonce };
+                        actions.extend(self.nonces(state, node.seat()).into_iter().map(draw));
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let mut state = state.clone();
+        match action {
+            Action::Suffer => self.suffer(&mut state)?,
+            Action::Do(deed, node) => self.act(&mut state, deed, node)?,
+            Action::Draw { node, counted, nonce } => self.draw(&mut state, node, counted, nonce)?,
+            Action::Record { node, peer } => {
+                state.nodes[node].attempt.as_mut()?.unrecorded &= !(1 << peer);
+                let table = state.nodes[node].table;
+                self.merge(&mut state.nodes[peer], table);
+                self.hear(&mut state, node, peer);
+                self.copy_at_once(&mut state, node)?;
+            }
+            Action::Hear { node, peer } => self.hear(&mut state, node, peer),
+            Action::Copy { node, peer } => self.copy(&mut state, node, peer)?,
+            Action::Finish(node) => self.finish(&mut state, node)?,
+        }
+        state.sort(self.mishaps.iter().map(|(_, seat)| seat + 1).max().unwrap_or(0));
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("majorities intersect", |_, state: &State| state.tallies != [None, None]),
+            Property::sometimes("a seat recovers and counts", |_, state: &State| {
+                let counts =
+                    |node: &Node| node.standing == Standing::Good && node.own.counter > 0 && node.holds[0];
+                state.tallies[0].is_none() && state.nodes.iter().any(counts)
+            }),
+        ]
+    }
+}

@@ -1,0 +1,107 @@
+//! Knows what is true, and panics when a node contradicts it.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_protocol::{Ballot, Entry, GroupId, Head, Seats, Slot, Vote};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::names::{Node, group_number};
+use crate::rows::{Keys, Rows, Write};
+
+/// A group's log, as the first replica to apply each slot had it.
+#[derive(Default)]
+pub struct Log {
+    /// Each entry, and the readers after it.
+    pub entries: Vec<(Entry, Seats)>,
+    pub rows: Rows,
+}
+
+impl Log {
+    pub fn end(&self) -> Slot {
+        Slot(self.entries.len() as u64)
+    }
+
+    pub fn readers_after(&self, slot: Slot) -> Seats {
+        slot.0.checked_sub(1).map_or(Seats::NONE, |index| self.entries[index as usize].1)
+    }
+}
+
+#[derive(Default)]
+pub struct Oracle {
+    pub logs: BTreeMap<GroupId, Log>,
+    proposals: FxHashMap<(GroupId, Slot, Ballot), Entry>,
+    applied_copies: FxHashSet<u64>,
+    refused_copies: FxHashSet<u64>,
+}
+
+impl Oracle {
+    /// The last slot that any replica has applied. A client may have seen it there.
+    pub fn end(&self, group: GroupId) -> Slot {
+        self.logs.get(&group).map_or(Slot(0), Log::end)
+    }
+
+    pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote) {
+        let Vote { slot, ballot, entry } = vote;
+        let first = self.proposals.entry((group, *slot, *ballot)).or_insert_with(|| entry.clone());
+        assert!(
+            first == entry,
+            "one entry a ballot: {node} voted for a second one in {slot:?} at {ballot:?}"
+        );
+    }
+
+    pub fn applied(&mut self, node: Node, group: GroupId, entries: &[Entry], head: Head) {
+        let log = self.logs.entry(group).or_default();
+        for (index, entry) in (head.applied.0 as usize - entries.len()..).zip(entries) {
+            let slot = Slot(index as u64 + 1);
+            if let Some((first, _)) = log.entries.get(index) {
+                let group = group_number(group);
+                assert!(
+                    first == entry,
+                    "agreement: {node} applied another entry in {slot:?} of group {group}"
+                );
+                continue;
+            }
+            log.entries.push((entry.clone(), entry.readers.unwrap_or(log.readers_after(log.end()))));
+            for txn in entry.txns.iter() {
+                let (write, copy) = Write::of(txn);
+                assert!(
+                    !self.refused_copies.contains(&copy),
+                    "refusal: {write} was refused, and then applied"
+                );
+                self.applied_copies.insert(copy);
+                log.rows.apply(slot, txn);
+            }
+        }
+        assert!(head.readers == log.readers_after(head.applied), "agreement: {node} has the wrong readers");
+    }
+
+    /// Every state that a snapshot read can see is that of a prefix of the log.
+    pub fn shows(&mut self, node: Node, group: GroupId, rows: &Rows, head: Head) {
+        let log = self.logs.entry(group).or_default();
+        let is_prefix = head.applied <= log.end()
+            && rows.0 == log.rows.as_of(head.applied)
+            && head.readers == log.readers_after(head.applied);
+        assert!(is_prefix, "snapshot: {node} shows a state that is not that of {:?}", head.applied);
+    }
+
+    /// A read that began when the log ended at `floor` is answered from the state at `applied`.
+    pub fn read(&self, node: Node, group: GroupId, keys: Keys, floor: Slot, applied: Slot) {
+        let Some(log) = self.logs.get(&group) else { return };
+        let mut missed = log.rows.as_of(floor).iter().rev().take_while(|(slot, _)| *slot > applied);
+        if let Some((slot, write)) = missed.find(|(_, write)| write.keys.overlaps(keys)) {
+            panic!("stale read: {node} missed {write}, in {slot:?} of group {}", group_number(group));
+        }
+    }
+
+    pub fn acknowledged(&self, node: Node, group: GroupId, write: Write, outcome: &Bytes) {
+        let logged = self.logs.get(&group).and_then(|log| log.rows.outcome(write));
+        assert!(logged.as_ref() == Some(outcome), "outcome: {node} gave {write} one that is not the log's");
+    }
+
+    /// A node has said that this copy of a transaction will never be applied.
+    pub fn refused(&mut self, write: Write, copy: u64) {
+        assert!(!self.applied_copies.contains(&copy), "refusal: {write} was applied, and then refused");
+        self.refused_copies.insert(copy);
+    }
+}

@@ -1,0 +1,36 @@
+//! Distributions that the parts of a random run share.
+
+use fastrand::Rng;
+use quorate_protocol::{Seat, Seats};
+
+use crate::world::Micros;
+
+pub trait Draw {
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> T;
+    fn percent(&mut self, chance: u32) -> bool;
+    /// Each order of magnitude is about as likely as any other.
+    fn span(&mut self, least: Micros, most: Micros) -> Micros;
+    /// From one to four regions.
+    fn regions(&mut self) -> Seats;
+}
+
+impl Draw for Rng {
+    fn one_of<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.usize(..choices.len())]
+    }
+
+    fn percent(&mut self, chance: u32) -> bool {
+        self.u32(..100) < chance
+    }
+
+    fn span(&mut self, least: Micros, most: Micros) -> Micros {
+        let top = most >> self.u32(..(most / least).ilog2().max(1));
+        self.u64(top / 2..=top)
+    }
+
+    fn regions(&mut self) -> Seats {
+        let mut seats = Seat::ALL;
+        self.shuffle(&mut seats);
+        seats[..self.usize(1..seats.len())].iter().copied().collect()
+    }
+}

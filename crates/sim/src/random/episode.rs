@@ -1,0 +1,137 @@
+//! An episode is a few faults that belong together, and usually their repair.
+
+use fastrand::Rng;
+use quorate_protocol::{Seat, Shard};
+
+use super::draw::Draw;
+use crate::names::{Node, Nodes};
+use crate::world::{Cue, Fault, MILLIS, Micros, SECOND, World};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    Isolate,
+    Split,
+    Cut,
+    Mute,
+    Deafen,
+    Clog,
+    /// A cut, at whose end all that it held up is lost.
+    Gap,
+    Reset,
+    Slow,
+    Pause,
+    Drift,
+    Stall,
+    Congest,
+    SlowDisk,
+    Trim,
+    Restart,
+    Stop,
+    Reboot,
+    OldDisk,
+    Wipe,
+    Replace,
+    Move,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 22] = {
+        use Kind::*;
+        [
+            Isolate, Split, Cut, Mute, Deafen, Clog, Congest, Gap, Reset, Slow, Pause, Drift, Stall,
+            SlowDisk, Trim, Restart, Stop, Reboot, OldDisk, Wipe, Replace, Move,
+        ]
+    };
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Episode {
+    pub kind: Kind,
+    pub after: Micros,
+    /// It begins at the first such cue after that time, and usually strikes the node that gave it.
+    pub cue: Option<Cue>,
+    pub seed: u64,
+}
+
+impl Episode {
+    /// Each fault with its delay.
+    pub fn faults(self, world: &World, cued: Option<Node>) -> Vec<(Micros, Fault)> {
+        use Fault::*;
+        let random = &mut Rng::with_seed(self.seed);
+        let shard = Shard(random.u16(..world.setup.settings.shards));
+        let drawn = world.node_for(shard, random.one_of(&Seat::ALL));
+        let node = cued.filter(|_| random.percent(70)).unwrap_or(drawn);
+        let (one, some, all) = (Nodes::from(node), Nodes::of_regions(random.regions()), Nodes::ALL);
+        let victims = random.one_of(&[one, one, one, one | drawn.into(), one | some, all]);
+        let running = victims & (world.awake() | world.mapped());
+        let start = if random.bool() { 0 } else { random.span(50, 50 * MILLIS) };
+        let end = start + random.span(8 * MILLIS, 4 * SECOND);
+        let between = |first, last| vec![(start, first), (end, last)];
+        match self.kind {
+            Kind::Isolate => between(Isolate(one), Join(one, all)),
+            Kind::Split => between(Isolate(some), Join(some, !some)),
+            Kind::Cut => between(Cut(one, some), Join(one, some)),
+            Kind::Mute => between(Mute(one, some), Join(one, some)),
+            Kind::Deafen => between(Mute(some, one), Join(one, some)),
+            Kind::Clog => between(Clog(all, victims), Join(victims, all)),
+            Kind::Congest => between(Congest(victims), DiskDelay(victims, 0)),
+            Kind::Gap => vec![(start, Cut(one, some)), (end, Reset(one, some)), (end, Join(one, some))],
+            Kind::Reset => {
+                (0..random.u64(1..5)).map(|flap| (start + flap * end / 4, Reset(one, some))).collect()
+            }
+            Kind::Slow => {
+                between(Slow(one, random.one_of(&[some, all]), random.span(20, 700)), Join(one, all))
+            }
+            Kind::Pause => between(Pause(running), Resume(running)),
+            Kind::Drift => vec![(start, Hurry(one, false)), (start, Hurry(!one, true))],
+            Kind::Stall => between(Stall(victims), DiskDelay(victims, 0)),
+            Kind::SlowDisk => between(DiskDelay(victims, random.span(10, 600)), DiskDelay(victims, 0)),
+            Kind::Trim => {
+                vec![(start, Trim(all, random.usize(..3))), (end, Trim(all, 0)), (end, Expire(victims))]
+            }
+            Kind::Restart => between(Crash(running), Start(running)),
+            Kind::Stop => vec![(start, Resign(one)), (end, Crash(one)), (end + end / 4, Start(one))],
+            Kind::Reboot => {
+                let mut faults = between(PowerOff(running), Start(running));
+                faults.extend(
+                    running.iter().filter(|_| random.percent(20)).map(|node| (end + end / 8, Vouch(node))),
+                );
+                faults
+            }
+            Kind::OldDisk => {
+                let lost = if random.bool() { PowerOff(one) } else { Crash(one) };
+                vec![(0, Backup(one)), (end, lost), (end, Restore(node)), (end + start, Start(one))]
+            }
+            Kind::Wipe => between(Wipe(node), Start(one)),
+            Kind::Replace => replace(random, node, start, end),
+            Kind::Move => {
+                let to = neighbour(random, node);
+                vec![(0, Start(to.into())), (0, Move(shard.0, to))]
+            }
+        }
+    }
+}
+
+/// The old node is dead, or only seems so: cut off with a friend, paused, or not even that.
+fn replace(random: &mut Rng, old: Node, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
+    use Fault::*;
+    let new = neighbour(random, old);
+    let zombie = Nodes::from(old);
+    let island = zombie | Node::new(random.one_of(&Seat::ALL), 0).into();
+    let (fall, rise) = random.one_of(&[
+        (Crash(zombie), Start(zombie)),
+        (Pause(zombie), Resume(zombie)),
+        (Isolate(zombie), Join(zombie, Nodes::ALL)),
+        (Isolate(island), Join(island, Nodes::ALL)),
+        (Resume(zombie), Resume(zombie)),
+    ]);
+    vec![(start, fall), (start, Start(new.into())), (start, Replace(old, new)), (end + SECOND, rise)]
+}
+
+/// Another machine of the same region.
+fn neighbour(random: &mut Rng, node: Node) -> Node {
+    Node::new(
+        node.seat(),
+        (usize::from(node.id().number) + random.usize(1..Node::PER_REGION)) % Node::PER_REGION,
+    )
+}

@@ -1,0 +1,164 @@
+//! The end of a run: the faults are repaired, and the system has to show that it is alive.
+
+use std::mem;
+
+use fastrand::Rng;
+use quorate_protocol::{Answer, Freshness, GroupId, MAJORITY, SEATS, Seat, Seats};
+
+use super::Plan;
+use crate::names::{self, Node, Nodes, group_number};
+use crate::rows::{Keys, Write};
+use crate::world::{Ask, Fault, MILLIS, Micros, Request, SECOND, World};
+
+/// Generous, because this tells "never" from "late". Speed is for benchmarks.
+const LIMIT: Micros = 30 * SECOND;
+const LOOK_EVERY: Micros = 50 * MILLIS;
+/// With no requests, disks and bulk lanes must fall silent for this long.
+const SILENCE: Micros = 1500 * MILLIS;
+
+struct Healing<'a> {
+    world: &'a mut World,
+    groups: Vec<GroupId>,
+    last_value: u32,
+}
+
+pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
+    let mut random = Rng::with_seed(plan.setup.seed.rotate_left(1));
+    let mut healing = Healing { world, groups: (0..plan.groups).map(names::group).collect(), last_value };
+    if plan.heal_majority_first {
+        let mut seats = Seat::ALL;
+        random.shuffle(&mut seats);
+        healing.majority(seats[..MAJORITY].iter().copied().collect());
+    }
+    healing.everything();
+}
+
+impl Healing<'_> {
+    /// The other two regions stay as broken as they are.
+    fn majority(&mut self, seats: Seats) {
+        self.repair(Nodes::of_regions(seats));
+        // Three regions owe progress only while they have all their seats.
+        let lacking = |world: &World| unsettled(world, seats).is_some();
+        if self.serve(seats, lacking) {
+            self.world.count("run: progress with three regions");
+        }
+    }
+
+    fn everything(&mut self) {
+        self.repair(Nodes::ALL);
+        self.wait("recovery", |world| unsettled(world, Seats::ALL));
+        self.wait("summary", gap);
+        let groups = self.groups.clone();
+        if self.world.setup.settings.catch_up_window > 0 {
+            self.wait("catch-up", |world| behind(world, &groups));
+        }
+        self.serve(Seats::ALL, |_| false);
+        self.wait("rest", |world| behind(world, &groups).or_else(|| busy(world)));
+    }
+
+    fn repair(&mut self, nodes: Nodes) {
+        let stopping = self.world.resigned() & nodes;
+        let needed = (self.world.mapped() | self.world.tenants()) & nodes;
+        use Fault::{Crash, DiskDelay, Join, Resume, Start};
+        for fault in [Join(nodes, nodes), Resume(nodes), DiskDelay(nodes, 0), Crash(stopping), Start(needed)]
+        {
+            self.world.inject(fault);
+        }
+    }
+
+    fn pass_time(&mut self) {
+        let until = self.world.now() + LOOK_EVERY;
+        while self.world.step(until) {}
+        self.world.cues.clear();
+    }
+
+    fn wait(&mut self, what: &str, obstacle: impl Fn(&World) -> Option<String>) {
+        let limit = self.world.now() + LIMIT;
+        while let Some(obstacle) = obstacle(self.world) {
+            assert!(self.world.now() < limit, "no {what}: {obstacle}");
+            self.pass_time();
+        }
+    }
+
+    /// Each of these regions commits to every group, and then reads it. Says whether all did.
+    fn serve(&mut self, seats: Seats, excused: impl Fn(&World) -> bool) -> bool {
+        let limit = self.world.now() + LIMIT;
+        let mut open = Vec::new();
+        for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
+        {
+            self.last_value += 1;
+            let ask = Ask::Commit(Write { keys: Keys(1), value: self.last_value }, 0);
+            open.push(Request { node: self.world.node_for(self.world.shard_of(group), seat), group, ask });
+        }
+        open.iter().for_each(|request| self.world.request(*request));
+        while let Some(Request { node, group, ask }) = open.first() {
+            if excused(self.world) {
+                return false;
+            }
+            assert!(
+                self.world.now() < limit,
+                "no progress: {ask:?} at {node}, in group {}",
+                group_number(*group)
+            );
+            self.pass_time();
+            for reply in mem::take(&mut self.world.replies) {
+                let Some(index) = open.iter().position(|request| *request == reply.request) else { continue };
+                match reply.answer {
+                    Some(Answer::Readable) => drop(open.swap_remove(index)),
+                    answer => {
+                        if let Some(Answer::Decided(_)) = answer {
+                            open[index].ask = Ask::Read(Keys(u8::MAX >> 1), Freshness::Current);
+                        }
+                        self.world.request(open[index]);
+                    }
+                }
+            }
+        }
+        true
+    }
+}
+
+fn unsettled(world: &World, seats: Seats) -> Option<String> {
+    let mut all = world.shards().flat_map(|shard| seats.iter().map(move |seat| (shard, seat)));
+    let (shard, seat) = all.find(|(shard, seat)| !world.is_settled(*shard, *seat))?;
+    let node = world.node_for(shard, seat);
+    let seats = world.report(node).map(|report| report.seats).unwrap_or_default();
+    let report = seats.into_iter().find(|report| report.shard == shard);
+    Some(format!(
+        "{node} does not have {shard:?}: {:?}",
+        report.map(|report| (report.standing, report.waiting_for))
+    ))
+}
+
+fn gap(world: &World) -> Option<String> {
+    world.mapped().iter().find_map(|node| {
+        let mut seats = world.report(node)?.seats.into_iter();
+        let seat = seats.find(|seat| {
+            world.node_for(seat.shard, node.seat()) == node && seat.gapless.count() < SEATS - 1
+        })?;
+        Some(format!("{node} has a gap in {:?}", seat.shard))
+    })
+}
+
+fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
+    let holders = |group: GroupId| Seat::ALL.map(|seat| (group, world.node_for(world.shard_of(group), seat)));
+    let is_behind =
+        |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
+    let (group, node) = groups.iter().copied().flat_map(holders).find(is_behind)?;
+    Some(format!("{node} is behind in group {}", group_number(group)))
+}
+
+fn busy(world: &World) -> Option<String> {
+    if world.now() < world.last_busy + SILENCE {
+        return Some("a disk or a bulk lane has work".into());
+    }
+    world.mapped().iter().find_map(|node| {
+        let report = world.report(node)?;
+        let states = [
+            ("stale groups", report.seats.iter().any(|seat| seat.stale_groups > 0)),
+            ("busy groups", report.busy_groups > 0),
+            ("too many groups in memory", report.groups_in_memory > world.setup.settings.cached_groups),
+        ];
+        states.iter().find(|(_, holds)| *holds).map(|(state, _)| format!("{node} has {state}"))
+    })
+}

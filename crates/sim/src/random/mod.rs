@@ -1,0 +1,114 @@
+//! One random run: users and faults, then healing, all drawn from a seed.
+
+mod draw;
+mod episode;
+mod heal;
+mod plan;
+mod users;
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::panic::{self, AssertUnwindSafe};
+
+use quorate_protocol::Shard;
+
+use self::episode::Episode;
+pub use self::plan::Plan;
+use self::users::Users;
+use crate::names::Node;
+use crate::world::{Cue, Fault, Micros, World};
+
+/// How a run ended.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Outcome {
+    /// The promise that was broken, or the protocol's own assertion that failed.
+    pub failure: Option<String>,
+    /// How often each path was taken.
+    pub counts: BTreeMap<String, u64>,
+    pub trace: Vec<String>,
+}
+
+impl Plan {
+    pub fn run(&self, trace: bool) -> Outcome {
+        let mut world = World::new(self.setup.clone(), trace);
+        let result = panic::catch_unwind(AssertUnwindSafe(|| {
+            let mut users = Users::new(self);
+            Storm { world: &mut world, waiting: self.episodes.clone(), due: BTreeMap::new() }
+                .blow(self, &mut users);
+            heal::heal(&mut world, self, users.last_value);
+            world.counts()
+        }));
+        let trace = world.trace.unwrap_or_default();
+        match result {
+            Ok(counts) => Outcome { failure: None, counts, trace },
+            Err(panic) => {
+                Outcome { failure: Some(crate::panic_message(&*panic)), counts: BTreeMap::new(), trace }
+            }
+        }
+    }
+
+    /// Drops episodes, and then time, for as long as the same promise is broken.
+    pub fn shrink(mut self) -> Plan {
+        let promise = |plan: &Plan| Some(plan.run(false).failure?.split(':').next()?.to_owned());
+        let Some(broken) = promise(&self) else { return self };
+        loop {
+            let without = |index| {
+                let mut plan = self.clone();
+                plan.episodes.remove(index);
+                plan
+            };
+            let shorter = (1..8).map(|eighths| Plan { length: self.length * eighths / 8, ..self.clone() });
+            let mut smaller =
+                (0..self.episodes.len()).map(without).chain(shorter.filter(|_| self.length > 0));
+            match smaller.find(|plan| promise(plan).as_ref() == Some(&broken)) {
+                Some(plan) => self = plan,
+                None => return self,
+            }
+        }
+    }
+}
+
+/// The part of a run in which things go wrong.
+struct Storm<'a> {
+    world: &'a mut World,
+    waiting: Vec<Episode>,
+    /// The faults of episodes that have begun.
+    due: BTreeMap<Micros, Vec<Fault>>,
+}
+
+impl Storm<'_> {
+    fn blow(&mut self, plan: &Plan, users: &mut Users) {
+        while self.world.now() < plan.length {
+            let timed =
+                self.waiting.iter().filter(|episode| episode.cue.is_none()).map(|episode| episode.after);
+            let faults = self.due.keys().next().copied();
+            let limit = timed.chain(faults).fold(users.next_due().min(plan.length), Micros::min);
+            while self.world.cues.is_empty() && self.world.replies.is_empty() && self.world.step(limit) {}
+            self.begin(None);
+            for (cue, node, group) in mem::take(&mut self.world.cues) {
+                self.begin(Some((cue, node)));
+                users.cued(self.world, cue, group);
+            }
+            while let Some(faults) = self.due.first_entry().filter(|faults| *faults.key() <= self.world.now())
+            {
+                for fault in faults.remove() {
+                    let is_barred = matches!(fault, Fault::Move(shard, to) if !self.world.may_move(Shard(shard), to.seat()));
+                    if !is_barred && self.world.inject(fault) {
+                        users.saw(self.world, fault);
+                    }
+                }
+            }
+            users.act(self.world);
+        }
+    }
+
+    fn begin(&mut self, cue: Option<(Cue, Node)>) {
+        let now = self.world.now();
+        let ready = |episode: &mut Episode| episode.after <= now && episode.cue == cue.map(|(cue, _)| cue);
+        for episode in self.waiting.extract_if(.., ready) {
+            for (delay, fault) in episode.faults(self.world, cue.map(|(_, node)| node)) {
+                self.due.entry(now + delay).or_default().push(fault);
+            }
+        }
+    }
+}

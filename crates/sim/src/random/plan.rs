@@ -1,0 +1,88 @@
+//! Everything that a seed decides before the run begins.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use quorate_protocol::{ReaderPolicy, SEATS, Settings};
+
+use super::draw::Draw;
+use super::episode::{Episode, Kind};
+use crate::world::{Cue, MILLIS, Micros, Pace, SECOND, Setup};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub setup: Setup,
+    pub groups: u8,
+    /// How long users and faults go on, before everything heals.
+    pub length: Micros,
+    pub episodes: Vec<Episode>,
+    /// Whether three regions must first make progress by themselves.
+    pub heal_majority_first: bool,
+}
+
+impl Plan {
+    pub fn draw(seed: u64) -> Plan {
+        let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
+        let settings = settings(random);
+        let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
+        let setup = Setup {
+            settings,
+            nodes,
+            pace: pace(random),
+            rows_per_page: random.one_of(&[2, 8, 1000]),
+            link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
+            seed: random.u64(..),
+        };
+        let length = random.u64(SECOND..6 * SECOND);
+        let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
+        Plan { setup, groups, length, episodes: episodes(random, length), heal_majority_first }
+    }
+}
+
+fn settings(random: &mut Rng) -> Settings {
+    use ReaderPolicy::{Adaptive, All, None};
+    let usual = Settings::default();
+    let (lease, ping_every) =
+        random.one_of(&[(500, 50), (500, 100), (500, 100), (300, 100), (100, 50), (1000, 150)]);
+    Settings {
+        shards: random.one_of(&[1, 1, 1, 2, 3]),
+        readers: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
+        lease: Duration::from_millis(lease),
+        ping_every: Duration::from_millis(ping_every),
+        suspect_after: usual.suspect_after,
+        patience: random.one_of(&[usual.patience, usual.patience, Duration::from_millis(1500)]),
+        cached_groups: random.one_of(&[0, 1, usual.cached_groups, usual.cached_groups]),
+        pipeline: random.one_of(&[1, 2, 4, usual.pipeline]),
+        batch: random.one_of(&[1, 2, usual.batch]),
+        queue: random.one_of(&[2, 8, usual.queue, usual.queue]),
+        large_entry: random.one_of(&[0, 150, usual.large_entry, usual.large_entry]),
+        page: random.one_of(&[1, 32, usual.page]),
+        catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
+        catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
+    }
+}
+
+fn pace(random: &mut Rng) -> Pace {
+    let mut one_way = Pace::steady().one_way;
+    if random.percent(60) {
+        let most = random.one_of(&[4 * MILLIS, 30 * MILLIS, 80 * MILLIS]);
+        one_way = [(); SEATS].map(|()| [(); SEATS].map(|()| random.span(most / 16, most)));
+    }
+    let (sync, job) = (random.span(200, 20 * MILLIS), random.span(20, 5 * MILLIS));
+    Pace { one_way, sync, job, outliers: Some(random.one_of(&[0, 2, 10, 40])) }
+}
+
+/// A run has only some kinds of fault, so that those meet each other often, and in a few bursts.
+fn episodes(random: &mut Rng, length: Micros) -> Vec<Episode> {
+    let kinds: Vec<Kind> = (0..random.usize(1..8)).map(|_| random.one_of(&Kind::ALL)).collect();
+    let cues: Vec<Cue> = (0..random.usize(1..5)).map(|_| random.one_of(Cue::ALL)).collect();
+    let bursts: Vec<Micros> = (0..random.usize(1..6)).map(|_| random.u64(..length)).collect();
+    let count = random.span(3, 40);
+    let episode = |_| Episode {
+        kind: random.one_of(&kinds),
+        after: random.one_of(&bursts) + random.span(MILLIS, SECOND),
+        cue: random.percent(60).then(|| random.one_of(&cues)),
+        seed: random.u64(..),
+    };
+    (0..count).map(episode).collect()
+}

@@ -1,0 +1,326 @@
+//! Written schedules, on the same world and under the same checks as random runs, with nothing left to chance.
+//!
+//! A script's commands are those below, and every [`Fault`]. Time passes only where a command says
+//! so. Answers are printed when they come; with the tag `[timed]`, so is how long they took.
+
+use std::error::Error;
+use std::fmt::Write as _;
+use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
+use std::{fs, io, mem, path::Path};
+
+use goldenscript::Context;
+use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing};
+
+use crate::names::{self, Node, Nodes, letters};
+use crate::rows::{Keys, Rows, Write};
+use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, World};
+
+/// A command that waits for something gives up after this long.
+const LIMIT: Micros = 60 * SECOND;
+/// Quicker than any round trip between regions.
+const LOCAL: Micros = 10 * MILLIS;
+
+#[derive(goldenscript::Command)]
+pub enum Command {
+    /// Creates a cluster with these settings, and lets it idle until it has its leases.
+    Cluster(#[arg(optional)] Vec<(String, String)>),
+    /// Turns to another group than number 0.
+    Group(u8),
+    /// Commits, and waits for the answer.
+    Write(Node, Vec<(Keys, u32)>),
+    /// The same, without waiting.
+    Send(Node, Vec<(Keys, u32)>),
+    /// A current read, which waits for the answer.
+    Read(Node, Keys),
+    /// The same, without waiting.
+    Ask(Node, Keys),
+    Snapshot(Node, Keys),
+    /// Each node reads and writes in turn, every so many milliseconds, and only failures are printed.
+    Load {
+        #[arg(key, optional)]
+        readers: Nodes,
+        #[arg(key, optional)]
+        writers: Nodes,
+        #[arg(key)]
+        rounds: u32,
+        #[arg(key)]
+        every: u64,
+    },
+    /// Lets milliseconds pass.
+    Run(u64),
+    /// Lets time pass until one of these nodes gives that cue.
+    Until(Nodes, Cue),
+    /// Lets time pass until every request has its answer.
+    Answers,
+    /// The group's log, as far as anybody has applied it.
+    Log,
+    /// Who leads the group and who reads it.
+    Roles,
+    Status(Nodes),
+    /// How often these paths have been taken.
+    Count(Vec<String>),
+    #[command(other)]
+    Fault(goldenscript::Command),
+}
+
+#[derive(Default)]
+pub struct Script {
+    stage: Option<Stage>,
+}
+
+struct Stage {
+    world: World,
+    group: GroupId,
+    unanswered: usize,
+    /// `Load` numbers its values from here.
+    next_value: u32,
+    replies: Vec<(Reply, String)>,
+}
+
+impl Script {
+    /// Runs a script whatever it prints, and returns the promise that it sees broken.
+    pub fn broken_promise(path: &Path) -> io::Result<Option<String>> {
+        let text = fs::read_to_string(path)?;
+        let run = AssertUnwindSafe(|| goldenscript::generate(&mut Script::default(), &text));
+        Ok(panic::catch_unwind(run).err().map(|panic| crate::panic_message(&*panic)))
+    }
+}
+
+impl goldenscript::Runner for Script {
+    type Command = Command;
+
+    fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
+        if let Command::Cluster(options) = command {
+            self.stage = Some(Stage::new(setup(options)?));
+            return Ok(String::new());
+        }
+        let stage = self.stage.as_mut().ok_or("a script begins with `cluster`")?;
+        let mut output = stage.run(command)?;
+        for (Reply { took, .. }, line) in stage.replies.drain(..) {
+            let time = context
+                .tags
+                .contains("timed")
+                .then(|| format!(" (about {} ms)", (took + 5000) / 10_000 * 10));
+            writeln!(output, "{line}{}", time.unwrap_or_default())?;
+        }
+        if context.tags.contains("trace") {
+            output += &stage.world.trace.replace(Vec::new()).unwrap_or_default().join("\n");
+        }
+        Ok(output)
+    }
+
+    fn start_command(&mut self, _: &Command, _: &Context) -> Result<String, Box<dyn Error>> {
+        self.stage.iter_mut().flat_map(|stage| &mut stage.world.trace).for_each(Vec::clear);
+        Ok(String::new())
+    }
+}
+
+fn setup(options: &[(String, String)]) -> Result<Setup, Box<dyn Error>> {
+    let mut settings = Settings { shards: 1, ..Settings::default() };
+    for (name, value) in options {
+        match (name.as_str(), value.as_str()) {
+            ("readers", "all") => settings.readers = ReaderPolicy::All,
+            ("readers", "none") => settings.readers = ReaderPolicy::None,
+            ("shards", _) => settings.shards = value.parse()?,
+            ("lease", _) => settings.lease = Duration::from_millis(value.parse()?),
+            ("cached_groups", _) => settings.cached_groups = value.parse()?,
+            ("pipeline", _) => settings.pipeline = value.parse()?,
+            ("batch", _) => settings.batch = value.parse()?,
+            ("queue", _) => settings.queue = value.parse()?,
+            ("large_entry", _) => settings.large_entry = value.parse()?,
+            ("catch_up_window", _) => settings.catch_up_window = value.parse()?,
+            _ => return Err(format!("there is no setting {name}={value}").into()),
+        }
+    }
+    Ok(Setup {
+        settings,
+        nodes: 1,
+        pace: Pace::steady(),
+        rows_per_page: 2,
+        link_timeout: 10 * LIMIT,
+        seed: 0,
+    })
+}
+
+impl Stage {
+    fn new(setup: Setup) -> Stage {
+        let world = World::new(setup, true);
+        let mut stage =
+            Stage { world, group: names::group(0), unanswered: 0, next_value: 1000, replies: Vec::new() };
+        stage.pass(2 * SECOND);
+        stage
+    }
+
+    fn run(&mut self, command: &Command) -> Result<String, Box<dyn Error>> {
+        match *command {
+            Command::Cluster(_) => unreachable!("it makes a stage"),
+            Command::Group(number) => self.group = names::group(number),
+            Command::Write(node, ref writes) | Command::Send(node, ref writes) => {
+                for &(keys, value) in writes {
+                    self.request(
+                        node,
+                        Ask::Commit(Write { keys, value }, 0),
+                        matches!(command, Command::Write(..)),
+                    )?;
+                }
+            }
+            Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
+            Command::Ask(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), false)?,
+            Command::Snapshot(node, keys) => {
+                return Ok(format!("{node} has {}", self.value(node, self.group, keys)));
+            }
+            Command::Load { readers, writers, rounds, every } => {
+                return self.load(readers, writers, rounds, every);
+            }
+            Command::Run(millis) => self.pass(millis * MILLIS),
+            Command::Until(nodes, cue) => {
+                self.wait(|stage| {
+                    stage.world.cues.iter().any(|given| given.0 == cue && nodes.contains(given.1))
+                })?;
+            }
+            Command::Answers => self.wait(|stage| stage.unanswered == 0)?,
+            Command::Log => return Ok(self.log()),
+            Command::Roles => return Ok(self.roles()),
+            Command::Status(nodes) => return Ok(nodes.iter().filter_map(|node| self.status(node)).collect()),
+            Command::Count(ref paths) => {
+                let counts = self.world.counts();
+                let line =
+                    |path: &String| Ok(format!("{path}: {}\n", counts.get(path).ok_or("no such path")?));
+                return paths.iter().map(line).collect();
+            }
+            Command::Fault(ref fault) => {
+                let fault = Fault::try_from(fault)?;
+                self.world.inject(fault).then_some(()).ok_or("that is outside the fault model")?;
+                self.take_replies();
+            }
+        }
+        Ok(String::new())
+    }
+
+    fn request(&mut self, node: Node, ask: Ask, waits: bool) -> Result<(), Box<dyn Error>> {
+        let request = Request { node, group: self.group, ask };
+        let before = self.replies.len();
+        self.unanswered += 1;
+        self.world.request(request);
+        self.wait(|stage| !waits || stage.replies[before..].iter().any(|(reply, _)| reply.request == request))
+    }
+
+    fn load(
+        &mut self,
+        readers: Nodes,
+        writers: Nodes,
+        rounds: u32,
+        every: u64,
+    ) -> Result<String, Box<dyn Error>> {
+        for _ in 0..rounds {
+            for node in readers.iter() {
+                self.request(node, Ask::Read(Keys(1), Freshness::Current), false)?;
+            }
+            for node in writers.iter() {
+                self.next_value += 1;
+                self.request(node, Ask::Commit(Write { keys: Keys(2), value: self.next_value }, 0), false)?;
+            }
+            self.pass(every * MILLIS);
+        }
+        self.wait(|stage| stage.unanswered == 0)?;
+        let slowest = self.replies.iter().map(|(reply, _)| reply.took).max().unwrap_or(0);
+        self.replies
+            .retain(|(reply, _)| !matches!(reply.answer, Some(Answer::Readable | Answer::Decided(_))));
+        Ok(format!("the slowest answer took under {} s", slowest / SECOND + 1))
+    }
+
+    fn pass(&mut self, span: Micros) {
+        let until = self.world.now() + span;
+        while self.world.step(until) {
+            self.take_replies();
+        }
+    }
+
+    fn wait(&mut self, is_over: impl Fn(&Stage) -> bool) -> Result<(), Box<dyn Error>> {
+        let until = self.world.now() + LIMIT;
+        self.world.cues.clear();
+        self.take_replies();
+        while !is_over(self) {
+            self.world.cues.clear();
+            self.world.step(until).then_some(()).ok_or("it did not happen within a minute")?;
+            self.take_replies();
+        }
+        Ok(())
+    }
+
+    fn take_replies(&mut self) {
+        for reply in mem::take(&mut self.world.replies) {
+            let line = self.describe(&reply);
+            self.unanswered -= 1;
+            self.replies.push((reply, line));
+        }
+    }
+
+    fn describe(&self, reply: &Reply) -> String {
+        let Request { node, group, ask } = reply.request;
+        let result = match (&reply.answer, ask) {
+            (Some(Answer::Readable), Ask::Read(keys, _)) => {
+                let how = if reply.took < LOCAL { "at once" } else { "after a wait" };
+                return format!("{node} reads {} {how}", self.value(node, group, keys));
+            }
+            (Some(Answer::Decided(outcome)), _) => {
+                let mut rows = Rows::default();
+                rows.extend_from(outcome);
+                format!("slot {}", rows.0[0].0.0)
+            }
+            (Some(Answer::Unavailable { silent }), _) => {
+                format!("unavailable (silent: {})", letters(*silent))
+            }
+            (Some(answer), _) => format!("{answer:?}").to_lowercase(),
+            (None, _) => "no answer".into(),
+        };
+        match ask {
+            Ask::Read(keys, _) => format!("{node} reads {keys}: {result}"),
+            Ask::Commit(write, _) => format!("{node} writes {write}: {result}"),
+        }
+    }
+
+    fn value(&self, node: Node, group: GroupId, keys: Keys) -> String {
+        let latest = self.world.disk(node).groups.get(&group).and_then(|group| group.rows.latest(keys));
+        latest.map_or(format!("no {keys}"), |(_, write)| write.to_string())
+    }
+
+    fn log(&self) -> String {
+        let entries = self.world.oracle.logs.get(&self.group).into_iter().flat_map(|log| &log.entries);
+        let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
+            let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
+            let parts: Vec<String> =
+                writes.chain(entry.readers.map(|seats| format!("(readers: {})", letters(seats)))).collect();
+            format!("slot {slot}: {}\n", if parts.is_empty() { "nothing".into() } else { parts.join(" ") })
+        });
+        lines.collect()
+    }
+
+    fn roles(&self) -> String {
+        let pledges = Nodes::ALL.iter().filter_map(|node| self.world.disk(node).groups.get(&self.group));
+        let ballot = pledges.filter(|group| group.pledge.leading).map(|group| group.pledge.promise).max();
+        let log = self.world.oracle.logs.get(&self.group);
+        let readers = log.map(|log| log.readers_after(Slot(log.end().0))).unwrap_or_default();
+        format!(
+            "leader: {}, readers: {}",
+            letters(ballot.iter().map(|ballot| ballot.seat).collect()),
+            letters(readers)
+        )
+    }
+
+    fn status(&self, node: Node) -> Option<String> {
+        let shard = self.world.shard_of(self.group);
+        let seat = self.world.report(node)?.seats.into_iter().find(|seat| seat.shard == shard)?;
+        Some(match seat.standing {
+            Standing::Good if seat.stale_groups > 0 => {
+                format!("{node}: good, stale groups: {}\n", seat.stale_groups)
+            }
+            Standing::Good => format!("{node}: good\n"),
+            Standing::Recovering { .. } => {
+                format!("{node}: waits for {}\n", seat.waiting_for.unwrap_or_default())
+            }
+            Standing::Superseded => format!("{node}: superseded\n"),
+        })
+    }
+}

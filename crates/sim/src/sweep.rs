@@ -1,0 +1,54 @@
+//! Runs a range of seeds on several threads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
+
+use quorate_protocol::rules::{self, Rule};
+
+use crate::random::Plan;
+
+#[derive(Clone, Debug)]
+pub struct Sweep {
+    pub seeds: Range<u64>,
+    pub threads: usize,
+    /// A safety rule to switch off, to see whether the checks notice.
+    pub without: Option<Rule>,
+    /// No more seeds are begun after this many have failed.
+    pub most_failures: usize,
+}
+
+#[derive(Debug, Default)]
+pub struct Findings {
+    pub runs: u64,
+    pub failures: BTreeMap<u64, String>,
+    /// For each path, how many runs took it, and how often it was taken in all.
+    pub paths: BTreeMap<String, (u64, u64)>,
+}
+
+impl Sweep {
+    pub fn run(&self) -> Findings {
+        let shared = Mutex::new((self.seeds.clone(), Findings::default()));
+        let lock = || shared.lock().expect("runs catch their own panics");
+        let next_seed = || {
+            let (seeds, findings) = &mut *lock();
+            seeds.next().filter(|_| findings.failures.len() < self.most_failures)
+        };
+        let work = || {
+            rules::switch_off(self.without);
+            while let Some(seed) = next_seed() {
+                let outcome = Plan::draw(seed).run(false);
+                let findings = &mut lock().1;
+                findings.runs += 1;
+                findings.failures.extend(outcome.failure.map(|failure| (seed, failure)));
+                for (path, count) in outcome.counts {
+                    let (runs, total) = findings.paths.entry(path).or_default();
+                    (*runs, *total) = (*runs + u64::from(count > 0), *total + count);
+                }
+            }
+        };
+        thread::scope(|scope| (0..self.threads).for_each(|_| drop(scope.spawn(work))));
+        std::mem::take(&mut lock().1)
+    }
+}

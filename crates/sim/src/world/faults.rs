@@ -1,0 +1,180 @@
+//! What can go wrong, and be put right. Each variant is also a command of the scripts.
+
+use quorate_protocol::{Mandate, Shard};
+
+use super::time::Clock;
+use super::{MILLIS, World};
+use crate::disk::Image;
+use crate::names::{Node, Nodes};
+
+#[derive(Clone, Copy, Debug, goldenscript::Command)]
+pub enum Fault {
+    /// Holds up all messages between two sets of nodes.
+    Cut(Nodes, Nodes),
+    /// The same, only from the first to the second.
+    Mute(Nodes, Nodes),
+    /// The same, only on the bulk lane.
+    Clog(Nodes, Nodes),
+    /// Cuts these nodes off from all others.
+    Isolate(Nodes),
+    /// Adds milliseconds to each direction between two sets of nodes.
+    Slow(Nodes, Nodes, u64),
+    /// Ends cuts and delays between two sets of nodes.
+    Join(Nodes, Nodes),
+    /// Ends the sessions between two sets of nodes, which loses what is on its way.
+    Reset(Nodes, Nodes),
+    Pause(Nodes),
+    Resume(Nodes),
+    /// Makes these clocks 5% faster than the others, or stops that.
+    Hurry(Nodes, bool),
+    /// Syncs do not return.
+    Stall(Nodes),
+    /// Jobs do not run.
+    Congest(Nodes),
+    /// Ends both. From now on syncs take this many more milliseconds.
+    DiskDelay(Nodes, u64),
+    /// Keeps only so many entries of each log.
+    Trim(Nodes, usize),
+    /// Forgets the state transfers that these nodes are serving.
+    Expire(Nodes),
+    /// Kills the processes. Their freshness counters survive.
+    Crash(Nodes),
+    /// Gives up leases, as a process does that is asked to stop.
+    Resign(Nodes),
+    /// Cuts the power, which loses the freshness counters too.
+    PowerOff(Nodes),
+    Start(Nodes),
+    Backup(Nodes),
+    /// Kills the process, and puts the backup in the place of its disk.
+    Restore(Node),
+    Wipe(Node),
+    Vouch(Node),
+    /// The map gives all of the first node's seats to the second, in the belief that it is dead.
+    Replace(Node, Node),
+    /// The map moves a shard's seat to another node of its region.
+    Move(u16, Node),
+}
+
+impl World {
+    /// Injects a fault, unless it is outside the fault model: a third lost disk, or a false oath.
+    pub fn inject(&mut self, fault: Fault) -> bool {
+        let allowed = self.allows(fault);
+        if allowed {
+            self.note(format_args!("FAULT {fault:?}"));
+            self.cause(fault);
+        }
+        allowed
+    }
+
+    fn allows(&self, fault: Fault) -> bool {
+        match fault {
+            Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
+            Fault::Wipe(node) => self.can_lose_disk(node),
+            Fault::Replace(old, new) => old.seat() == new.seat() && self.can_lose_disk(old),
+            Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
+            _ => true,
+        }
+    }
+
+    fn cause(&mut self, fault: Fault) {
+        match fault {
+            Fault::Cut(one, other) => {
+                both_ways(one, other).for_each(|(from, to)| self.network.pipe(from, to).cut = true)
+            }
+            Fault::Mute(from, to) => {
+                pairs(from, to).for_each(|(from, to)| self.network.pipe(from, to).cut = true)
+            }
+            Fault::Clog(from, to) => {
+                pairs(from, to).for_each(|(from, to)| self.network.pipe(from, to).clogged = true)
+            }
+            Fault::Isolate(nodes) => self.cause(Fault::Cut(nodes, !nodes)),
+            Fault::Slow(one, other, millis) => {
+                both_ways(one, other)
+                    .for_each(|(from, to)| self.network.pipe(from, to).delay = millis * MILLIS);
+            }
+            Fault::Join(one, other) => both_ways(one, other).for_each(|(from, to)| self.join(from, to)),
+            Fault::Reset(one, other) => pairs(one, other).for_each(|(one, other)| self.reset(one, other)),
+            Fault::Pause(nodes) => {
+                (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
+            }
+            Fault::Resume(nodes) => nodes.iter().for_each(|node| self.resume(node)),
+            Fault::Hurry(nodes, fast) => {
+                let (now, rate) = (self.now(), Clock::RATES[usize::from(fast)]);
+                nodes.iter().for_each(|node| self.machine(node).clock.set_rate(now, rate));
+            }
+            Fault::Stall(nodes) => nodes.iter().for_each(|node| self.machine(node).stalled = true),
+            Fault::Congest(nodes) => nodes.iter().for_each(|node| self.machine(node).congested = true),
+            Fault::DiskDelay(nodes, millis) => nodes.iter().for_each(|node| self.delay_disk(node, millis)),
+            Fault::Trim(nodes, keep) => nodes.iter().for_each(|node| self.machine(node).drive.trim(keep)),
+            Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
+            Fault::Crash(nodes) => nodes.iter().for_each(|node| self.crash(node)),
+            Fault::Resign(nodes) => (nodes & self.awake()).iter().for_each(|node| self.resign(node)),
+            Fault::PowerOff(nodes) => nodes.iter().for_each(|node| self.power_off(node)),
+            Fault::Start(nodes) => nodes.iter().for_each(|node| self.start(node)),
+            Fault::Backup(nodes) => nodes.iter().for_each(|node| self.back_up(node)),
+            Fault::Restore(node) => self.swap_disk(node, self.machines[node.index()].backup.clone()),
+            Fault::Wipe(node) => self.swap_disk(node, None),
+            Fault::Vouch(node) => drop(self.call(node, |host, now| host.vouch(now))),
+            Fault::Replace(old, new) => {
+                for shard in self.shards() {
+                    if self.node_for(shard, old.seat()) == old {
+                        self.reassign(shard, new, Mandate::Replace);
+                    }
+                }
+            }
+            Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
+        }
+    }
+
+    fn join(&mut self, from: Node, to: Node) {
+        let pipe = self.network.pipe(from, to);
+        pipe.delay = 0;
+        if std::mem::take(&mut pipe.cut) | std::mem::take(&mut pipe.clogged) {
+            self.unblock(from, to);
+        }
+    }
+
+    fn resume(&mut self, node: Node) {
+        let now = self.now();
+        if let Some(process) = self.machine(node).process.as_mut().filter(|process| process.paused) {
+            (process.paused, process.awake_since) = (false, now);
+            self.wake(node);
+        }
+    }
+
+    fn delay_disk(&mut self, node: Node, millis: u64) {
+        let machine = self.machine(node);
+        machine.disk_delay = millis * MILLIS;
+        if std::mem::take(&mut machine.stalled) | std::mem::take(&mut machine.congested) {
+            self.wake(node);
+        }
+    }
+
+    fn power_off(&mut self, node: Node) {
+        self.crash(node);
+        let now = self.now();
+        let machine = self.machine(node);
+        machine.counter = None;
+        machine.clock.restart(now);
+    }
+
+    fn back_up(&mut self, node: Node) {
+        self.sync_some(node);
+        let machine = self.machine(node);
+        machine.backup = Some(machine.drive.durable.clone());
+    }
+
+    fn swap_disk(&mut self, node: Node, image: Option<Image>) {
+        self.crash(node);
+        self.lose_disk(node);
+        self.machine(node).drive.restore(image.unwrap_or_default());
+    }
+}
+
+fn pairs(from: Nodes, to: Nodes) -> impl Iterator<Item = (Node, Node)> {
+    from.iter().flat_map(move |from| to.iter().map(move |to| (from, to)))
+}
+
+fn both_ways(one: Nodes, other: Nodes) -> impl Iterator<Item = (Node, Node)> {
+    pairs(one, other).chain(pairs(other, one))
+}

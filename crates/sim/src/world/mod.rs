@@ -1,0 +1,179 @@
+//! Real hosts, and everything around them: time, machines, the network and clients.
+//!
+//! Nothing here decides to inject a fault or to send a request. Scripts and random runs do.
+
+mod clients;
+mod cue;
+mod faults;
+mod machine;
+mod network;
+mod seats;
+mod storage;
+mod time;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use quorate_protocol::{Done, GroupId, Job, NodeId, Notice, SEATS, SeatRecord, Settings, Shard};
+
+pub use self::clients::{Ask, Reply, Request};
+pub use self::cue::Cue;
+pub use self::faults::Fault;
+use self::machine::Machine;
+use self::network::Network;
+use self::seats::Placement;
+use self::storage::Stage;
+use self::time::Agenda;
+pub use self::time::{MILLIS, Micros, Pace, SECOND};
+use crate::disk::Image;
+use crate::names::{Node, Nodes};
+use crate::oracle::Oracle;
+
+/// How often nodes dial their peers, time out silent links, and look at the shard map.
+const CHORES_EVERY: Micros = 100 * MILLIS;
+
+/// What is fixed for a whole run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub settings: Settings,
+    /// Founding nodes in each region.
+    pub nodes: usize,
+    pub pace: Pace,
+    pub rows_per_page: usize,
+    /// A session whose messages are this overdue is reset.
+    pub link_timeout: Micros,
+    pub seed: u64,
+}
+
+enum Event {
+    Chores,
+    /// Something may be due on the way from the first node to the second.
+    Arrival(Node, Node),
+    /// For one life of a node's process. It is dropped if that has ended, and waits while it is paused.
+    Local(Node, u32, Local),
+}
+
+enum Local {
+    Tick,
+    LinkUp(Node, u32),
+    LinkDown(Node, u32),
+    Writer(Stage),
+    /// A job, and the step at which the host asked for it.
+    Run(Box<Job>, u64),
+    Done(Box<Done>),
+    Request(Request),
+}
+
+pub struct World {
+    pub setup: Setup,
+    pub oracle: Oracle,
+    /// Answers, until whoever drives the world takes them.
+    pub replies: Vec<Reply>,
+    /// The same for cues, each with its node and, if it has one, its group.
+    pub cues: Vec<(Cue, Node, Option<GroupId>)>,
+    pub trace: Option<Vec<String>>,
+    /// When a disk or a bulk lane last had work.
+    pub last_busy: Micros,
+    agenda: Agenda<Event>,
+    random: fastrand::Rng,
+    machines: Vec<Machine>,
+    network: Network,
+    /// The shard map, and who really has each seat.
+    placements: Vec<[Placement; SEATS]>,
+    next_ticket: u64,
+    /// Paths taken, by the world and by processes that have ended.
+    counts: BTreeMap<String, u64>,
+}
+
+impl World {
+    pub fn new(setup: Setup, trace: bool) -> World {
+        let founder = |shard: u16, seat| Node::new(seat, usize::from(shard) % setup.nodes);
+        let rows = (0..setup.settings.shards)
+            .map(|shard| quorate_protocol::Seat::ALL.map(|seat| founder(shard, seat)));
+        let rows: Vec<[Node; SEATS]> = rows.collect();
+        let mut world = World {
+            oracle: Oracle::default(),
+            replies: Vec::new(),
+            cues: Vec::new(),
+            trace: trace.then(Vec::new),
+            last_busy: 0,
+            agenda: Agenda::default(),
+            random: fastrand::Rng::with_seed(setup.seed),
+            machines: Vec::new(),
+            network: Network::new(),
+            placements: rows.iter().map(|row| row.map(Placement::founding)).collect(),
+            next_ticket: 0,
+            counts: BTreeMap::new(),
+            setup,
+        };
+        for node in Nodes::ALL.iter() {
+            let held = (0..).map(Shard).zip(&rows).filter(|(_, row)| row.contains(&node));
+            let seats = held.map(|(shard, row)| (shard, SeatRecord::founding(row.map(Node::id)))).collect();
+            let clock = world.setup.pace.clock(&mut world.random);
+            world.machines.push(Machine::new(node, Image { seats, ..Image::default() }, clock, &world.setup));
+        }
+        world.mapped().iter().for_each(|node| world.start(node));
+        world.agenda.add(0, Event::Chores);
+        world
+    }
+
+    pub fn now(&self) -> Micros {
+        self.agenda.now
+    }
+
+    /// Handles the next event, unless it comes after `limit`, in which case time moves there.
+    pub fn step(&mut self, limit: Micros) -> bool {
+        let Some(event) = self.agenda.next(limit) else { return false };
+        match event {
+            Event::Chores => self.chores(),
+            Event::Arrival(from, to) => self.deliver(from, to),
+            Event::Local(node, life, local) => self.handle(node, life, local),
+        }
+        true
+    }
+
+    fn chores(&mut self) {
+        self.follow_map();
+        self.tend_links();
+        self.check_patience();
+        self.agenda.add(CHORES_EVERY, Event::Chores);
+    }
+
+    /// How often each path was taken, by all processes so far.
+    pub fn counts(&self) -> BTreeMap<String, u64> {
+        let mut counts = self.counts.clone();
+        for report in Nodes::ALL.iter().filter_map(|node| self.report(node)) {
+            add_counts(&mut counts, report.events);
+        }
+        counts
+    }
+
+    pub fn count(&mut self, path: &str) {
+        *self.counts.entry(path.into()).or_default() += 1;
+    }
+
+    fn note(&mut self, line: fmt::Arguments<'_>) {
+        if let Some(trace) = &mut self.trace {
+            trace.push(format!("{:9.3} {line}", self.agenda.now as f64 / MILLIS as f64));
+        }
+    }
+
+    fn vary(&mut self, usual: Micros) -> Micros {
+        self.setup.pace.vary(usual, &mut self.random)
+    }
+
+    fn noticed(&mut self, node: Node, notice: Notice) {
+        self.note(format_args!("{node} notes {notice:?}"));
+        if let Notice::Health { healthy: false, .. } | Notice::Shunned { .. } = notice {
+            self.cues.push((Cue::Suspects, node, None));
+        }
+    }
+
+    fn ids(&self, shard: Shard) -> [NodeId; SEATS] {
+        self.placements[usize::from(shard.0)].each_ref().map(|placement| placement.mapped.id())
+    }
+}
+
+pub fn add_counts(total: &mut BTreeMap<String, u64>, more: BTreeMap<String, u64>) {
+    more.into_iter().for_each(|(name, count)| *total.entry(name).or_default() += count);
+}

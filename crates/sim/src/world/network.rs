@@ -1,0 +1,187 @@
+//! Sessions between nodes. Each end learns of a session's beginning and end in its own time.
+
+use std::collections::VecDeque;
+
+use quorate_protocol::{Lane, Message};
+
+use super::{Cue, Event, Local, MILLIS, Micros, World};
+use crate::names::{Node, Nodes};
+
+struct Flight {
+    due: Micros,
+    session: u32,
+    message: Message,
+}
+
+/// One direction between two nodes.
+#[derive(Default)]
+pub struct Pipe {
+    /// Nothing arrives, and nothing is lost until the session times out.
+    pub cut: bool,
+    /// The same, for the bulk lane alone.
+    pub clogged: bool,
+    pub delay: Micros,
+    /// The stream lane, in order of sending, and the bulk lane, in order of arrival.
+    lanes: [VecDeque<Flight>; 2],
+    /// The latest session between the two, and whether it still carries anything.
+    session: u32,
+    open: bool,
+    /// The latest session that the sender has heard of, and whether it takes it to be up.
+    known: u32,
+    up: bool,
+}
+
+pub struct Network(Vec<Pipe>);
+
+impl Network {
+    pub fn new() -> Network {
+        Network((0..Node::COUNT * Node::COUNT).map(|_| Pipe::default()).collect())
+    }
+
+    pub fn pipe(&mut self, from: Node, to: Node) -> &mut Pipe {
+        &mut self.0[from.index() * Node::COUNT + to.index()]
+    }
+}
+
+impl World {
+    fn latency(&mut self, from: Node, to: Node) -> Micros {
+        self.setup.pace.one_way[from.seat().index()][to.seat().index()] + self.network.pipe(from, to).delay
+    }
+
+    pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
+        assert!(from.seat() != to.seat(), "link: {from} sent to its own region");
+        self.cues.extend(Cue::of_sending(&message).map(|cue| (cue, from, None)));
+        let pipe = self.network.pipe(from, to);
+        if !(pipe.up && pipe.open && pipe.known == pipe.session) {
+            return;
+        }
+        let (now, usual) = (self.now(), self.latency(from, to));
+        let mut due = now + self.vary(usual);
+        let pipe = self.network.pipe(from, to);
+        let flights = &mut pipe.lanes[usize::from(lane == Lane::Bulk)];
+        if lane == Lane::Stream {
+            due = due.max(flights.back().map_or(0, |last| last.due));
+        } else {
+            self.last_busy = now;
+        }
+        let place = flights.iter().rposition(|flight| flight.due <= due).map_or(0, |before| before + 1);
+        flights.insert(place, Flight { due, session: pipe.session, message });
+        self.agenda.add(due - now, Event::Arrival(from, to));
+    }
+
+    /// Delivers one message, so that a fault can fall between any two.
+    pub(super) fn deliver(&mut self, from: Node, to: Node) {
+        if self.network.pipe(from, to).cut || !self.is_awake(to) {
+            return;
+        }
+        let now = self.now();
+        let &mut Pipe { known, up, .. } = self.network.pipe(to, from);
+        let pipe = self.network.pipe(from, to);
+        let lanes = pipe.lanes.iter_mut().take(if pipe.clogged { 1 } else { 2 });
+        let ready =
+            lanes.filter(|lane| lane.front().is_some_and(|first| first.due <= now && first.session <= known));
+        let Some(flight) = ready.min_by_key(|lane| lane[0].due).and_then(VecDeque::pop_front) else { return };
+        if up && flight.session == known {
+            self.note(format_args!("{from} > {to} {:?}", flight.message));
+            self.call(to, |host, now| host.receive(now, from.id(), flight.message));
+        }
+    }
+
+    /// Lets overdue messages arrive, now that something has stopped holding them up.
+    pub(super) fn unblock(&mut self, from: Node, to: Node) {
+        let now = self.now();
+        let overdue =
+            self.network.pipe(from, to).lanes.iter().flatten().filter(|flight| flight.due <= now).count();
+        let mut delay = 0;
+        for _ in 0..overdue {
+            delay += self.vary(20);
+            self.agenda.add(delay, Event::Arrival(from, to));
+        }
+    }
+
+    pub(super) fn link_up(&mut self, node: Node, peer: Node, session: u32) {
+        if session <= self.network.pipe(node, peer).known {
+            return;
+        }
+        self.link_down(node, peer, session - 1);
+        let pipe = self.network.pipe(node, peer);
+        (pipe.known, pipe.up) = (session, true);
+        self.note(format_args!("{node} has a link to {peer}"));
+        self.call(node, |host, now| host.link_up(now, peer.id()));
+        self.cues.push((Cue::Links, node, None));
+        self.unblock(peer, node);
+    }
+
+    pub(super) fn link_down(&mut self, node: Node, peer: Node, session: u32) {
+        let pipe = self.network.pipe(node, peer);
+        if session < pipe.known {
+            return;
+        }
+        pipe.known = session;
+        if std::mem::take(&mut pipe.up) {
+            self.note(format_args!("{node} has lost its link to {peer}"));
+            self.call(node, |host, now| host.link_down(now, peer.id()));
+        }
+        self.unblock(peer, node);
+    }
+
+    /// Ends the session. In each direction a suffix of what is on its way is lost.
+    pub(super) fn reset(&mut self, one: Node, other: Node) {
+        for (from, to) in [(one, other), (other, one)] {
+            let latency = self.latency(from, to);
+            let notice = if self.setup.pace.outliers.is_some() { self.random.u64(..=2 * latency) } else { 0 };
+            let pipe = self.network.pipe(from, to);
+            if !std::mem::take(&mut pipe.open) {
+                return;
+            }
+            for lane in &mut pipe.lanes {
+                let steady = self.setup.pace.outliers.is_none();
+                lane.truncate(if pipe.cut || steady { 0 } else { self.random.usize(..=lane.len()) });
+            }
+            let session = pipe.session;
+            self.schedule(to, notice, Local::LinkDown(from, session));
+        }
+    }
+
+    pub(super) fn drop_links(&mut self, node: Node) {
+        for peer in Nodes::ALL.iter() {
+            self.reset(node, peer);
+            let pipe = self.network.pipe(node, peer);
+            (pipe.known, pipe.up) = (pipe.session, false);
+            self.network.pipe(peer, node).lanes = Default::default();
+        }
+    }
+
+    /// Dials the peers that hosts want, and ends sessions that are stuck or that neither end wants.
+    pub(super) fn tend_links(&mut self) {
+        let running: Nodes = Nodes::ALL.iter().filter(|&node| self.host(node).is_some()).collect();
+        let mut wanted = [Nodes::default(); Node::COUNT];
+        for node in running.iter() {
+            wanted[node.index()] = self.process(node).host.peers().into_iter().map(Node::from).collect();
+        }
+        let (awake, patience) = (self.awake(), self.now().saturating_sub(self.setup.link_timeout));
+        for (one, other) in running.iter().flat_map(|one| running.iter().map(move |other| (one, other))) {
+            let wants = wanted[one.index()].contains(other);
+            let pipe = self.network.pipe(one, other);
+            let stuck = pipe.lanes[0].front().is_some_and(|first| first.due < patience);
+            if pipe.open && (stuck || !(wants || wanted[other.index()].contains(one))) {
+                self.reset(one, other);
+            } else if !pipe.open && wants && awake.contains(one) && awake.contains(other) {
+                self.connect(one, other);
+            }
+        }
+    }
+
+    fn connect(&mut self, dialler: Node, listener: Node) {
+        if self.network.pipe(dialler, listener).cut || self.network.pipe(listener, dialler).cut {
+            return;
+        }
+        let latency = self.latency(dialler, listener);
+        for (node, peer, usual) in [(listener, dialler, latency), (dialler, listener, 2 * latency)] {
+            let pipe = self.network.pipe(node, peer);
+            (pipe.session, pipe.open) = (pipe.session + 1, true);
+            let session = pipe.session;
+            self.schedule(node, usual + MILLIS, Local::LinkUp(peer, session));
+        }
+    }
+}

@@ -1,0 +1,222 @@
+//! The shard map, and the account of which disks count: the check that nothing decided is ever lost.
+
+use quorate_protocol::{
+    GroupId, Incarnation, MAJORITY, Mandate, NodeId, Record, SEATS, Seat, Shard, Slot, Standing,
+};
+
+use super::{Cue, World};
+use crate::names::{Node, Nodes, group_number};
+
+/// One seat of one shard.
+pub struct Placement {
+    /// Whom the map names, and what it tells that node to do.
+    pub mapped: Node,
+    mandate: Mandate,
+    /// The latest incarnation that has been in good standing, and its node.
+    incarnation: Incarnation,
+    tenant: Node,
+    /// Whether that node still has the disk that it had.
+    intact: bool,
+}
+
+impl Placement {
+    pub fn founding(node: Node) -> Placement {
+        let incarnation = Incarnation::default();
+        Placement { mapped: node, mandate: Mandate::Resume, incarnation, tenant: node, intact: true }
+    }
+}
+
+impl World {
+    pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        (0..self.setup.settings.shards).map(Shard)
+    }
+
+    pub fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.setup.settings.shards)
+    }
+
+    fn placement(&mut self, shard: Shard, seat: Seat) -> &mut Placement {
+        &mut self.placements[usize::from(shard.0)][seat.index()]
+    }
+
+    /// The node that the map names.
+    pub fn node_for(&self, shard: Shard, seat: Seat) -> Node {
+        self.placements[usize::from(shard.0)][seat.index()].mapped
+    }
+
+    pub fn mapped(&self) -> Nodes {
+        self.placements.iter().flatten().map(|placement| placement.mapped).collect()
+    }
+
+    /// Those that have a seat, or were the last to have it.
+    pub fn tenants(&self) -> Nodes {
+        self.placements.iter().flatten().map(|placement| placement.tenant).collect()
+    }
+
+    /// Whether the node that the map names has the seat, and no other node that it names doubts that.
+    pub fn is_settled(&self, shard: Shard, seat: Seat) -> bool {
+        let row = &self.placements[usize::from(shard.0)];
+        let Placement { mapped, tenant, incarnation, .. } = row[seat.index()];
+        let mut holders = row.iter().filter_map(|other| self.host(other.mapped)?.table(shard)?[seat.index()]);
+        let standing = self.host(mapped).and_then(|host| host.standing(shard));
+        standing == Some(Standing::Good)
+            && mapped == tenant
+            && holders.all(|holder| holder.incarnation <= incarnation)
+    }
+
+    /// Whether another node has been told to take the seat, is still trying to, or has fenced its tenant.
+    fn is_contested(&self, shard: Shard, seat: Seat) -> bool {
+        let Placement { mapped, tenant, incarnation, .. } =
+            self.placements[usize::from(shard.0)][seat.index()];
+        let is_rival = |node: Node| {
+            let standing = self.host(node).and_then(|host| host.standing(shard));
+            node.seat() == seat && node != tenant && matches!(standing, Some(Standing::Recovering { .. }))
+        };
+        let knows_of_one = |node: Node| {
+            let stored = || self.disk(node).seats.get(&shard).map(|record| record.table);
+            let holder = self
+                .host(node)
+                .and_then(|host| host.table(shard))
+                .or_else(stored)
+                .and_then(|table| table[seat.index()]);
+            holder.is_some_and(|holder| holder.incarnation > incarnation && holder.node != tenant.id())
+        };
+        mapped != tenant || Nodes::ALL.iter().any(|node| is_rival(node) || knows_of_one(node))
+    }
+
+    /// A seat that is changing nodes counts as a lost disk.
+    fn is_lost(&self, shard: Shard, seat: Seat) -> bool {
+        !self.placements[usize::from(shard.0)][seat.index()].intact || self.is_contested(shard, seat)
+    }
+
+    /// Whether a shard would be left with at most two lost disks if this seat's were lost too.
+    fn can_spare(&self, shard: Shard, seat: Seat) -> bool {
+        seat.others().filter(|other| self.is_lost(shard, *other)).count() < SEATS - MAJORITY
+    }
+
+    /// The map lets a shard move one seat at a time.
+    pub fn may_move(&self, shard: Shard, seat: Seat) -> bool {
+        self.can_spare(shard, seat) && !seat.others().any(|other| self.is_contested(shard, other))
+    }
+
+    pub(super) fn can_lose_disk(&self, node: Node) -> bool {
+        self.shards().all(|shard| {
+            let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
+            (placement.tenant != node && placement.mapped != node) || self.can_spare(shard, node.seat())
+        })
+    }
+
+    pub(super) fn lose_disk(&mut self, node: Node) {
+        let held = self.placements.iter_mut().flatten().filter(|placement| placement.tenant == node);
+        held.for_each(|placement| placement.intact = false);
+    }
+
+    /// Whether an operator could truthfully say that this disk holds every vote that it sent.
+    pub(super) fn is_intact(&self, node: Node) -> bool {
+        self.disk(node).seats.keys().all(|shard| {
+            let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
+            placement.tenant == node && !self.is_lost(*shard, node.seat())
+        })
+    }
+
+    pub(super) fn reassign(&mut self, shard: Shard, to: Node, mandate: fn(NodeId) -> Mandate) {
+        let placement = self.placement(shard, to.seat());
+        if placement.mapped != to {
+            (placement.mandate, placement.mapped) = (mandate(placement.mapped.id()), to);
+        }
+    }
+
+    /// Nodes take the seats that the map gives them, and delete the shards that others have taken over.
+    pub(super) fn follow_map(&mut self) {
+        for node in self.awake().iter() {
+            for shard in self.shards() {
+                let standing = self.process(node).host.standing(shard);
+                let nodes = self.ids(shard);
+                let &mut Placement { mapped, tenant, .. } = self.placement(shard, node.seat());
+                if mapped == node && standing != Some(Standing::Good) {
+                    let mandate = self.mandate(shard, node.seat());
+                    self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
+                } else if mapped != node && tenant == mapped && standing.is_some() && self.random.u8(..8) == 0
+                {
+                    self.call(node, |host, now| host.release(now, shard));
+                }
+            }
+        }
+    }
+
+    /// A move from a node that no longer has the seat is a replacement: it must not wait for the others.
+    fn mandate(&self, shard: Shard, seat: Seat) -> Mandate {
+        let has_seat = |node: NodeId| {
+            self.host(node.into()).and_then(|host| host.standing(shard)) == Some(Standing::Good)
+        };
+        match self.placements[usize::from(shard.0)][seat.index()].mandate {
+            Mandate::Move(node) if !has_seat(node) => Mandate::Replace(node),
+            mandate => mandate,
+        }
+    }
+
+    /// A node that claims good standing from its disk alone is held to that.
+    pub(super) fn started(&mut self, node: Node) {
+        for shard in self.shards() {
+            let good = self.process(node).host.standing(shard) == Some(Standing::Good);
+            let placement = self.placement(shard, node.seat());
+            if good && placement.tenant == node && !placement.intact {
+                placement.intact = true;
+                self.check_shard(shard);
+            }
+        }
+    }
+
+    /// A record has become durable.
+    pub(super) fn recorded(&mut self, node: Node, record: &Record) {
+        match record {
+            Record::Seat(shard, record) if record.standing == Standing::Good => {
+                if let Some(holder) =
+                    record.table[node.seat().index()].filter(|holder| holder.node == node.id())
+                {
+                    self.took_seat(*shard, node, holder.incarnation);
+                }
+            }
+            Record::Forget(shard) => {
+                let placement = self.placement(*shard, node.seat());
+                placement.intact &= placement.tenant != node;
+            }
+            _ => {}
+        }
+    }
+
+    fn took_seat(&mut self, shard: Shard, node: Node, incarnation: Incarnation) {
+        let placement = self.placement(shard, node.seat());
+        if incarnation > placement.incarnation || (incarnation == placement.incarnation && !placement.intact)
+        {
+            (placement.incarnation, placement.tenant, placement.intact) = (incarnation, node, true);
+            self.cues.push((Cue::Recovers, node, None));
+            self.check_shard(shard);
+        }
+    }
+
+    fn check_shard(&self, shard: Shard) {
+        let groups = self.oracle.logs.keys().filter(|group| self.shard_of(**group) == shard);
+        groups.for_each(|group| self.check_durable(*group, Slot(0)));
+    }
+
+    /// Every decided entry is on a majority of the disks that count, less those that are lost now.
+    /// So it is never lost, and a recovery that fails to restore it is caught at once.
+    pub(super) fn check_durable(&self, group: GroupId, after: Slot) {
+        let row = &self.placements[usize::from(self.shard_of(group).0)];
+        for (slot, (entry, _)) in
+            (1..).map(Slot).zip(&self.oracle.logs[&group].entries).skip(after.0 as usize)
+        {
+            let holds = |seat: &&Placement| {
+                !seat.intact || self.machines[seat.tenant.index()].drive.durable.holds(group, slot, entry)
+            };
+            let holders = row.iter().filter(holds).map(|seat| seat.tenant);
+            assert!(
+                holders.clone().count() >= MAJORITY,
+                "durability: {slot:?} of group {} is decided, but only on {:?}",
+                group_number(group),
+                holders.collect::<Nodes>(),
+            );
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! A process's writer and its jobs. Time passes between all their steps, so a crash can fall anywhere.
+
+use std::cell::RefCell;
+
+use quorate_protocol::{Batch, GroupId, Job, Record, Stamp};
+
+use super::{Cue, Local, World};
+use crate::disk::{Change, Lent};
+use crate::names::{Node, group_number};
+
+/// What the writer does next.
+pub enum Stage {
+    Take,
+    Write(Box<Batch>),
+    Sync(Box<Batch>),
+    RaiseCounter(Stamp),
+    Tell(Stamp),
+}
+
+impl World {
+    pub(super) fn write(&mut self, node: Node, stage: Stage) {
+        self.last_busy = self.now();
+        let (usual, next) = match stage {
+            Stage::Take => match self.call(node, |host, _| host.take_batch()) {
+                Some(batch) => (20, Stage::Write(Box::new(batch))),
+                None => return self.process(node).writing = false,
+            },
+            Stage::Write(batch) => {
+                self.note(format_args!("{node} writes {batch:?}"));
+                if batch.records.iter().any(|record| matches!(record, Record::Vote(..))) {
+                    self.cues.push((Cue::Casts, node, None));
+                }
+                self.machine(node).drive.change(Change::Batch((*batch).clone()));
+                (self.setup.pace.sync + self.machine(node).disk_delay, Stage::Sync(batch))
+            }
+            Stage::Sync(batch) => {
+                while self.machine(node).drive.durable.stamp != batch.stamp {
+                    self.sync_one(node);
+                }
+                return self.raise_counter_soon(node, &batch);
+            }
+            Stage::RaiseCounter(stamp) => {
+                self.machine(node).counter = Some(stamp);
+                (20, Stage::Tell(stamp))
+            }
+            Stage::Tell(stamp) => {
+                self.process(node).writing = false;
+                return self.call(node, |host, now| host.synced(now, stamp.seq));
+            }
+        };
+        self.schedule(node, usual, Local::Writer(next));
+    }
+
+    fn raise_counter_soon(&mut self, node: Node, batch: &Batch) {
+        for record in &batch.records {
+            if let Record::Vote(group, vote) = record {
+                self.oracle.voted(node, *group, vote);
+            }
+        }
+        self.schedule(node, 20, Local::Writer(Stage::RaiseCounter(batch.stamp)));
+    }
+
+    fn sync_one(&mut self, node: Node) {
+        let change = self.machine(node).drive.sync_one().expect("something is unsynced");
+        if let Change::Batch(batch) = change {
+            batch.records.iter().for_each(|record| self.recorded(node, record));
+        }
+    }
+
+    /// A disk writes back by itself, at no particular time.
+    pub(super) fn sync_some(&mut self, node: Node) {
+        if self.setup.pace.outliers.is_some() {
+            let unsynced = self.machine(node).drive.unsynced.len();
+            (0..self.random.usize(..=unsynced)).for_each(|_| self.sync_one(node));
+        }
+    }
+
+    pub(super) fn run(&mut self, node: Node, job: Job, asked: u64) {
+        self.last_busy = self.now();
+        self.note(format_args!("{node} runs {job:?}"));
+        let drive = &mut self.machine(node).drive;
+        let before = drive.unsynced.len();
+        let Ok(done) = job.run(&Lent(RefCell::new(drive)));
+        for change in drive.unsynced.range(before..).cloned().collect::<Vec<_>>() {
+            match change {
+                Change::Apply(group, entries, head) => {
+                    let end = self.oracle.end(group);
+                    self.oracle.applied(node, group, &entries, head);
+                    self.changed(node, group, asked);
+                    if head.applied > end {
+                        self.note(format_args!(
+                            "{node} is first to {:?} of group {}",
+                            head,
+                            group_number(group)
+                        ));
+                        self.check_durable(group, end);
+                        self.cues.push((Cue::Decides, node, Some(group)));
+                        if entries.iter().any(|entry| entry.readers.is_some()) {
+                            self.cues.push((Cue::ChangesReaders, node, Some(group)));
+                        }
+                    }
+                }
+                Change::Install(group, ..) => {
+                    self.changed(node, group, asked);
+                    self.cues.push((Cue::Installs, node, Some(group)));
+                }
+                Change::Batch(_) => unreachable!("jobs write no batches"),
+            }
+        }
+        self.schedule(node, self.setup.pace.job, Local::Done(Box::new(done)));
+    }
+
+    fn changed(&mut self, node: Node, group: GroupId, asked: u64) {
+        let state = &self.machines[node.index()].drive.visible.groups[&group];
+        self.oracle.shows(node, group, &state.rows, state.head);
+        let step = self.agenda.step;
+        let last = self.process(node).changed.insert(group, step);
+        assert!(
+            last.is_none_or(|last| last < asked || last == step),
+            "disk: {node} changed a group in two jobs at once"
+        );
+    }
+}
