@@ -62,6 +62,9 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness);
+        if freshness != Freshness::Current {
+            self.prepare_ahead(cx);
+        }
         let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.patience };
         if self.is_reader(cx) && cx.env.settings.readers != ReaderPolicy::None && cx.replica.is_leased(cx.env)
         {

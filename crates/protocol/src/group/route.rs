@@ -45,6 +45,13 @@ impl Group {
         }
     }
 
+    /// A write is coming. If it will need a Prepare, that can share the round trip of its read.
+    pub(super) fn prepare_ahead(&mut self, cx: &mut Cx) {
+        if !self.is_leading(cx) && self.route(cx) == Route::Campaign {
+            self.campaign(cx);
+        }
+    }
+
     /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
     fn route_to_leader(&self, cx: &Cx, is_well: bool) -> Option<Route> {
         let seat = self.state.leader.seat;
