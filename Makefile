@@ -1,0 +1,34 @@
+# `make demo` and `make test` install what they need (scripts/setup).
+#
+# Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
+# apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
+
+.PHONY: build demo test lint test-rust test-sim test-clients
+# The steps share one target folder, and some start clusters of their own.
+.NOTPARALLEL:
+
+build: ## target/release/quorate
+	scripts/setup build
+	cargo build --release --locked -p quorate
+
+demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
+	exec target/release/quorate demo $(DEMO)
+
+test: setup-test lint test-rust test-sim test-clients ## all that CI runs
+
+.PHONY: setup-test
+setup-test:
+	scripts/setup test
+
+lint: build
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+
+test-rust: build
+	cargo test --release --locked --workspace --exclude quorate-sim
+
+test-sim:
+	cargo test --release --locked -p quorate-sim
+
+test-clients: build
+	tests/clients/run
