@@ -3,6 +3,7 @@
 //! A call passes through `port` (sockets, limits, framing) to `datastore` (what each method means),
 //! which keeps open transactions in `transaction`. Every other path is one of `routes`.
 
+pub mod admin;
 mod datastore;
 mod membership;
 mod port;

@@ -13,6 +13,7 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(ready))
         .route("/admin/cluster", get(crate::membership::progress).post(crate::membership::order))
+        .merge(crate::admin::routes(&node))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .with_state(node)
 }

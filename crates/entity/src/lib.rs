@@ -29,5 +29,6 @@ pub use key::{Scope, describe, group_of};
 pub use observed::Observed;
 pub use read::{Read, Reply, read};
 pub use rows::{Changes, MemoryRows, Rows, Visit};
+pub use stored::root_of;
 pub use value::timestamp;
 pub use write::{Applied, Commit, Committed, Mutation, Outcome, apply};

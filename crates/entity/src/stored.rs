@@ -1,12 +1,14 @@
 //! An entity as its row holds it: an encoded `EntityResult`, which a reply takes as it is.
 
+use std::ops::ControlFlow;
+
 use bytes::Bytes;
 use prost::Message;
 
 use crate::pb::value::ValueType;
 use crate::value::{micros, timestamp};
 use crate::wire::{self, Field};
-use crate::{Corrupt, ordered, pb};
+use crate::{Corrupt, Rows, layout, ordered, pb};
 
 // The fields of `EntityResult`.
 pub const ENTITY: u32 = 1;
@@ -96,6 +98,16 @@ impl<'a> Stored<'a> {
 
 pub fn decode(entity: &[u8]) -> Result<pb::Entity, Corrupt> {
     pb::Entity::decode(entity).map_err(|_| DAMAGED)
+}
+
+/// The root key of a group, which its id only hashes. `None` if it has no entities.
+pub fn root_of<R: Rows>(rows: &R) -> Result<Option<pb::Key>, R::Error> {
+    let mut key = Ok(None);
+    rows.scan(&[layout::ENTITY][..]..&[layout::ENTITY + 1][..], false, &mut |_, row| {
+        key = Stored::parse(row).and_then(Stored::decode).map(|entity| entity.key);
+        ControlFlow::Break(())
+    })?;
+    Ok(key?.map(|key| pb::Key { path: key.path.into_iter().take(1).collect(), ..key }))
 }
 
 /// An encoded `Entity` that has only this encoded `Key`.

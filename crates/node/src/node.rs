@@ -188,6 +188,11 @@ impl Node {
         })
     }
 
+    /// `None` if this node has no seat in the shard.
+    pub fn standing(&self, shard: Shard) -> Option<Standing> {
+        self.driver.look(|host, _| host.standing(shard))
+    }
+
     /// An operator's word that this node's disk is intact. Returns how many seats that concerned.
     pub fn vouch(&self) -> usize {
         self.driver.act(|host, now| host.vouch(now))

@@ -45,6 +45,11 @@ impl Target {
         &self.dir
     }
 
+    /// This node of a demo. An endpoint is left as it is.
+    pub fn via(self, node: &str) -> Target {
+        Target { via: Some(node.to_owned()), ..self }
+    }
+
     pub fn connect(&self) -> Result<Client> {
         let (mut token, mut ca) = (self.token.clone(), self.ca.clone());
         let endpoint = match &self.endpoint {

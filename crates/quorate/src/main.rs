@@ -8,6 +8,7 @@ mod data;
 mod demo;
 mod fault;
 mod node;
+mod operator;
 
 use std::process::ExitCode;
 
@@ -39,6 +40,11 @@ enum Command {
     Put(data::Put),
     Delete(data::Delete),
     Query(data::Query),
+    Log(data::log::Args),
+    Index(operator::index::Args),
+    Status(operator::status::Args),
+    Verify(operator::verify::Args),
+    Vouch(operator::vouch::Args),
     Completions(completions::Args),
 }
 
@@ -53,6 +59,11 @@ fn main() -> ExitCode {
         Command::Put(args) => data::put(args),
         Command::Delete(args) => data::delete(args),
         Command::Query(args) => data::query(&args),
+        Command::Log(args) => data::log::run(args),
+        Command::Index(args) => operator::index::run(args),
+        Command::Status(args) => operator::status::run(&args),
+        Command::Verify(args) => operator::verify::run(&args),
+        Command::Vouch(args) => operator::vouch::run(args),
         Command::Completions(args) => completions::run(&args),
     };
     match result {

@@ -1,5 +1,6 @@
 //! `quorate get`, `put`, `delete` and `query`.
 
+pub mod log;
 mod notation;
 
 use std::io::Write;

@@ -1,0 +1,60 @@
+//! `/admin/indexes`: the declared composite indexes, which live in the system group.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::Json;
+use axum::extract::State;
+use http::StatusCode;
+use quorate_entity::Catalog;
+use quorate_node::Node;
+use serde::{Deserialize, Serialize};
+
+use super::{QUICK, Refusal, bad_request};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Indexes {
+    /// Such as `Message(folder, time desc)`.
+    pub names: Vec<String>,
+    /// The same, as an `index.yaml`.
+    pub yaml: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IndexChange {
+    /// Declares those of an `index.yaml`, beside any that are there.
+    Apply(String),
+    /// Names as in [`Indexes::names`]. One that is not there is left so.
+    Drop(Vec<String>),
+}
+
+pub async fn list(State(node): State<Arc<Node>>) -> Result<Json<Indexes>, Refusal> {
+    let catalog = node.catalog(Instant::now() + QUICK).await;
+    let catalog = catalog.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+    Ok(Json(Indexes {
+        names: catalog.indexes.iter().map(ToString::to_string).collect(),
+        yaml: catalog.to_yaml(),
+    }))
+}
+
+pub async fn change(
+    State(node): State<Arc<Node>>,
+    Json(change): Json<IndexChange>,
+) -> Result<Json<Indexes>, Refusal> {
+    let (added, dropped) = match change {
+        IndexChange::Apply(yaml) => (Catalog::from_yaml(&yaml).map_err(bad_request)?, Vec::new()),
+        IndexChange::Drop(names) => (Catalog::default(), names),
+    };
+    let edit = |catalog: &mut Catalog| {
+        catalog.indexes.extend(added.indexes.iter().cloned());
+        catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
+    };
+    node.change_catalog(edit, Instant::now() + 2 * QUICK).await.map_err(|error| {
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("{error}. The change may have been made. It is safe to repeat"),
+        )
+    })?;
+    list(State(node)).await
+}

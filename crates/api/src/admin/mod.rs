@@ -1,0 +1,118 @@
+//! The operator's view of the data. Any node answers for the whole cluster, by asking the others.
+
+mod group;
+mod index;
+mod status;
+mod verify;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::routing::{get, post};
+use bytes::Bytes;
+use http::StatusCode;
+use quorate_node::{Node, Service};
+use quorate_protocol::{GroupId, NodeId, Standing};
+use quorate_storage::Store;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
+pub use index::{IndexChange, Indexes};
+pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
+pub use verify::{Finding, Verdict};
+
+/// A question that the disk need not work hard for.
+const QUICK: Duration = Duration::from_secs(5);
+
+/// Why a node has no answer, in words for the operator.
+type Answer<T> = Result<T, String>;
+type Refusal = (StatusCode, String);
+
+/// What one node asks another on an operator's behalf.
+#[derive(Serialize, Deserialize)]
+enum Question {
+    Status,
+    Log { group: GroupId, limit: usize },
+    Survey { first: GroupId, last: GroupId },
+    Watch { groups: Vec<GroupId>, length: Duration },
+}
+
+/// Also makes the node answer the other nodes' questions.
+pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+    let this = node.clone();
+    node.handle(Service::Admin, move |question, _| {
+        let node = this.clone();
+        async move {
+            match postcard::from_bytes(&question) {
+                Ok(question) => answer(&node, question).await,
+                Err(_) => encode::<()>(Err("it does not know this question".into())),
+            }
+        }
+    });
+    Router::new()
+        .route("/admin/status", get(status::of_cluster))
+        .route("/admin/vouch", post(status::vouch))
+        .route("/admin/verify/{shard}", post(verify::shard))
+        .route("/admin/log/{group}", get(group::log))
+        .route("/admin/indexes", get(index::list).post(index::change))
+}
+
+async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
+    match question {
+        Question::Status => encode(Ok(status::of_node(node).await)),
+        Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
+        Question::Survey { first, last } => {
+            encode(from_store(node, first, move |store| verify::survey(store, first, last)).await)
+        }
+        Question::Watch { groups, length } => {
+            let any = groups.first().copied().unwrap_or_default();
+            encode(from_store(node, any, move |store| verify::watch(store, &groups, length)).await)
+        }
+    }
+}
+
+/// Reads on a thread that may block, if this node's copy of `group`'s shard is one to go by.
+async fn from_store<T: Send + 'static>(
+    node: &Arc<Node>,
+    group: GroupId,
+    read: impl FnOnce(&Store) -> quorate_storage::Result<T> + Send + 'static,
+) -> Answer<T> {
+    match node.standing(node.shard_of(group)) {
+        Some(Standing::Good) => {}
+        Some(Standing::Recovering { .. }) => return Err("it is recovering".into()),
+        Some(Standing::Superseded) | None => return Err("it no longer holds the shard".into()),
+    }
+    let node = node.clone();
+    let result = tokio::task::spawn_blocking(move || read(node.store())).await;
+    result.map_err(|error| error.to_string())?.map_err(|error| error.to_string())
+}
+
+fn encode<T: Serialize>(answer: Answer<T>) -> Bytes {
+    postcard::to_stdvec(&answer).expect("answers are plain data").into()
+}
+
+async fn ask<T: DeserializeOwned>(
+    node: &Node,
+    to: NodeId,
+    question: &Question,
+    patience: Duration,
+) -> Answer<T> {
+    let question = postcard::to_stdvec(question).expect("questions are plain data").into();
+    let reply = node.call(to, Service::Admin, question, Instant::now() + patience).await;
+    postcard::from_bytes(&reply.map_err(|error| error.to_string())?)
+        .map_err(|_| "its answer is in an unknown format".to_owned())?
+}
+
+fn name_of(node: &Node, id: NodeId) -> String {
+    node.map().member(id).map_or_else(|| region_of(node, id.seat), |member| member.name.clone())
+}
+
+fn region_of(node: &Node, seat: quorate_protocol::Seat) -> String {
+    node.config().cluster.regions[seat.index()].clone()
+}
+
+fn bad_request(why: impl ToString) -> Refusal {
+    (StatusCode::BAD_REQUEST, why.to_string())
+}

@@ -1,0 +1,184 @@
+//! `/admin/status` and `/admin/vouch`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::State;
+use futures_util::{StreamExt, stream};
+use quorate_node::{Node, Role};
+use quorate_protocol::{Report, Seat, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::{QUICK, Question, ask, region_of};
+
+/// How long a node that has stale groups watches them, to tell how fast they go.
+const SAMPLE: Duration = Duration::from_millis(500);
+const NODES_AT_ONCE: usize = 256;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The node that was asked, and that asked the others.
+    pub via: String,
+    pub shards: u16,
+    pub regions: Vec<RegionStatus>,
+}
+
+/// Sums over the nodes that answered.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RegionStatus {
+    pub name: String,
+    pub good_seats: usize,
+    pub leased_seats: usize,
+    pub stale_groups: usize,
+    pub nodes: Vec<Member>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    /// Absent if it did not answer, and then `error` says why.
+    pub status: Option<NodeStatus>,
+    pub error: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Why `/readyz` fails, if it does.
+    pub not_ready: Option<String>,
+    pub good_seats: usize,
+    pub recovering_seats: usize,
+    pub superseded_seats: usize,
+    /// Seats that may answer current reads without a WAN message.
+    pub leased_seats: usize,
+    /// What its recovering seats are doing or waiting for, and how many of them.
+    pub waiting_for: BTreeMap<String, usize>,
+    pub stale_groups: usize,
+    pub catch_up: CatchUp,
+    pub links: Vec<Link>,
+    pub disk_bytes: u64,
+    /// The indexes that it goes by, and from 0 to 1 how far it has got with building and dropping.
+    pub indexes: BTreeSet<String>,
+    pub index_progress: Option<f64>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// Since the process started.
+    pub fetched_bytes: u64,
+    pub bytes_per_second: f64,
+    pub groups_per_second: f64,
+    /// At the present rate. Absent unless the stale groups are getting fewer.
+    pub seconds_left: Option<f64>,
+}
+
+/// The node's links to one region.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Link {
+    pub region: String,
+    pub peers: usize,
+    pub healthy: usize,
+    pub round_trip_ms: Option<f64>,
+}
+
+pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
+    let map = node.map();
+    let alive = map.members().filter(|member| member.role != Role::Dead);
+    let asking = alive.map(|member| (member.id, member.name.clone())).map(|(id, name)| {
+        let node = node.clone();
+        async move {
+            let answer = ask(&node, id, &Question::Status, QUICK).await;
+            (id.seat, Member { name, error: answer.as_ref().err().cloned(), status: answer.ok() })
+        }
+    });
+    let mut members: Vec<_> =
+        stream::iter(asking.collect::<Vec<_>>()).buffered(NODES_AT_ONCE).collect().await;
+    let regions = Seat::ALL.map(|seat| {
+        let nodes: Vec<_> = members.extract_if(.., |(of, _)| *of == seat).map(|(_, member)| member).collect();
+        let sum =
+            |of: fn(&NodeStatus) -> usize| nodes.iter().filter_map(|it| it.status.as_ref()).map(of).sum();
+        RegionStatus {
+            name: region_of(&node, seat),
+            good_seats: sum(|status| status.good_seats),
+            leased_seats: sum(|status| status.leased_seats),
+            stale_groups: sum(|status| status.stale_groups),
+            nodes,
+        }
+    });
+    let config = node.config();
+    Json(ClusterStatus { via: config.name.clone(), shards: config.cluster.shards, regions: regions.into() })
+}
+
+pub async fn of_node(node: &Node) -> NodeStatus {
+    let mut report = node.report();
+    let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
+    if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != Standing::Good) {
+        tokio::time::sleep(SAMPLE).await;
+        let earlier = std::mem::replace(&mut report, node.report());
+        catch_up = CatchUp::between(&earlier, &report);
+    }
+    let seats = |of: fn(Standing) -> bool| report.seats.iter().filter(|seat| of(seat.standing)).count();
+    let mut waiting_for = BTreeMap::new();
+    for what in report.seats.iter().filter_map(|seat| seat.waiting_for.clone()) {
+        *waiting_for.entry(what).or_default() += 1;
+    }
+    let (store, sizes) = (node.store(), node.store().sizes());
+    NodeStatus {
+        not_ready: node.readiness().err(),
+        good_seats: seats(|standing| standing == Standing::Good),
+        recovering_seats: seats(|standing| matches!(standing, Standing::Recovering { .. })),
+        superseded_seats: seats(|standing| standing == Standing::Superseded),
+        leased_seats: report.seats.iter().filter(|seat| seat.leased).count(),
+        waiting_for,
+        stale_groups: stale_groups(&report),
+        catch_up,
+        links: node.id().seat.others().map(|seat| link(node, &report, seat)).collect(),
+        disk_bytes: sizes.tables + sizes.log,
+        indexes: store.catalog().indexes.iter().map(ToString::to_string).collect(),
+        index_progress: store.index_progress(),
+    }
+}
+
+fn stale_groups(report: &Report) -> usize {
+    report.seats.iter().map(|seat| seat.stale_groups).sum()
+}
+
+impl CatchUp {
+    fn between(earlier: &Report, later: &Report) -> CatchUp {
+        let left = stale_groups(later);
+        let groups_per_second = stale_groups(earlier).saturating_sub(left) as f64 / SAMPLE.as_secs_f64();
+        CatchUp {
+            fetched_bytes: later.fetched_bytes,
+            bytes_per_second: (later.fetched_bytes - earlier.fetched_bytes) as f64 / SAMPLE.as_secs_f64(),
+            groups_per_second,
+            seconds_left: (groups_per_second > 0.0).then(|| left as f64 / groups_per_second),
+        }
+    }
+}
+
+fn link(node: &Node, report: &Report, seat: Seat) -> Link {
+    let links = report.links.iter().filter(|link| link.peer.seat == seat);
+    let healthy = links.clone().filter(|link| link.up && link.healthy);
+    Link {
+        region: region_of(node, seat),
+        peers: links.count(),
+        healthy: healthy.clone().count(),
+        round_trip_ms: healthy.filter_map(|link| link.round_trip).min().map(|time| time.as_secs_f64() * 1e3),
+    }
+}
+
+/// The body names the node, so that a wrong address cannot vouch for the wrong disk.
+/// Returns how many seats that put in good standing.
+pub async fn vouch(
+    State(node): State<Arc<Node>>,
+    Json(name): Json<String>,
+) -> Result<Json<usize>, super::Refusal> {
+    if name != node.config().name {
+        let why =
+            format!("this is {}, not {name}. Nothing changed. Ask that node itself", node.config().name);
+        return Err(super::bad_request(why));
+    }
+    tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
+    Ok(Json(node.vouch()))
+}

@@ -1,0 +1,88 @@
+//! What the replicas have said about one group, and what follows from it.
+
+use std::collections::BTreeMap;
+
+use quorate_protocol::{Seat, Seats, Slot};
+use quorate_storage::Checksum;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Conclusion {
+    /// Every replica was seen equal to another at some slot, and so on through all of them.
+    Same,
+    /// Each camp is of replicas that agree at `slot`. The largest comes first.
+    Differs { slot: Slot, in_log: bool, camps: Vec<Seats> },
+    /// Some replica has not yet been seen at a slot that links it to the rest.
+    Open,
+}
+
+#[derive(Default)]
+pub struct Evidence(Vec<(Seat, Checksum)>);
+
+impl Evidence {
+    pub fn add(&mut self, seat: Seat, checksum: Checksum) {
+        self.0.push((seat, checksum));
+    }
+
+    /// The furthest that a replica was seen to have applied.
+    pub fn applied(&self, seat: Seat) -> Slot {
+        self.0.iter().filter(|(of, _)| *of == seat).map(|(_, sum)| sum.applied).max().unwrap_or_default()
+    }
+
+    pub fn conclusion(&self, replicas: Seats) -> Conclusion {
+        let mut slots = BTreeMap::<Slot, BTreeMap<(u64, u64), Seats>>::new();
+        for &(seat, Checksum { applied, log, rows }) in &self.0 {
+            let camp = slots.entry(applied).or_default().entry((log, rows)).or_default();
+            *camp = camp.with(seat);
+        }
+        let witnesses = |camps: &BTreeMap<_, Seats>| camps.values().map(|camp| camp.count()).sum::<usize>();
+        let disputed = slots.iter().filter(|(_, camps)| camps.len() > 1);
+        if let Some((&slot, found)) = disputed.max_by_key(|(_, camps)| witnesses(camps)) {
+            let in_log = found.keys().zip(found.keys().skip(1)).any(|(one, next)| one.0 != next.0);
+            let mut camps: Vec<_> = found.values().copied().collect();
+            camps.sort_by_key(|camp| std::cmp::Reverse(camp.count()));
+            return Conclusion::Differs { slot, in_log, camps };
+        }
+        let mut linked: Seats = replicas.iter().take(1).collect();
+        for _ in replicas.iter() {
+            for camp in slots.values().flat_map(BTreeMap::values) {
+                if camp.iter().any(|seat| linked.contains(seat)) {
+                    linked = linked.iter().chain(camp.iter()).collect();
+                }
+            }
+        }
+        if replicas.iter().all(|seat| linked.contains(seat)) { Conclusion::Same } else { Conclusion::Open }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each sighting is a seat, a slot, and the hashes of its log and of its rows.
+    fn conclude(sightings: &[(usize, u64, u64, u64)]) -> Conclusion {
+        let mut evidence = Evidence::default();
+        for &(seat, slot, log, rows) in sightings {
+            evidence.add(Seat::ALL[seat], Checksum { applied: Slot(slot), log, rows });
+        }
+        evidence.conclusion(seats(&[0, 1, 2]))
+    }
+
+    fn seats(numbers: &[usize]) -> Seats {
+        numbers.iter().map(|&number| Seat::ALL[number]).collect()
+    }
+
+    #[test]
+    fn replicas_are_the_same_only_once_common_slots_link_them_all() {
+        assert_eq!(conclude(&[(0, 9, 1, 1), (1, 9, 1, 1)]), Conclusion::Open);
+        assert_eq!(conclude(&[(0, 9, 1, 1), (1, 9, 1, 1), (2, 7, 2, 2)]), Conclusion::Open);
+        assert_eq!(conclude(&[(0, 9, 1, 1), (1, 9, 1, 1), (2, 7, 2, 2), (1, 7, 2, 2)]), Conclusion::Same);
+    }
+
+    #[test]
+    fn a_difference_at_any_slot_names_the_odd_one_out() {
+        let differs =
+            |in_log| Conclusion::Differs { slot: Slot(9), in_log, camps: vec![seats(&[0, 2]), seats(&[1])] };
+        assert_eq!(conclude(&[(0, 9, 5, 5), (1, 9, 5, 4), (2, 9, 5, 5)]), differs(false));
+        assert_eq!(conclude(&[(0, 9, 5, 5), (1, 9, 4, 5), (2, 9, 5, 5), (1, 8, 3, 3)]), differs(true));
+    }
+}

@@ -1,0 +1,176 @@
+//! `/admin/verify/SHARD`: compares a shard's replicas, group by group, while they are being written.
+//!
+//! Checksums can be compared only at equal slots. Most groups are idle, and one survey settles them.
+//! The rest are watched for longer and longer, until their replicas have been seen at common slots.
+
+mod evidence;
+mod replica;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use futures_util::future::join_all;
+use quorate_node::Node;
+use quorate_protocol::{GroupId, NodeId, SEATS, Seat, Seats, Shard};
+use quorate_storage::{Checksum, Reach};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{Question, Refusal, ask, bad_request, name_of};
+use evidence::{Conclusion, Evidence};
+use replica::Survey;
+pub use replica::{survey, watch};
+
+/// One group may hold gigabytes.
+const PATIENCE: Duration = Duration::from_secs(500);
+const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
+/// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
+const MOST_WATCHED: usize = 64;
+const MOST_FINDINGS: usize = 100;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Verdict {
+    /// Counts of groups.
+    pub same: u64,
+    pub different: u64,
+    /// A replica stayed behind the others, so they could not be compared.
+    pub behind: u64,
+    /// Some of the groups that are different or behind.
+    pub findings: Vec<Finding>,
+    /// The nodes that were left out, and why.
+    pub absent: BTreeMap<String, String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Finding {
+    pub group: String,
+    /// The group's root key, if the node that was asked has a copy to read it from.
+    pub key: Option<String>,
+    pub different: bool,
+    pub detail: String,
+}
+
+impl Verdict {
+    pub fn merge(&mut self, other: Verdict) {
+        self.same += other.same;
+        self.different += other.different;
+        self.behind += other.behind;
+        self.absent.extend(other.absent);
+        other.findings.into_iter().for_each(|finding| self.note(finding));
+    }
+
+    fn note(&mut self, finding: Finding) {
+        self.findings.push(finding);
+        self.findings.sort_by_key(|finding| !finding.different);
+        self.findings.truncate(MOST_FINDINGS);
+    }
+}
+
+pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Result<Json<Verdict>, Refusal> {
+    let shards = node.config().cluster.shards;
+    if shard >= shards {
+        return Err(bad_request(format!("this cluster has only {shards} shards")));
+    }
+    let holders = node.map().holders(Shard(shard));
+    let mut inquiry = Inquiry { node, holders, replicas: Seats::ALL, verdict: Verdict::default() };
+    let (mut first, last) = Shard(shard).bounds(shards);
+    loop {
+        let through = inquiry.compare_some(first, last).await;
+        if through >= last {
+            return Ok(Json(inquiry.verdict));
+        }
+        first = GroupId((u128::from_be_bytes(through.0) + 1).to_be_bytes());
+    }
+}
+
+struct Inquiry {
+    node: Arc<Node>,
+    holders: [NodeId; SEATS],
+    /// Those that have answered every question so far.
+    replicas: Seats,
+    verdict: Verdict,
+}
+
+impl Inquiry {
+    /// Compares the groups from `first` on. Returns how far it got.
+    async fn compare_some(&mut self, first: GroupId, last: GroupId) -> GroupId {
+        let surveys = self.ask_all::<Survey>(&Question::Survey { first, last }).await;
+        let through = surveys.iter().map(|(_, survey)| survey.through).min().unwrap_or(last);
+        let mut open = BTreeMap::<GroupId, Evidence>::new();
+        for (seat, survey) in surveys {
+            for (group, checksum) in survey.groups.into_iter().filter(|(group, _)| *group <= through) {
+                open.entry(group).or_default().add(seat, checksum);
+            }
+        }
+        for length in WATCHES_MS.map(Duration::from_millis) {
+            self.settle(&mut open).await;
+            if open.is_empty() {
+                return through;
+            }
+            let most = if length.is_zero() { usize::MAX } else { MOST_WATCHED };
+            let question = Question::Watch { groups: open.keys().copied().take(most).collect(), length };
+            for (seat, seen) in self.ask_all::<Vec<(GroupId, Checksum)>>(&question).await {
+                for (group, checksum) in seen {
+                    open.entry(group).and_modify(|evidence| evidence.add(seat, checksum));
+                }
+            }
+        }
+        self.settle(&mut open).await;
+        self.verdict.behind += open.len() as u64;
+        for (group, evidence) in open.into_iter().take(MOST_FINDINGS) {
+            let at = |seat| format!("{} at slot {}", self.name(seat), evidence.applied(seat).0);
+            let detail = self.replicas.iter().map(at).collect::<Vec<_>>().join(", ");
+            self.note(group, false, detail).await;
+        }
+        through
+    }
+
+    async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(Seat, T)> {
+        let asked = self.replicas;
+        let asking = asked.iter().map(|seat| ask(&self.node, self.holders[seat.index()], question, PATIENCE));
+        let mut answers = Vec::new();
+        for (seat, answer) in asked.iter().zip(join_all(asking).await) {
+            match answer {
+                Ok(answer) => answers.push((seat, answer)),
+                Err(why) => {
+                    self.replicas = self.replicas.without(seat);
+                    self.verdict.absent.insert(self.name(seat), why);
+                }
+            }
+        }
+        answers
+    }
+
+    /// Takes out of `open` the groups of which enough is known.
+    async fn settle(&mut self, open: &mut BTreeMap<GroupId, Evidence>) {
+        for (group, evidence) in std::mem::take(open) {
+            match evidence.conclusion(self.replicas) {
+                Conclusion::Same => self.verdict.same += 1,
+                Conclusion::Open => drop(open.insert(group, evidence)),
+                Conclusion::Differs { slot, in_log, camps } => {
+                    let names =
+                        |camp: &Seats| camp.iter().map(|seat| self.name(seat)).collect::<Vec<_>>().join(", ");
+                    let camps = camps.iter().map(names).collect::<Vec<_>>().join(" against ");
+                    let what = if in_log { "logs" } else { "rows" };
+                    self.verdict.different += 1;
+                    self.note(group, true, format!("the {what} differ at slot {}: {camps}", slot.0)).await;
+                }
+            }
+        }
+    }
+
+    async fn note(&mut self, group: GroupId, different: bool, detail: String) {
+        let read =
+            move |store: &quorate_storage::Store| quorate_entity::root_of(&store.view(group, Reach::Sweep)?);
+        let root = super::from_store(&self.node, group, read).await.ok().flatten();
+        let key = root.as_ref().map(quorate_entity::describe);
+        self.verdict.note(Finding { group: group.to_string(), key, different, detail });
+    }
+
+    fn name(&self, seat: Seat) -> String {
+        name_of(&self.node, self.holders[seat.index()])
+    }
+}

@@ -1,0 +1,73 @@
+//! A replica's part in verification: checksums of what is on its disk.
+
+use std::cmp::Reverse;
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::{Disk, GroupId, Slot};
+use quorate_storage::{Checksum, Reach, Result, Store, View};
+use serde::{Deserialize, Serialize};
+
+const GROUPS_PER_SURVEY: usize = 10_000;
+/// No further checksum is begun after this long, unless it is a group's first.
+const EFFORT: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(3);
+const LONGEST_WATCH: Duration = Duration::from_secs(3);
+const MOMENTS_PER_GROUP: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+pub struct Survey {
+    pub groups: Vec<(GroupId, Checksum)>,
+    /// It lists every group up to this one that has applied anything.
+    pub through: GroupId,
+}
+
+/// The first groups of a range, each as it is now.
+pub fn survey(store: &Store, first: GroupId, last: GroupId) -> Result<Survey> {
+    let mut found = Vec::new();
+    store.scan(first, last, &mut |group, _, head| {
+        found.extend((head.applied > Slot(0)).then_some(group));
+        if found.len() > GROUPS_PER_SURVEY { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    let began = Instant::now();
+    let mut groups = Vec::new();
+    for group in found {
+        groups.push((group, store.view(group, Reach::Sweep)?.checksum()?));
+        if groups.len() == GROUPS_PER_SURVEY || began.elapsed() > EFFORT {
+            return Ok(Survey { groups, through: group });
+        }
+    }
+    Ok(Survey { groups, through: last })
+}
+
+/// Each group at several of the slots that it passes through in the next `length`.
+///
+/// The replicas of a busy group are never at the same slot at the same time, but they pass through
+/// the same ones. All prefer the roundest numbers, so that the few which they keep coincide.
+pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<(GroupId, Checksum)>> {
+    let roundness = |view: &View| Reverse(view.head().applied.0.trailing_zeros());
+    let mut moments = vec![Vec::<View>::new(); groups.len()];
+    let began = Instant::now();
+    loop {
+        for (&group, kept) in groups.iter().zip(&mut moments) {
+            let view = store.view(group, Reach::Disk)?;
+            if kept.iter().all(|earlier| earlier.head() != view.head()) {
+                kept.push(view);
+                kept.sort_by_key(roundness);
+                kept.truncate(MOMENTS_PER_GROUP);
+            }
+        }
+        if began.elapsed() >= length.min(LONGEST_WATCH) {
+            break;
+        }
+        std::thread::sleep(LOOK_EVERY);
+    }
+    let began = Instant::now();
+    let mut checksums = Vec::new();
+    for rank in (0..MOMENTS_PER_GROUP).take_while(|&rank| rank == 0 || began.elapsed() < EFFORT) {
+        for view in moments.iter().filter_map(|kept| kept.get(rank)) {
+            checksums.push((view.group(), view.reaching(Reach::Sweep).checksum()?));
+        }
+    }
+    Ok(checksums)
+}

@@ -1,0 +1,137 @@
+//! `quorate index apply`, `list` and `drop`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use quorate_api::admin::{ClusterStatus, IndexChange, Indexes, NodeStatus};
+use quorate_entity::Catalog;
+use serde::Serialize;
+
+use super::{print_json, print_table};
+use crate::client::{Client, Target};
+
+const PATH: &str = "/admin/indexes";
+
+/// Declare, list and drop composite indexes.
+///
+/// Indexes only make queries faster. Each node builds its own while traffic flows, and a query uses
+/// one only where it is complete.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Print the resulting list as JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Declare the indexes of an index.yaml, beside those that are there
+    Apply {
+        file: PathBuf,
+        /// Return only when every node that answers has built them
+        #[arg(long)]
+        wait: bool,
+    },
+    /// List the declared indexes, and how far they are built
+    List {
+        /// Print them as an index.yaml
+        #[arg(long, conflicts_with = "json")]
+        yaml: bool,
+    },
+    /// Drop indexes
+    Drop {
+        /// A name from `list`, such as 'Message(folder, time desc)', or an index.yaml
+        #[arg(required = true, value_name = "NAME|FILE")]
+        indexes: Vec<String>,
+    },
+}
+
+#[derive(Serialize)]
+struct Listed {
+    name: String,
+    /// From 0 to 1, on the node that has done least. Nodes work on all indexes together.
+    built: f64,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let client = args.target.connect()?;
+    let indexes: Indexes = match args.action {
+        Action::Apply { file, wait } => {
+            let indexes = client.post(PATH, &IndexChange::Apply(read(&file)?))?;
+            if wait {
+                wait_until_built(&client)?;
+            }
+            indexes
+        }
+        Action::List { yaml: true } => {
+            return print_table([client.get::<Indexes>(PATH)?.yaml.trim_end().into()]);
+        }
+        Action::List { yaml: false } => client.get(PATH)?,
+        Action::Drop { indexes } => client.post(PATH, &IndexChange::Drop(declared(&client, &indexes)?))?,
+    };
+    let listed = list(&client, indexes)?;
+    if args.json {
+        return print_json(&listed);
+    }
+    let line = |Listed { name, built }: &Listed| match built {
+        1.0 => format!("{name}\tready"),
+        _ => format!("{name}\tbuilding, {:.0}% done", (built * 100.0).floor()),
+    };
+    print_table(listed.iter().map(line).chain(listed.is_empty().then(|| "no index is declared".into())))
+}
+
+fn read(file: &std::path::Path) -> Result<String> {
+    std::fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+/// The exact names of indexes that were given by name, with any spacing, or by file.
+fn declared(client: &Client, given: &[String]) -> Result<Vec<String>> {
+    let known = client.get::<Indexes>(PATH)?.names;
+    let mut names = Vec::new();
+    for given in given {
+        if std::path::Path::new(given).is_file() {
+            names.extend(Catalog::from_yaml(&read(given.as_ref())?)?.indexes.iter().map(ToString::to_string));
+            continue;
+        }
+        let before = names.len();
+        names.extend(known.iter().filter(|name| name.replace(' ', "") == given.replace(' ', "")).cloned());
+        ensure!(
+            names.len() > before,
+            "there is no index {given}. Nothing was dropped. See `quorate index list`"
+        );
+    }
+    Ok(names)
+}
+
+fn list(client: &Client, indexes: Indexes) -> Result<Vec<Listed>> {
+    let cluster: ClusterStatus = client.get("/admin/status")?;
+    let nodes =
+        cluster.regions.iter().flat_map(|region| &region.nodes).filter_map(|node| node.status.as_ref());
+    let listed = indexes.names.into_iter().map(|name| {
+        let built = |node: &NodeStatus| match node.indexes.contains(&name) {
+            true => node.index_progress.map_or(1.0, |done| done.min(0.99)),
+            false => 0.0,
+        };
+        Listed { built: nodes.clone().map(built).fold(1.0, f64::min), name }
+    });
+    Ok(listed.collect())
+}
+
+fn wait_until_built(client: &Client) -> Result<()> {
+    let progress = ProgressBar::new(100);
+    loop {
+        let built = list(client, client.get(PATH)?)?.iter().map(|index| index.built).fold(1.0, f64::min);
+        if built == 1.0 {
+            progress.finish_and_clear();
+            return Ok(());
+        }
+        progress.set_position((built * 100.0) as u64);
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}

@@ -1,0 +1,103 @@
+//! `quorate status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{DecimalBytes, HumanDuration};
+use quorate_api::admin::{ClusterStatus, Link, Member, NodeStatus, RegionStatus};
+
+use super::{print_json, print_table};
+use crate::client::Target;
+
+/// Show each region's and node's standing, leases, stale groups and catch-up.
+///
+/// One node asks all the others, so a region that it cannot reach shows as silent.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print everything as one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let cluster: ClusterStatus = args.target.connect()?.get("/admin/status")?;
+    if args.json {
+        return print_json(&cluster);
+    }
+    let mut lines = vec![
+        format!("{} shards, as {} sees them", cluster.shards, cluster.via),
+        String::new(),
+        "REGION, NODE\tSTANDING\tGOOD SEATS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
+    ];
+    for region in &cluster.regions {
+        lines.push(region_line(region, cluster.shards));
+        lines.extend(region.nodes.iter().map(node_line));
+    }
+    let notes: Vec<_> = cluster.regions.iter().flat_map(|region| &region.nodes).flat_map(notes).collect();
+    lines.extend((!notes.is_empty()).then(String::new));
+    print_table(lines.into_iter().chain(notes))
+}
+
+fn region_line(region: &RegionStatus, shards: u16) -> String {
+    let RegionStatus { name, good_seats, leased_seats, stale_groups, nodes } = region;
+    let standing = match nodes.iter().filter(|node| node.status.is_some()).count() {
+        0 => "silent",
+        _ if *good_seats >= usize::from(shards) => "good",
+        _ => "degraded",
+    };
+    format!("{name}\t{standing}\t{good_seats}/{shards}\t{leased_seats}\t{stale_groups}\t\t\t")
+}
+
+fn node_line(Member { name, status, .. }: &Member) -> String {
+    let Some(status) = status else { return format!("  {name}\tsilent\t-\t-\t-\t-\t-\t-") };
+    let seats = status.good_seats + status.recovering_seats + status.superseded_seats;
+    let standing = match status {
+        NodeStatus { recovering_seats: 1.., .. } => "recovering",
+        NodeStatus { superseded_seats: 1.., good_seats: 0, .. } => "superseded",
+        NodeStatus { not_ready: Some(_), .. } => "not ready",
+        NodeStatus { good_seats: 0, .. } => "no shards",
+        _ => "good",
+    };
+    format!(
+        "  {name}\t{standing}\t{}/{seats}\t{}\t{}\t{}\t{}\t{}",
+        status.good_seats,
+        status.leased_seats,
+        status.stale_groups,
+        catch_up(status),
+        DecimalBytes(status.disk_bytes),
+        status.links.iter().map(link).collect::<Vec<_>>().join(", "),
+    )
+}
+
+fn catch_up(NodeStatus { catch_up, .. }: &NodeStatus) -> String {
+    let speed = DecimalBytes(catch_up.bytes_per_second as u64);
+    let progress = format!("{} so far, {speed}/s", DecimalBytes(catch_up.fetched_bytes));
+    match catch_up.seconds_left.and_then(|left| Duration::try_from_secs_f64(left).ok()) {
+        _ if speed.0 == 0 => "-".into(),
+        Some(left) => format!("{progress}, {} left", HumanDuration(left)),
+        None => progress,
+    }
+}
+
+fn link(Link { region, peers, healthy, round_trip_ms }: &Link) -> String {
+    match round_trip_ms {
+        _ if *peers == 0 => format!("{region} -"),
+        None => format!("{region} DOWN"),
+        Some(ms) if healthy < peers => format!("{region} {ms:.0} ms ({healthy} of {peers} up)"),
+        Some(ms) => format!("{region} {ms:.0} ms"),
+    }
+}
+
+/// What needs a sentence.
+fn notes(Member { name, status, error }: &Member) -> Vec<String> {
+    let mut notes: Vec<_> = error.iter().cloned().collect();
+    if let Some(status) = status {
+        notes.extend(status.waiting_for.iter().map(|(what, seats)| format!("{seats} seats: {what}")));
+        notes.extend(status.not_ready.clone().filter(|_| status.waiting_for.is_empty()));
+        notes
+            .extend(status.index_progress.map(|done| format!("building indexes, {:.0}% done", done * 100.0)));
+    }
+    notes.iter().map(|note| format!("{name}: {note}")).collect()
+}

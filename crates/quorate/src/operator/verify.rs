@@ -1,0 +1,84 @@
+//! `quorate verify`.
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use anyhow::{Result, anyhow, ensure};
+use indicatif::ProgressBar;
+use quorate_api::admin::{ClusterStatus, Finding, Verdict};
+
+use super::{print_json, print_table};
+use crate::client::{Client, Target};
+
+/// Compare the five replicas of every group, logs and rows, by checksum, while the cluster runs.
+///
+/// Every replica reads all of its data, so this also finds damage that no client has run into.
+/// It fails if any group differs, or if any replica could not be compared.
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many shards to compare at once
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+    /// Print the result as one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    let verdict = compare(&args.target.connect()?, args.parallel)?;
+    if args.json {
+        print_json(&verdict)?;
+    } else {
+        print(&verdict)?;
+    }
+    ensure!(
+        verdict.different == 0,
+        "replicas differ. If one node stands alone, stop it and empty its folder: it will recover from the others"
+    );
+    ensure!(
+        verdict.behind == 0 && verdict.absent.is_empty(),
+        "no difference was found, but not everything was compared. Run it again when `quorate status` is all good"
+    );
+    Ok(())
+}
+
+fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
+    let shards = u32::from(client.get::<ClusterStatus>("/admin/status")?.shards);
+    let (next, progress) = (AtomicU32::new(0), ProgressBar::new(shards.into()));
+    let work = || -> Result<Verdict> {
+        let mut verdict = Verdict::default();
+        for shard in
+            std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed)).take_while(|&it| it < shards)
+        {
+            verdict.merge(client.post(&format!("/admin/verify/{shard}"), &())?);
+            progress.inc(1);
+        }
+        Ok(verdict)
+    };
+    let verdict = std::thread::scope(|scope| {
+        let mut total = Verdict::default();
+        for worker in (0..parallel).map(|_| scope.spawn(work)).collect::<Vec<_>>() {
+            total.merge(worker.join().map_err(|_| anyhow!("a thread panicked"))??);
+        }
+        Ok(total)
+    });
+    progress.finish_and_clear();
+    verdict
+}
+
+fn print(Verdict { same, different, behind, findings, absent }: &Verdict) -> Result<()> {
+    let found = findings.iter().map(|Finding { group, key, different, detail }| {
+        format!(
+            "{}\t{group}\t{}\t{detail}",
+            if *different { "DIFFERS" } else { "behind" },
+            key.as_deref().unwrap_or("?")
+        )
+    });
+    let unlisted = different + behind - findings.len() as u64;
+    let more = (unlisted > 0).then(|| format!("and {unlisted} more"));
+    let left_out = absent.iter().map(|(node, why)| format!("{node} was left out: {why}"));
+    let summary =
+        format!("{same} groups are the same, {different} differ, {behind} have a replica that is behind");
+    print_table(found.chain(more).chain(left_out).chain([summary]))
+}

@@ -1,0 +1,26 @@
+//! `quorate vouch`.
+
+use anyhow::Result;
+
+use crate::client::Target;
+
+/// Let a node that cannot reach enough peers to recover go back to work on its own disk.
+///
+/// After a reboot a node cannot tell its own disk from an older copy, so it first compares notes
+/// with its peers. This is your word that the disk is the very one that the node last wrote, and is
+/// intact. NEVER vouch for a restored backup or snapshot: acknowledged writes could be lost.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's name. With --endpoint, give that node's own address
+    node: String,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub fn run(Args { node, target }: Args) -> Result<()> {
+    match target.via(&node).connect()?.post("/admin/vouch", &node)? {
+        0_usize => println!("nothing changed: {node} has no recovering seat that its disk holds data for"),
+        seats => println!("{node} is back in good standing in {seats} seats"),
+    }
+    Ok(())
+}
