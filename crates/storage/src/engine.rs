@@ -45,7 +45,7 @@ pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<ControlFlo
 pub(crate) struct Engine {
     pub db: DB,
     pub shards: u16,
-    folder: Folder,
+    pub folder: Folder,
     /// Whoever changes a group's rows or state holds its stripe.
     stripes: Box<[Mutex<()>]>,
     /// Damage, or a failed sync: after one, the kernel may drop the pages and let the next succeed.

@@ -41,6 +41,12 @@ impl Folder {
         Ok(())
     }
 
+    /// Files come and go meanwhile, so one that cannot be measured is left out.
+    pub fn bytes(&self) -> u64 {
+        let files = [self.state(), self.log()].into_iter().flat_map(fs::read_dir).flatten().flatten();
+        files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    }
+
     pub fn condemn(&self, why: &str) {
         if let Err(error) = fs::write(self.state().join(VERDICT), why) {
             tracing::warn!(%error, "could not mark the store as damaged");

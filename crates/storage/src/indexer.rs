@@ -2,7 +2,7 @@
 //!
 //! No answer depends on this work, so a request that does not fit in the queue is just dropped.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Catalog, Index};
 use quorate_protocol::GroupId;
 use rocksdb::WriteBatch;
+use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Reach};
 use crate::layout::{self, Family};
@@ -23,19 +24,25 @@ pub struct Indexer {
     catalog: RwLock<Arc<Catalog>>,
     /// Indexes that long scans have asked for.
     wanted: Mutex<VecDeque<(GroupId, Index)>>,
-    /// Where the sweep that brings every group in line with the catalog has got to, if one is due.
-    sweep: Mutex<Option<GroupId>>,
+    sweep: Mutex<Sweep>,
+}
+
+/// The pass that brings every group in line with the catalog. It is saved when it begins and ends.
+#[derive(Default, Serialize, Deserialize)]
+struct Sweep {
+    /// Where it has got to, if it is under way.
+    next: Option<GroupId>,
+    /// The declared indexes that an earlier pass has built.
+    built: BTreeSet<Index>,
 }
 
 impl Indexer {
     pub fn load(engine: &Engine) -> Result<Indexer> {
-        let read = |key| engine.latest(Reach::Disk).record::<Catalog>(Family::Meta, key);
-        let catalog = read(layout::CATALOG)?.unwrap_or_default();
-        let due = read(layout::SWEPT)?.is_none_or(|swept| swept != catalog);
+        let reader = engine.latest(Reach::Disk);
         Ok(Indexer {
-            catalog: RwLock::new(Arc::new(catalog)),
+            catalog: RwLock::new(Arc::new(reader.record(Family::Meta, layout::CATALOG)?.unwrap_or_default())),
             wanted: Mutex::default(),
-            sweep: Mutex::new(due.then(GroupId::default)),
+            sweep: Mutex::new(reader.record(Family::Meta, layout::SWEEP)?.unwrap_or_default()),
         })
     }
 
@@ -48,12 +55,13 @@ impl Indexer {
             return Ok(());
         }
         let mut sweep = self.sweep.lock();
+        let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &catalog.indexes };
         let mut batch = WriteBatch::default();
         engine.put(&mut batch, Family::Meta, layout::CATALOG, &catalog);
-        batch.delete_cf(engine.family(Family::Meta), layout::SWEPT);
+        engine.put(&mut batch, Family::Meta, layout::SWEEP, &anew);
         engine.commit(batch)?;
         *self.catalog.write() = Arc::new(catalog);
-        *sweep = Some(GroupId::default());
+        *sweep = anew;
         Ok(())
     }
 
@@ -67,7 +75,11 @@ impl Indexer {
 
     /// From 0 to 1, while a sweep is under way. Ids are hashes, so they are spread evenly.
     pub fn progress(&self) -> Option<f64> {
-        self.sweep.lock().map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
+        self.sweep.lock().next.map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
+    }
+
+    pub fn is_built(&self, index: &Index) -> bool {
+        self.sweep.lock().built.contains(index)
     }
 
     /// A bounded amount of work. Returns whether there was any.
@@ -81,19 +93,20 @@ impl Indexer {
     }
 
     fn sweep_on(&self, engine: &Engine) -> Result<bool> {
-        let (first, catalog) = match *self.sweep.lock() {
+        let (first, catalog) = match self.sweep.lock().next {
             Some(first) => (first, self.catalog()),
             None => return Ok(false),
         };
         let next = sweep_from(engine, &catalog, first)?;
         let mut sweep = self.sweep.lock();
         if Arc::ptr_eq(&catalog, &self.catalog()) {
+            sweep.next = next;
             if next.is_none() {
+                sweep.built = catalog.indexes.clone();
                 let mut batch = WriteBatch::default();
-                engine.put(&mut batch, Family::Meta, layout::SWEPT, &*catalog);
+                engine.put(&mut batch, Family::Meta, layout::SWEEP, &*sweep);
                 engine.commit(batch)?;
             }
-            *sweep = next;
         }
         Ok(true)
     }

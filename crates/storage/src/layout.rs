@@ -9,7 +9,7 @@
 //! | `meta`   | `format`                   | [`Format`]                               |
 //! | `meta`   | `stamp`                    | `Stamp`                                  |
 //! | `meta`   | `catalog`                  | `Catalog`: the declared indexes          |
-//! | `meta`   | `swept`                    | the last `Catalog` that all groups met   |
+//! | `meta`   | `sweep`                    | which of those are built                 |
 //! | `meta`   | `seat/`, shard             | `SeatRecord`                             |
 //! | `meta`   | `staged/`, group           | nothing: the spare generation has rows   |
 //! | `meta`   | `local/`, name             | whatever the node keeps under that name  |
@@ -30,7 +30,7 @@ pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
 pub const FORMAT: &[u8] = b"format";
 pub const STAMP: &[u8] = b"stamp";
 pub const CATALOG: &[u8] = b"catalog";
-pub const SWEPT: &[u8] = b"swept";
+pub const SWEEP: &[u8] = b"sweep";
 pub const SEAT: &[u8] = b"seat/";
 pub const STAGED: &[u8] = b"staged/";
 const LOCAL: &[u8] = b"local/";

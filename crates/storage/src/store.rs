@@ -81,6 +81,11 @@ impl Store {
         self.parts.indexer.progress()
     }
 
+    /// Whether that work is done for one of the catalog's indexes.
+    pub fn is_built(&self, index: &Index) -> bool {
+        self.parts.indexer.is_built(index)
+    }
+
     /// Asks for an index that a long scan would have liked. Never blocks.
     pub fn want_index(&self, group: GroupId, index: Index) {
         self.parts.indexer.want(group, index);
@@ -98,6 +103,11 @@ impl Store {
         batch.put_cf(engine.family(Family::Meta), layout::local_key(name), value);
         engine.commit(batch)?;
         engine.sync()
+    }
+
+    /// What all its files take. It looks at each, so it may block.
+    pub fn folder_bytes(&self) -> u64 {
+        self.parts.engine.folder.bytes()
     }
 
     pub fn sizes(&self) -> Sizes {

@@ -1,6 +1,6 @@
 //! `/admin/status` and `/admin/vouch`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -58,9 +58,8 @@ pub struct NodeStatus {
     pub catch_up: CatchUp,
     pub links: Vec<Link>,
     pub disk_bytes: u64,
-    /// The indexes that it goes by, and from 0 to 1 how far it has got with building and dropping.
-    pub indexes: BTreeSet<String>,
-    pub index_progress: Option<f64>,
+    /// The indexes that it goes by, and from 0 to 1 how far it has built each.
+    pub indexes: BTreeMap<String, f64>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -110,7 +109,7 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     Json(ClusterStatus { via: config.name.clone(), shards: config.cluster.shards, regions: regions.into() })
 }
 
-pub async fn of_node(node: &Node) -> NodeStatus {
+pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let mut report = node.report();
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
     if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != Standing::Good) {
@@ -123,7 +122,11 @@ pub async fn of_node(node: &Node) -> NodeStatus {
     for what in report.seats.iter().filter_map(|seat| seat.waiting_for.clone()) {
         *waiting_for.entry(what).or_default() += 1;
     }
-    let (store, sizes) = (node.store(), node.store().sizes());
+    let store = node.store().clone();
+    let progress = store.index_progress().unwrap_or_default().min(0.99);
+    let built = |index| if store.is_built(index) { 1.0 } else { progress };
+    let catalog = store.catalog();
+    let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
         not_ready: node.readiness().err(),
         good_seats: seats(|standing| standing == Standing::Good),
@@ -134,9 +137,8 @@ pub async fn of_node(node: &Node) -> NodeStatus {
         stale_groups: stale_groups(&report),
         catch_up,
         links: node.id().seat.others().map(|seat| link(node, &report, seat)).collect(),
-        disk_bytes: sizes.tables + sizes.log,
-        indexes: store.catalog().indexes.iter().map(ToString::to_string).collect(),
-        index_progress: store.index_progress(),
+        disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
+        indexes,
     }
 }
 

@@ -55,7 +55,7 @@ enum Action {
 #[derive(Serialize)]
 struct Listed {
     name: String,
-    /// From 0 to 1, on the node that has done least. Nodes work on all indexes together.
+    /// From 0 to 1, on the node that has done least.
     built: f64,
 }
 
@@ -114,10 +114,7 @@ fn list(client: &Client, indexes: Indexes) -> Result<Vec<Listed>> {
     let nodes =
         cluster.regions.iter().flat_map(|region| &region.nodes).filter_map(|node| node.status.as_ref());
     let listed = indexes.names.into_iter().map(|name| {
-        let built = |node: &NodeStatus| match node.indexes.contains(&name) {
-            true => node.index_progress.map_or(1.0, |done| done.min(0.99)),
-            false => 0.0,
-        };
+        let built = |node: &NodeStatus| node.indexes.get(&name).copied().unwrap_or_default();
         Listed { built: nodes.clone().map(built).fold(1.0, f64::min), name }
     });
     Ok(listed.collect())

@@ -96,8 +96,8 @@ fn notes(Member { name, status, error }: &Member) -> Vec<String> {
     if let Some(status) = status {
         notes.extend(status.waiting_for.iter().map(|(what, seats)| format!("{seats} seats: {what}")));
         notes.extend(status.not_ready.clone().filter(|_| status.waiting_for.is_empty()));
-        notes
-            .extend(status.index_progress.map(|done| format!("building indexes, {:.0}% done", done * 100.0)));
+        let building = status.indexes.iter().filter(|(_, built)| **built < 1.0);
+        notes.extend(building.map(|(index, built)| format!("building {index}, {:.0}% done", built * 100.0)));
     }
     notes.iter().map(|note| format!("{name}: {note}")).collect()
 }

@@ -127,8 +127,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         percentiles(read_times),
         (bytes_written()? - written) as f64 / payload as f64,
         mailboxes.iter().map(Mailbox::live_bytes).sum::<usize>() / 1_000_000,
-        files(&args.dir)?.iter().filter_map(|file| file.metadata().ok()).map(|it| it.len()).sum::<u64>()
-            / 1_000_000,
+        store.folder_bytes() / 1_000_000,
         store.sizes().log / 1_000_000,
     );
     Ok(())
