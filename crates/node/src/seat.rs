@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
 use quorate_entity::{Read, Reply, Rows, Visit};
-use quorate_protocol::{Answer, Freshness, GroupId, Shard, Standing, Txn};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
 use quorate_storage::{Error, Reach, Store, View};
 
 use crate::request::Miss;
@@ -36,7 +36,8 @@ impl Node {
             Consistency::Snapshot => None,
         };
         if let Some(freshness) = freshness {
-            let reads = read.footprint();
+            // Later reads may look at anything in a pinned snapshot, so it may skip no write in flight.
+            let reads = if pinning == Pinning::Take { Footprint::Everything } else { read.footprint() };
             match self.driver.ask(|host, now, ticket| host.read(now, ticket, group, freshness, reads)).await {
                 Answer::Readable => {}
                 refusal => return Err(refusal.into()),
