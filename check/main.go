@@ -22,7 +22,7 @@ type options struct {
 	length, storm, patience time.Duration
 	seed                    uint64
 	rate                    float64
-	optimistic              bool
+	optimistic, keepGoing   bool
 	dir                     string
 
 	binary, readers, faults string
@@ -41,6 +41,7 @@ func parseFlags() options {
 	flag.DurationVar(&o.patience, "patience", 20*time.Second, "how long a healthy majority may fail to serve a request")
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "draws the load and the faults; timing still varies")
 	flag.Float64Var(&o.rate, "rate", 2000, "client actions a second, in all regions together")
+	flag.BoolVar(&o.keepGoing, "keep-going", false, "go on after a round with a wrong answer, to look for other kinds")
 	flag.BoolVar(&o.optimistic, "optimistic-reads", false, "the store lets transactions read optimistically")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's folder, which is kept if the check fails")
 	flag.StringVar(&o.binary, "binary", "target/release/quorate", "the program to examine")

@@ -64,7 +64,11 @@ func (r run) examineEndpoints(ctx context.Context) error {
 }
 
 func (r run) examineDemo(ctx context.Context) error {
-	flags := append([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers,
+	indexes := filepath.Join(r.folder, "index.yaml")
+	if err := os.WriteFile(indexes, []byte(client.Indexes), 0o644); err != nil {
+		return err
+	}
+	flags := append([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes,
 		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion)}, r.demoFlags...)
 	if r.optimistic {
 		flags = append(flags, "--optimistic-reads")
@@ -111,7 +115,7 @@ func (r run) examine(ctx context.Context, nodes []demo.Node, weather exam.Weathe
 	name := strconv.FormatInt(start.UnixMilli(), 36)
 	e := exam.Exam{
 		Load:    load.New(load.Options{Run: name, Seed: r.seed, Rate: r.rate, Optimistic: r.optimistic}, clients),
-		Weather: weather, Length: r.length, Patience: r.patience,
+		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing,
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
 		},

@@ -26,6 +26,16 @@ const (
 	logProperty    = "log"
 )
 
+// Indexes is an index.yaml for some of the queries. The others go without.
+const Indexes = `indexes:
+  - kind: Item
+    ancestor: yes
+    properties:
+      - name: colour
+      - name: value
+        direction: desc
+`
+
 func groupKey(group string) *pb.Key {
 	return &pb.Key{
 		PartitionId: &pb.PartitionId{ProjectId: project},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
@@ -67,6 +68,7 @@ func (v *View) adopt(transaction []byte) error {
 
 // Begin starts the transaction with a call of its own.
 func (v *View) Begin() history.Answer {
+	v.Op.How += ", begin"
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
 		reply, err := v.Node.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
 			ProjectId: project, TransactionOptions: transactionOptions(v.Mode)})
@@ -79,6 +81,9 @@ func (v *View) Begin() history.Answer {
 
 // Lookup reads distinct cells by key.
 func (v *View) Lookup(cells []string) history.Answer {
+	if v.Mode == ReadOnly || v.Mode == ReadWrite {
+		v.Op.How += ", lookup " + strings.Join(cells, " ") // Which call saw what.
+	}
 	request := &pb.LookupRequest{ProjectId: project, ReadOptions: v.options()}
 	for _, cell := range cells {
 		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
@@ -133,6 +138,7 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 
 // Query runs scan, and records it with its rows.
 func (v *View) Query(scan history.Scan) history.Answer {
+	v.Op.How += ", query"
 	request := &pb.RunQueryRequest{
 		ProjectId:   project,
 		PartitionId: &pb.PartitionId{ProjectId: project},

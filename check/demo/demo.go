@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -40,7 +41,10 @@ func Start(binary, dir string, flags []string) (*Demo, error) {
 	}
 	defer log.Close()
 	d := &Demo{binary: binary, dir: dir, exited: make(chan struct{})}
-	d.process = exec.Command(binary, append([]string{"demo", "--dir", dir}, flags...)...)
+	if err := os.MkdirAll(d.counters(), 0o755); err != nil {
+		return nil, err
+	}
+	d.process = exec.Command(binary, append([]string{"demo", "--dir", dir, "--set", "counter_dir=" + strconv.Quote(d.counters())}, flags...)...)
 	d.process.Stdout, d.process.Stderr = log, log
 	// A group of its own, so that Ctrl-C ends the faults and leaves the cluster up for the audit.
 	d.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
@@ -63,6 +67,18 @@ func Start(binary, dir string, flags []string) (*Demo, error) {
 	}
 	d.Stop()
 	return nil, fmt.Errorf("the demo was not ready after %s: see %s", commandLimit, log.Name())
+}
+
+// counters is the nodes' stand-in for the memory that a reboot clears.
+func (d *Demo) counters() string { return d.dir + "-memory" }
+
+// forget clears what a node keeps in its machine's memory.
+func (d *Demo) forget(node Node) error {
+	files, err := filepath.Glob(filepath.Join(d.counters(), "*-"+node.Name+".*"))
+	for _, file := range files {
+		err = errors.Join(err, os.Remove(file))
+	}
+	return err
 }
 
 // Stop ends the demo and its nodes. Their folders and logs stay.

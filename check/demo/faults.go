@@ -25,9 +25,12 @@ var faults = []fault{
 	{"one-way", 4, func(s *Storms) bool { return s.cut("--one-way") }},
 	{"split", 2, (*Storms).split},
 	{"loss", 1, (*Storms).loss},
-	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, "pause", "resume") }},
-	{"kill", 5, func(s *Storms) bool { return s.onNodes(1, "kill", "start") }},
-	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), "kill", "start") }},
+	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, s.freezing("pause")) }},
+	{"stall", 2, func(s *Storms) bool { return s.onNodes(1, s.freezing("stall")) }},
+	{"kill", 4, func(s *Storms) bool { return s.onNodes(1, s.crash) }},
+	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
+	{"reboot", 2, func(s *Storms) bool { return s.onNodes(1, s.reboot) }},
+	{"reboot-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.reboot) }},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
 }
@@ -80,10 +83,42 @@ func (s *Storms) loss() bool {
 	return true
 }
 
-func (s *Storms) onNodes(most int, fault, undo string) bool {
+// harm is done to one node, and undone after a time or when the storm is calmed.
+type harm func(m *member, lasts time.Duration)
+
+func (s *Storms) freezing(fault string) harm {
+	return func(m *member, lasts time.Duration) {
+		s.inject(fault, m.Name)
+		sleep(lasts, s.calmed)
+		s.inject("resume", m.Name)
+	}
+}
+
+func (s *Storms) crash(m *member, lasts time.Duration) {
+	s.inject("kill", m.Name)
+	s.startAfter(m, lasts)
+}
+
+func (s *Storms) reboot(m *member, lasts time.Duration) {
+	s.inject("kill", m.Name)
+	s.clearMemory(m)
+	s.startAfter(m, lasts)
+}
+
+func (s *Storms) clearMemory(m *member) {
+	s.note("clear the memory of %s's machine", m.Name)
+	s.fail(s.demo.forget(m.Node))
+}
+
+func (s *Storms) startAfter(m *member, lasts time.Duration) {
+	sleep(lasts, s.calmed)
+	s.inject("start", m.Name)
+}
+
+func (s *Storms) onNodes(most int, do harm) bool {
 	nodes := s.idle(func(*member) bool { return true })
 	for _, m := range nodes[:min(most, len(nodes))] {
-		s.interrupt(m, fault, undo, s.lasting())
+		s.episode(m, s.lasting(), do)
 	}
 	return len(nodes) > 0
 }
@@ -109,7 +144,10 @@ func (s *Storms) wipe() bool {
 		return false
 	}
 	nodes[0].lost = true
-	s.interrupt(nodes[0], "wipe", "start", s.lasting())
+	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
+		s.inject("wipe", m.Name)
+		s.startAfter(m, lasts)
+	})
 	return true
 }
 
@@ -122,7 +160,7 @@ func (s *Storms) oldDisk() bool {
 	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
 	saved := filepath.Join(s.demo.dir, m.Name+".older")
 	if m.copied = !m.copied; m.copied {
-		s.episode(m, func() {
+		s.episode(m, 0, func(*member, time.Duration) {
 			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
 			s.note("copy the folder of %s", m.Name)
 			s.fail(run("cp", "-a", m.Data, saved))
@@ -131,14 +169,16 @@ func (s *Storms) oldDisk() bool {
 		return false
 	}
 	m.lost = true
-	lasts := s.lasting()
-	s.episode(m, func() {
+	rebooted := s.random.IntN(2) == 0
+	s.episode(m, s.lasting(), func(m *member, lasts time.Duration) {
 		s.inject("kill", m.Name)
+		if rebooted {
+			s.clearMemory(m)
+		}
 		s.note("give %s its older folder", m.Name)
 		s.fail(os.RemoveAll(m.Data))
 		s.fail(os.Rename(saved, m.Data))
-		sleep(lasts, s.calmed)
-		s.inject("start", m.Name)
+		s.startAfter(m, lasts)
 	})
 	return true
 }

@@ -117,7 +117,7 @@ func (s *Storms) keepBroken() {
 			s.Faults["dark"]++
 		case 1:
 			for _, m := range s.idle(func(m *member) bool { return m.Region == region }) {
-				s.interrupt(m, "kill", "start", math.MaxInt64)
+				s.episode(m, math.MaxInt64, s.crash)
 				s.Faults["kill"]++
 			}
 		}
@@ -157,19 +157,11 @@ func (s *Storms) idle(match func(*member) bool) []*member {
 }
 
 // episode runs beside the storm, with the node to itself.
-func (s *Storms) episode(m *member, run func()) {
+func (s *Storms) episode(m *member, lasts time.Duration, do harm) {
 	m.busy.Store(true)
 	s.episodes.Go(func() {
-		run()
+		do(m, lasts)
 		m.busy.Store(false)
-	})
-}
-
-func (s *Storms) interrupt(m *member, fault, undo string, lasts time.Duration) {
-	s.episode(m, func() {
-		s.inject(fault, m.Name)
-		sleep(lasts, s.calmed)
-		s.inject(undo, m.Name)
 	})
 }
 

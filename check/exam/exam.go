@@ -54,6 +54,8 @@ type Exam struct {
 	Length time.Duration
 	// Patience is how long a healthy region may fail to serve a request.
 	Patience time.Duration
+	// KeepGoing lets the run go on after a wrong answer.
+	KeepGoing bool
 	// Progress is told the totals after each round.
 	Progress func(Totals)
 
@@ -85,7 +87,7 @@ func (e *Exam) Run(ctx context.Context) error {
 		forEach(e.Load.Retire(last), &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
 		e.Totals.Rounds++
 		e.Progress(e.Totals)
-		if len(e.Findings) > 0 {
+		if e.stuck.Load() || len(e.Findings) > 0 && !e.KeepGoing {
 			break // Leave the cluster as it is, for whoever looks into it.
 		}
 		if err := e.Weather.Calm(); err != nil {
