@@ -1,1 +1,17 @@
-//! Benchmarks that see only the public API.
+//! Benchmarks that see only the public API. `docs/benchmarks.md` has their rules.
+//!
+//! A `scenario` writes a schedule; `load` keeps to it; the `mail` and `hot` workloads turn each
+//! arrival into calls by `client`, and check the answers; `report` says what came of it.
+
+mod client;
+mod hot;
+mod load;
+mod mail;
+mod meter;
+mod options;
+mod report;
+mod scenario;
+mod site;
+
+pub use report::Report;
+pub use scenario::Benchmark;

@@ -1,0 +1,178 @@
+//! Reads answers where they lie. Decoding twenty entities into maps and strings would cost the
+//! client more than the query costs the server.
+//!
+//! Whatever is malformed looks absent, and so fails the check that expected it.
+
+use bytes::Bytes;
+use prost::encoding::decode_varint;
+
+#[derive(Clone, Copy)]
+enum Field<'a> {
+    Number(u64),
+    Bytes(&'a [u8]),
+}
+
+/// A protobuf message's fields, by tag.
+fn fields(mut rest: &[u8]) -> impl Iterator<Item = (u64, Field<'_>)> {
+    std::iter::from_fn(move || {
+        let head = decode_varint_or_end(&mut rest)?;
+        let length = match head & 7 {
+            0 => return Some((head >> 3, Field::Number(decode_varint_or_end(&mut rest)?))),
+            1 => 8,
+            2 => decode_varint_or_end(&mut rest)? as usize,
+            5 => 4,
+            _ => return None,
+        };
+        Some((head >> 3, Field::Bytes(rest.split_off(..length)?)))
+    })
+}
+
+/// Looks for the end first, because prost's error allocates.
+fn decode_varint_or_end(rest: &mut &[u8]) -> Option<u64> {
+    if rest.is_empty() { None } else { decode_varint(rest).ok() }
+}
+
+fn all(message: &[u8], tag: u64) -> impl Iterator<Item = &[u8]> {
+    fields(message).filter_map(move |field| match field {
+        (found, Field::Bytes(bytes)) if found == tag => Some(bytes),
+        _ => None,
+    })
+}
+
+fn first(message: &[u8], tag: u64) -> &[u8] {
+    all(message, tag).next().unwrap_or_default()
+}
+
+fn number(message: &[u8], tag: u64) -> i64 {
+    let found = fields(message).find_map(|field| match field {
+        (found, Field::Number(number)) if found == tag => Some(number),
+        _ => None,
+    });
+    found.unwrap_or(0) as i64
+}
+
+/// An entity in an answer. An absent property reads as zero or empty.
+#[derive(Clone, Copy)]
+pub struct Row<'a> {
+    /// The numeric id of the group's root.
+    pub root: i64,
+    pub kind: &'a [u8],
+    pub id: i64,
+    entity: &'a [u8],
+}
+
+impl<'a> Row<'a> {
+    fn from_result(result: &'a [u8]) -> Row<'a> {
+        let entity = first(result, 1);
+        let mut path = all(first(entity, 1), 2);
+        let root = path.next().unwrap_or_default();
+        let leaf = path.last().unwrap_or(root);
+        Row { root: number(root, 2), kind: first(leaf, 1), id: number(leaf, 2), entity }
+    }
+
+    fn value(&self, name: &str) -> &'a [u8] {
+        let entry = all(self.entity, 3).find(|entry| first(entry, 1) == name.as_bytes());
+        first(entry.unwrap_or_default(), 2)
+    }
+
+    pub fn is(&self, kind: &str) -> bool {
+        self.kind == kind.as_bytes()
+    }
+
+    pub fn boolean(&self, name: &str) -> bool {
+        number(self.value(name), 1) != 0
+    }
+
+    pub fn integer(&self, name: &str) -> i64 {
+        number(self.value(name), 2)
+    }
+
+    pub fn text(&self, name: &str) -> &'a [u8] {
+        first(self.value(name), 17)
+    }
+
+    pub fn blob(&self, name: &str) -> &'a [u8] {
+        first(self.value(name), 18)
+    }
+}
+
+/// A `LookupResponse`.
+pub struct Found(pub(super) Bytes);
+
+impl Found {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        all(&self.0, 1).map(Row::from_result)
+    }
+
+    pub fn of_kind(&self, kind: &str) -> Option<Row<'_>> {
+        self.rows().find(|row| row.is(kind))
+    }
+
+    /// The keys that were found or said to be missing, rather than deferred.
+    pub(super) fn answered(&self) -> usize {
+        fields(&self.0).filter(|(tag, _)| matches!(tag, 1 | 2)).count()
+    }
+
+    pub fn transaction(&self) -> Bytes {
+        self.0.slice_ref(first(&self.0, 5))
+    }
+}
+
+/// A `RunQueryResponse`.
+pub struct Page(pub(super) Bytes);
+
+impl Page {
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        all(first(&self.0, 1), 2).map(Row::from_result)
+    }
+
+    /// Where to go on from, if the server stopped before the query's end.
+    pub fn unfinished(&self) -> Option<Bytes> {
+        let batch = first(&self.0, 1);
+        let not_finished = super::pb::query_result_batch::MoreResultsType::NotFinished as i64;
+        (number(batch, 5) == not_finished).then(|| self.0.slice_ref(first(batch, 4)))
+    }
+}
+
+/// A `CommitResponse`.
+pub struct Committed(pub(super) Bytes);
+
+impl Committed {
+    /// What the first mutation's increments came to.
+    pub fn increments(&self) -> impl Iterator<Item = i64> {
+        all(first(&self.0, 3), 8).map(|value| number(value, 2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::super::{pb, request};
+    use super::*;
+
+    fn response() -> Vec<u8> {
+        let key = request::child(request::root("space", "User", 7), "Message", 9);
+        let properties = [("n", request::integer(-3)), ("t", request::text("hello")), ("b", request::boolean(true))];
+        let result = pb::EntityResult { entity: Some(request::entity(key, properties)), ..Default::default() };
+        let transaction = Bytes::from_static(b"id");
+        pb::LookupResponse { found: vec![result], transaction, ..Default::default() }.encode_to_vec()
+    }
+
+    #[test]
+    fn reads_what_prost_wrote() {
+        let found = Found(response().into());
+        let row = found.of_kind("Message").unwrap();
+        assert_eq!((row.root, row.id, row.integer("n"), row.integer("absent")), (7, 9, -3, 0));
+        assert_eq!((row.text("t"), row.boolean("b")), (&b"hello"[..], true));
+        assert_eq!((found.answered(), &found.transaction()[..]), (1, &b"id"[..]));
+    }
+
+    #[test]
+    fn a_truncated_answer_lacks_its_row() {
+        let whole = response();
+        for length in 0..whole.len() - 4 {
+            assert_eq!(Found(whole[..length].to_vec().into()).rows().count(), 0);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! A Datastore client that costs a fraction of what the server does.
+//!
+//! It speaks ordinary gRPC, but straight on HTTP/2, from one thread, and it reads answers in place
+//! instead of decoding them. The customer's peak then needs tens of client cores, not hundreds.
+
+mod answer;
+mod channel;
+pub mod request;
+mod session;
+
+use std::rc::Rc;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use quorate_lab::Region;
+
+pub use answer::{Found, Row};
+pub use channel::{Credentials, Endpoint};
+pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
+pub use session::{Reading, Session};
+
+use crate::load::{Clock, Share};
+use channel::Channel;
+
+/// Where each region's clients connect.
+#[derive(Clone, Default)]
+pub struct Routes {
+    /// Indexed by region.
+    pub endpoints: [Vec<Arc<Endpoint>>; 5],
+    pub moves: Vec<Move>,
+}
+
+/// For a while, one region's clients use the other regions' nodes.
+#[derive(Clone, Debug)]
+pub struct Move {
+    region: Region,
+    seconds: std::ops::Range<u32>,
+}
+
+impl FromStr for Move {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Move> {
+        let (region, span) = text.split_once(':').context("expected REGION:FROM:UNTIL")?;
+        let (from, until) = span.split_once(':').context("expected REGION:FROM:UNTIL")?;
+        Ok(Move { region: parse_region(region)?, seconds: from.parse()?..until.parse()? })
+    }
+}
+
+pub fn parse_region(name: &str) -> Result<Region> {
+    let names = || Region::ALL.map(Region::name).join(", ");
+    let found = Region::ALL.into_iter().find(|region| region.name() == name);
+    found.with_context(|| format!("`{name}` is none of the regions ({})", names()))
+}
+
+/// One worker's connections.
+pub struct Client {
+    channels: [Vec<Rc<Channel>>; 5],
+    moves: Vec<Move>,
+    share: Share,
+    clock: Clock,
+}
+
+impl Client {
+    pub fn new(routes: &Routes, share: Share, clock: Clock) -> Client {
+        let open = |endpoints: &Vec<Arc<Endpoint>>| endpoints.iter().cloned().map(Channel::new).collect();
+        Client { channels: routes.endpoints.each_ref().map(open), moves: routes.moves.clone(), share, clock }
+    }
+
+    /// Connects ahead of the first request, which would otherwise pay for the handshake.
+    pub async fn warm(&self, regions: &[Region]) {
+        for channels in regions.iter().map(|region| &self.channels[region.index()]) {
+            let usual = self.share.place(0.0, channels.len())..=self.share.place(0.999, channels.len());
+            for channel in channels.get(usual).unwrap_or_default() {
+                // A node that is down now is tried again when it is needed.
+                let _ = channel.sender().await;
+            }
+        }
+    }
+
+    pub fn reaches(&self, region: Region) -> bool {
+        !self.channels[region.index()].is_empty()
+    }
+
+    /// The region that serves `origin` now. A moved user always goes to the same other region, as
+    /// a load balancer would arrange.
+    fn serving(&self, origin: Region, user: u32) -> Region {
+        let moved = |region| {
+            self.moves.iter().any(|m| m.region == region && m.seconds.contains(&self.clock.second()))
+        };
+        if !moved(origin) {
+            return origin;
+        }
+        let others: Vec<_> = Region::ALL.into_iter().filter(|&r| !moved(r) && self.reaches(r)).collect();
+        let pick = crate::load::dice(user).usize(..) % others.len().max(1);
+        others.get(pick).copied().unwrap_or(origin)
+    }
+
+    /// The node at `position` in this worker's part of the region, or the next one that is up. Each
+    /// worker keeps to a few nodes, so that its requests share packets.
+    fn channel(&self, region: Region, position: f64) -> Option<&Rc<Channel>> {
+        let channels = &self.channels[region.index()];
+        let first = self.share.place(position, channels.len());
+        let mut onwards = channels.iter().cycle().skip(first).take(channels.len());
+        onwards.find(|channel| !channel.is_down()).or(channels.get(first))
+    }
+}

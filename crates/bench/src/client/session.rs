@@ -1,0 +1,194 @@
+//! One operation's calls, with the retries that a careful application would make.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use prost::Message;
+use quorate_lab::Region;
+use tokio::time::{sleep, timeout_at};
+use tonic::{Code, Status};
+
+use super::answer::{Committed, Found, Page};
+use super::channel::{Method, frame};
+use super::pb::commit_request::{Mode, TransactionSelector};
+use super::pb::read_options::{ConsistencyType, ReadConsistency};
+use super::request::{PROJECT, Query};
+use super::{Client, Row, pb};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+
+/// Which state a read sees.
+#[derive(Clone)]
+pub enum Reading {
+    Current,
+    Snapshot,
+    /// Begins a read-write transaction.
+    ForUpdate,
+    /// Begins a read-only transaction.
+    Frozen,
+    Within(Bytes),
+}
+
+impl Reading {
+    fn options(self) -> Option<pb::ReadOptions> {
+        use pb::transaction_options::Mode::{ReadOnly, ReadWrite};
+        let begin = |mode| ConsistencyType::NewTransaction(pb::TransactionOptions { mode: Some(mode) });
+        let consistency = match self {
+            Reading::Current => return None,
+            Reading::Snapshot => ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()),
+            Reading::ForUpdate => begin(ReadWrite(Default::default())),
+            Reading::Frozen => begin(ReadOnly(Default::default())),
+            Reading::Within(transaction) => ConsistencyType::Transaction(transaction),
+        };
+        Some(pb::ReadOptions { consistency_type: Some(consistency) })
+    }
+}
+
+pub struct Session<'a> {
+    client: &'a Client,
+    origin: Region,
+    user: u32,
+    /// Picks the node, so that a transaction's calls go to the same one.
+    position: f64,
+    deadline: Instant,
+    /// Whether a call that may succeed later is sent again.
+    pub resends: bool,
+    /// Every call that failed, even if a later one made up for it. Aborts are counted apart.
+    pub errors: Vec<Status>,
+    pub aborts: u64,
+    /// How long the last commit took, with its resends.
+    pub commit_took: Duration,
+    /// The size of the last commit's mutations.
+    pub commit_bytes: u64,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(client: &'a Client, origin: Region, user: u32, deadline: Instant) -> Session<'a> {
+        Session {
+            client,
+            origin,
+            user,
+            position: fastrand::f64(),
+            deadline,
+            resends: true,
+            errors: Vec::new(),
+            aborts: 0,
+            commit_took: Duration::ZERO,
+            commit_bytes: 0,
+        }
+    }
+
+    pub async fn lookup(&mut self, keys: Vec<pb::Key>, reading: Reading) -> Result<Found, Status> {
+        let asked = keys.len();
+        let read_options = reading.options();
+        let request = frame(&pb::LookupRequest { project_id: PROJECT.into(), keys, read_options, ..Default::default() });
+        let found = Found(self.call(Method::Lookup, request).await?);
+        if found.answered() != asked {
+            return Err(self.failed(Status::data_loss("a small lookup left keys unanswered")));
+        }
+        Ok(found)
+    }
+
+    pub async fn query(&mut self, query: Query, reading: Reading) -> Result<Page, Status> {
+        let request = frame(&pb::RunQueryRequest {
+            project_id: PROJECT.into(),
+            partition_id: query.partition.clone(),
+            read_options: reading.options(),
+            query_type: Some(pb::run_query_request::QueryType::Query(query.build())),
+            ..Default::default()
+        });
+        self.call(Method::RunQuery, request).await.map(Page)
+    }
+
+    /// Visits all of a query's rows, however many pages they take.
+    pub async fn scan(&mut self, query: Query, reading: Reading, mut visit: impl FnMut(Row)) -> Result<(), Status> {
+        let mut next = Some(Bytes::new());
+        while let Some(cursor) = next {
+            let page = self.query(query.clone().after(cursor), reading.clone()).await?;
+            page.rows().for_each(&mut visit);
+            next = page.unfinished();
+        }
+        Ok(())
+    }
+
+    pub async fn commit(&mut self, transaction: Bytes, mutations: Vec<pb::Mutation>) -> Result<Committed, Status> {
+        self.send(Mode::Transactional, Some(TransactionSelector::Transaction(transaction)), mutations).await
+    }
+
+    /// A whole transaction in one call.
+    pub async fn commit_at_once(&mut self, mutations: Vec<pb::Mutation>) -> Result<Committed, Status> {
+        let selector = TransactionSelector::SingleUseTransaction(Default::default());
+        self.send(Mode::Transactional, Some(selector), mutations).await
+    }
+
+    /// Writes to many groups, each by itself.
+    pub async fn put(&mut self, mutations: Vec<pb::Mutation>) -> Result<Committed, Status> {
+        self.send(Mode::NonTransactional, None, mutations).await
+    }
+
+    /// Runs a transaction again for as long as it is aborted.
+    pub async fn transact<T>(
+        &mut self,
+        mut attempt: impl AsyncFnMut(&mut Self) -> Result<T, Status>,
+    ) -> Result<T, Status> {
+        loop {
+            match attempt(self).await {
+                Err(status) if status.code() == Code::Aborted && Instant::now() < self.deadline => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn send(
+        &mut self,
+        mode: Mode,
+        transaction_selector: Option<TransactionSelector>,
+        mutations: Vec<pb::Mutation>,
+    ) -> Result<Committed, Status> {
+        self.commit_bytes = mutations.iter().map(|mutation| mutation.encoded_len() as u64).sum();
+        let request = frame(&pb::CommitRequest {
+            project_id: PROJECT.into(),
+            mode: mode.into(),
+            mutations,
+            transaction_selector,
+            ..Default::default()
+        });
+        let began = Instant::now();
+        let answer = self.call(Method::Commit, request).await;
+        self.commit_took = began.elapsed();
+        answer.map(Committed)
+    }
+
+    async fn call(&mut self, method: Method, request: Bytes) -> Result<Bytes, Status> {
+        let mut backoff = FIRST_BACKOFF;
+        loop {
+            let status = match self.call_once(method, request.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(status) => self.failed(status),
+            };
+            let passing = matches!(status.code(), Code::Unavailable | Code::ResourceExhausted | Code::DeadlineExceeded);
+            if !(passing && self.resends) || Instant::now() + backoff >= self.deadline {
+                return Err(status);
+            }
+            sleep(backoff.mul_f64(fastrand::f64())).await;
+            backoff = LONGEST_BACKOFF.min(backoff * 3);
+        }
+    }
+
+    async fn call_once(&self, method: Method, request: Bytes) -> Result<Bytes, Status> {
+        let region = self.client.serving(self.origin, self.user);
+        let channel = self.client.channel(region, self.position);
+        let channel = channel.ok_or_else(|| Status::failed_precondition(format!("no endpoint in {region}")))?;
+        let answer = timeout_at(self.deadline.into(), channel.call(method, request)).await;
+        answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer by the operation's deadline")))
+    }
+
+    fn failed(&mut self, status: Status) -> Status {
+        match status.code() {
+            Code::Aborted => self.aborts += 1,
+            _ => self.errors.push(status.clone()),
+        }
+        status
+    }
+}

@@ -1,0 +1,219 @@
+//! The `hot` workload: one shared calendar, written and read from all five regions.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use quorate_lab::Region;
+use tonic::{Code, Status};
+
+use crate::client::request::{self, Operator, Query, entity, indexed, integer, text};
+use crate::client::{Reading, Session, pb};
+use crate::load::{Clock, Count, Crew, Due, Measure, Record, Schedule, Worker, dice};
+
+const SLOT_MICROS: i64 = 15 * 60 * 1_000_000;
+/// The events that a read asks for: the last acknowledged, and those that may be in flight.
+const AGENDA: i64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Style {
+    /// Read the root, look for a clash, insert an event. No two want the same time.
+    Events,
+    /// Add one to a counter, with no read.
+    Increments,
+    /// Read the counter and write it back, so that any two conflict.
+    Contended,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Unknown,
+    Committed,
+    Aborted,
+}
+
+#[derive(Default)]
+struct Knowledge {
+    /// Of each write, numbered from 1.
+    fates: Vec<Fate>,
+    committed: i64,
+    aborted: i64,
+    /// The highest count that any answer has shown, or the last event that was acknowledged.
+    highest: i64,
+}
+
+struct Calendar {
+    worker: Rc<Worker>,
+    style: Style,
+    root: pb::Key,
+    known: RefCell<Knowledge>,
+}
+
+/// Creates a calendar, offers it the schedule's hot rates, and audits it.
+pub async fn run(crew: &Crew, seed: u32, style: Style, schedule: &Schedule, clock: Clock) -> Result<Record> {
+    // One thread knows of every write, and is fast enough for one group.
+    let crew = Crew { threads: 1, ..crew.clone() };
+    let job = move |worker| async move {
+        let root = request::root(&format!("{seed:x}"), "Calendar", clock.unix_start.as_micros() as i64);
+        let calendar = Rc::new(Calendar { worker, style, root, known: RefCell::default() });
+        // From the region farthest from the others: a good place for the leader has to be found.
+        let create = vec![request::upsert(calendar.counter(0))];
+        calendar.worker.patient_session(Region::EuEast).put(create).await.context("cannot create the calendar")?;
+        calendar.offer(seed).await?;
+        calendar.worker.drain().await?;
+        calendar.audit().await.context("the audit could not be finished")
+    };
+    crew.run(schedule, clock, job).await
+}
+
+impl Calendar {
+    async fn offer(self: &Rc<Self>, seed: u32) -> Result<()> {
+        let worker = &self.worker;
+        let arrive = |due: Due, random: &mut fastrand::Rng| {
+            let phase = &worker.schedule.phases[due.phase];
+            let writes = random.f64() * (phase.hot_writes + phase.hot_reads) < phase.hot_writes;
+            let (measure, origin) = (if writes { Measure::HotWrite } else { Measure::HotRead }, Region::ALL[random.usize(..5)]);
+            let calendar = self.clone();
+            worker.launch(due, measure, origin, async move { calendar.perform(due, measure, origin).await });
+        };
+        worker.offer(dice((seed, self.style)), |phase| phase.hot_writes + phase.hot_reads, arrive).await
+    }
+
+    async fn perform(&self, due: Due, measure: Measure, origin: Region) {
+        let mut session = self.worker.session(origin, 0, due);
+        let outcome = match (measure, self.style) {
+            (Measure::HotRead, Style::Events) => self.read_agenda(&mut session).await,
+            (Measure::HotRead, _) => self.read_counter(&mut session).await,
+            _ => self.write(&mut session).await,
+        };
+        let timed = |took: Duration| outcome.is_ok().then_some(took);
+        self.worker.note_setbacks(due, origin, &session);
+        let mut record = self.worker.record.borrow_mut();
+        record.time(due, measure, origin, timed(due.at.elapsed()));
+        if measure == Measure::HotWrite {
+            record.time(due, Measure::HotCommit, origin, timed(session.commit_took));
+            record.count(due, Count::DataBytes, origin, u64::from(outcome.is_ok()) * session.commit_bytes);
+        }
+    }
+
+    async fn write(&self, session: &mut Session<'_>) -> Result<(), Status> {
+        self.known.borrow_mut().fates.push(Fate::Unknown);
+        let (number, least) = (self.known.borrow().fates.len(), self.least());
+        let outcome = match self.style {
+            Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
+            Style::Increments => self.increment(session).await,
+            Style::Contended => session.transact(async |session| self.add_one(session).await).await,
+        };
+        if let Ok(reached) = outcome
+            && self.style != Style::Events
+        {
+            self.check_count(least + 1, reached);
+        }
+        let known = &mut *self.known.borrow_mut();
+        match &outcome {
+            Ok(reached) => {
+                (known.fates[number - 1], known.highest) = (Fate::Committed, known.highest.max(*reached));
+                known.committed += 1;
+            }
+            Err(status) if status.code() == Code::Aborted => {
+                known.fates[number - 1] = Fate::Aborted;
+                known.aborted += 1;
+            }
+            Err(_) => {}
+        }
+        outcome.map(drop)
+    }
+
+    async fn book(&self, session: &mut Session<'_>, number: i64) -> Result<i64, Status> {
+        let transaction = session.lookup(vec![self.root.clone()], Reading::ForUpdate).await?.transaction();
+        let clashes = session.query(self.events(number, 1), Reading::Within(transaction.clone())).await?;
+        if clashes.rows().next().is_some() {
+            self.wrong(format!("the time of event {number} is taken, though its only writer has not committed"));
+        }
+        let properties = [("start", indexed(start(number))), ("title", text("Planning, in the large room"))];
+        let event = entity(request::child(self.root.clone(), "Event", number), properties);
+        session.commit(transaction, vec![request::insert(event)]).await.map(|_| number)
+    }
+
+    async fn increment(&self, session: &mut Session<'_>) -> Result<i64, Status> {
+        // It has no id, so a second copy would count again.
+        session.resends = false;
+        let committed = session.commit_at_once(vec![request::increment(self.root.clone(), &["count"])]).await?;
+        Ok(committed.increments().next().unwrap_or(0))
+    }
+
+    async fn add_one(&self, session: &mut Session<'_>) -> Result<i64, Status> {
+        let found = session.lookup(vec![self.root.clone()], Reading::ForUpdate).await?;
+        let count = found.rows().next().map_or(0, |row| row.integer("count")) + 1;
+        session.commit(found.transaction(), vec![request::upsert(self.counter(count))]).await.map(|_| count)
+    }
+
+    async fn read_agenda(&self, session: &mut Session<'_>) -> Result<(), Status> {
+        let number = self.known.borrow().highest;
+        let agenda = session.query(self.events(number, AGENDA), Reading::Current).await?;
+        if number > 0 && agenda.rows().all(|event| event.id != number) {
+            self.wrong(format!("a current read lacks event {number}, which was acknowledged before it"));
+        }
+        Ok(())
+    }
+
+    async fn read_counter(&self, session: &mut Session<'_>) -> Result<(), Status> {
+        let least = self.least();
+        let found = session.lookup(vec![self.root.clone()], Reading::Current).await?;
+        let count = found.rows().next().map_or(-1, |row| row.integer("count"));
+        self.check_count(least, count);
+        let known = &mut *self.known.borrow_mut();
+        known.highest = known.highest.max(count);
+        Ok(())
+    }
+
+    fn least(&self) -> i64 {
+        let known = self.known.borrow();
+        known.committed.max(known.highest)
+    }
+
+    fn check_count(&self, least: i64, count: i64) {
+        let most = self.known.borrow().fates.len() as i64 - self.known.borrow().aborted;
+        if !(least..=most).contains(&count) {
+            self.wrong(format!("the counter is {count}, but must be from {least} to {most}"));
+        }
+    }
+
+    async fn audit(&self) -> Result<(), Status> {
+        let mut session = self.worker.patient_session(Region::UsEast);
+        if self.style != Style::Events {
+            self.worker.record.borrow_mut().audited += 1;
+            return self.read_counter(&mut session).await;
+        }
+        let mut present = rustc_hash::FxHashSet::default();
+        let all = Query::new(self.root.clone(), "Event");
+        session.scan(all, Reading::Current, |event| _ = present.insert(event.id)).await?;
+        for (number, fate) in (1..).zip(&self.known.borrow().fates) {
+            match (fate, present.contains(&number)) {
+                (Fate::Committed, false) => self.wrong(format!("event {number} was acknowledged, and is lost")),
+                (Fate::Aborted, true) => self.wrong(format!("event {number} was aborted, and is there")),
+                _ => self.worker.record.borrow_mut().audited += 1,
+            }
+        }
+        Ok(())
+    }
+
+    fn counter(&self, count: i64) -> pb::Entity {
+        entity(self.root.clone(), [("count", integer(count))])
+    }
+
+    fn events(&self, first: i64, count: i64) -> Query {
+        Query::new(self.root.clone(), "Event")
+            .filter("start", Operator::GreaterThanOrEqual, start(first))
+            .filter("start", Operator::LessThan, start(first + count))
+    }
+
+    fn wrong(&self, what: String) {
+        self.worker.record.borrow_mut().wrong(format!("the hot group, at second {}: {what}", self.worker.clock.second()));
+    }
+}
+
+fn start(number: i64) -> pb::Value {
+    request::timestamp(number * SLOT_MICROS)
+}

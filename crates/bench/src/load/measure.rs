@@ -1,0 +1,120 @@
+//! The populations of operations that are reported apart, and the floor that they are held to.
+
+use std::time::Duration;
+
+use quorate_lab::Region;
+use serde::{Deserialize, Serialize};
+
+/// "Alone" means that the client had no other write to the group in flight meanwhile. "Settled"
+/// means, besides, that the user has devices in one region only. "Excess" is time over the floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Measure {
+    Write,
+    WriteHome,
+    WriteRemote,
+    WriteBystander,
+    ModifySettled,
+    ModifySettledExcess,
+    Commit,
+    CommitHomeAlone,
+    CommitHomeAloneExcess,
+    CommitSettledExcess,
+    CommitRemoteAlone,
+    CommitRemoteAloneExcess,
+    Read,
+    ReadHome,
+    ReadHomeAlone,
+    ReadRemote,
+    ReadBystander,
+    ReadStale,
+    ReadUntouched,
+    Snapshot,
+    Probe,
+    HotWrite,
+    HotCommit,
+    HotRead,
+    Lateness,
+}
+
+impl Measure {
+    pub fn label(self) -> &'static str {
+        match self {
+            Measure::Write => "write transaction",
+            Measure::WriteHome => "  from home",
+            Measure::WriteRemote => "  from elsewhere",
+            Measure::WriteBystander => "  of users with no device in the faulty region",
+            Measure::ModifySettled => "read-modify-write at home, one region, alone",
+            Measure::ModifySettledExcess => "  read-modify-write at home, over the floor",
+            Measure::Commit => "commit call",
+            Measure::CommitHomeAlone => "  from home, alone",
+            Measure::CommitHomeAloneExcess => "    over the floor",
+            Measure::CommitSettledExcess => "    over the floor, users with one region",
+            Measure::CommitRemoteAlone => "  from elsewhere, alone",
+            Measure::CommitRemoteAloneExcess => "    over the remote floor",
+            Measure::Read => "current read",
+            Measure::ReadHome => "  from home",
+            Measure::ReadHomeAlone => "  from home, no write in flight",
+            Measure::ReadRemote => "  from elsewhere",
+            Measure::ReadBystander => "  of users with no device in the faulty region",
+            Measure::ReadStale => "  of groups that the region missed",
+            Measure::ReadUntouched => "  of groups that it did not miss",
+            Measure::Snapshot => "snapshot read in the faulty region",
+            Measure::Probe => "staleness probe across regions",
+            Measure::HotWrite => "hot group: write transaction",
+            Measure::HotCommit => "hot group: commit call",
+            Measure::HotRead => "hot group: current read",
+            Measure::Lateness => "load generator's own lateness",
+        }
+    }
+
+    /// Whether it is also kept second by second.
+    pub fn has_timeline(self) -> bool {
+        matches!(self, Measure::Write | Measure::Read | Measure::HotWrite | Measure::HotRead)
+    }
+
+    /// Whether it counts whole operations that no other such measure counts.
+    pub fn is_operation(self) -> bool {
+        self.has_timeline() || matches!(self, Measure::Snapshot | Measure::Probe)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Count {
+    Aborts,
+    /// Calls that failed, whether or not a retry saved the operation.
+    Errors,
+    Queries,
+    QueryRows,
+    /// The encoded mutations of acknowledged writes.
+    DataBytes,
+}
+
+/// The least that a commit from `origin` to a group led at `leader` can take, if `without` does
+/// not help.
+pub fn floor(origin: Region, leader: Region, without: Option<Region>) -> Duration {
+    let by_way_of = |third: Region| {
+        if third == origin || third == leader || Some(third) == without {
+            return Duration::MAX;
+        }
+        (origin.round_trip(leader) + leader.round_trip(third) + third.round_trip(origin)) / 2
+    };
+    let mut trips = Region::ALL.map(by_way_of);
+    trips.sort_unstable();
+    // Origin and leader are two votes if they differ, and otherwise one.
+    trips[usize::from(origin == leader)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use Region::*;
+
+    #[test]
+    fn floors_are_those_of_the_specification() {
+        let micros = |origin, leader, without| floor(origin, leader, without).as_micros();
+        assert_eq!(Region::ALL.map(|home| micros(home, home, None) / 1000), [65, 40, 65, 70, 95]);
+        assert_eq!(Region::ALL.map(|from| micros(from, EuEast, None) / 100), [1000, 1225, 1550, 1000, 950]);
+        assert_eq!(micros(UsCentral, UsCentral, Some(UsEast)), 95_000);
+    }
+}

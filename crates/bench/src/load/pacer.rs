@@ -1,0 +1,39 @@
+//! Wakes a worker when an operation is due. Tokio's timers round up to a millisecond, which is
+//! several times what a local read takes, so this uses the kernel's.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
+
+use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::unix::AsyncFd;
+
+/// At high rates, what falls due within this time leaves together, in fewer packets. The wait
+/// counts as latency.
+const SHORTEST_NAP: Duration = Duration::from_micros(150);
+
+pub struct Pacer {
+    timer: AsyncFd<OwnedFd>,
+    woke: Instant,
+}
+
+impl Pacer {
+    pub fn new() -> io::Result<Pacer> {
+        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        Ok(Pacer { timer: AsyncFd::with_interest(timer, tokio::io::Interest::READABLE)?, woke: Instant::now() })
+    }
+
+    pub async fn until(&mut self, due: Instant) -> io::Result<()> {
+        while due > self.woke {
+            let nap = due.max(self.woke + SHORTEST_NAP).saturating_duration_since(Instant::now());
+            // Zero would disarm the timer.
+            let nap = Timespec::try_from(nap.max(Duration::from_nanos(1))).map_err(io::Error::other)?;
+            let once = Itimerspec { it_interval: Timespec::default(), it_value: nap };
+            // Setting the timer also empties it, so it need not be read.
+            time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)?;
+            self.timer.readable().await?.clear_ready();
+            self.woke = Instant::now();
+        }
+        Ok(())
+    }
+}

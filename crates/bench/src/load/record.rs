@@ -1,0 +1,98 @@
+//! All that a worker saw. Records add up, so threads and machines can each keep their own.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use quorate_lab::Region;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+use super::{Count, Due, Histogram, Measure};
+
+const WRONG_EXAMPLES: usize = 10;
+
+/// An operation belongs to the phase and the second in which it was due.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub by_phase: FxHashMap<(usize, Measure, Region), Histogram>,
+    pub by_second: FxHashMap<(u32, Measure, Region), Histogram>,
+    /// Successes, by the second in which they ended.
+    pub finished: FxHashMap<(u32, Measure, Region), u64>,
+    pub counts: FxHashMap<(usize, Count, Region), u64>,
+    /// For each status code, how many calls failed with it, and one of their messages.
+    pub errors: BTreeMap<String, (u64, String)>,
+    pub wrong_answers: u64,
+    pub wrong_examples: Vec<String>,
+    /// Entities that were read back after the run.
+    pub audited: u64,
+    /// What the load cost the workers themselves.
+    pub client_cpu: Duration,
+}
+
+impl Record {
+    /// `None` is a failure.
+    pub fn time(&mut self, due: Due, measure: Measure, region: Region, latency: Option<Duration>) {
+        self.by_phase.entry((due.phase, measure, region)).or_default().add(latency, Histogram::FINE);
+        if !measure.has_timeline() {
+            return;
+        }
+        let after = |time: Duration| ((due.since_start + time).as_secs() as u32, measure, region);
+        self.by_second.entry(after(Duration::ZERO)).or_default().add(latency, Histogram::COARSE);
+        if let Some(latency) = latency {
+            *self.finished.entry(after(latency)).or_default() += 1;
+        }
+    }
+
+    pub fn count(&mut self, due: Due, count: Count, region: Region, amount: u64) {
+        if amount > 0 {
+            *self.counts.entry((due.phase, count, region)).or_default() += amount;
+        }
+    }
+
+    pub fn error(&mut self, status: &Status) {
+        let entry = self.errors.entry(format!("{:?}", status.code()));
+        entry.or_insert_with(|| (0, status.message().to_owned())).0 += 1;
+    }
+
+    pub fn wrong(&mut self, what: String) {
+        self.wrong_answers += 1;
+        if self.wrong_examples.len() < WRONG_EXAMPLES {
+            self.wrong_examples.push(what);
+        }
+    }
+
+    pub fn merge(&mut self, other: Record) {
+        for (key, histogram) in other.by_phase {
+            self.by_phase.entry(key).or_default().merge(&histogram);
+        }
+        for (key, histogram) in other.by_second {
+            self.by_second.entry(key).or_default().merge(&histogram);
+        }
+        for (key, count) in other.finished {
+            *self.finished.entry(key).or_default() += count;
+        }
+        for (key, count) in other.counts {
+            *self.counts.entry(key).or_default() += count;
+        }
+        for (code, (count, example)) in other.errors {
+            self.errors.entry(code).or_insert((0, example)).0 += count;
+        }
+        self.wrong_answers += other.wrong_answers;
+        self.wrong_examples.extend(other.wrong_examples);
+        self.wrong_examples.truncate(WRONG_EXAMPLES);
+        self.audited += other.audited;
+        self.client_cpu += other.client_cpu;
+    }
+
+    /// One phase's latencies, over some regions.
+    pub fn latencies(&self, phase: usize, measure: Measure, regions: &[Region]) -> Histogram {
+        let mut sum = Histogram::default();
+        regions.iter().filter_map(|&region| self.by_phase.get(&(phase, measure, region))).for_each(|h| sum.merge(h));
+        sum
+    }
+
+    pub fn total(&self, phase: usize, count: Count, regions: &[Region]) -> u64 {
+        regions.iter().filter_map(|&region| self.counts.get(&(phase, count, region))).sum()
+    }
+}

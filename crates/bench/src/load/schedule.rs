@@ -1,0 +1,105 @@
+//! What a run offers and breaks, phase by phase. It is fixed beforehand, so that processes on many
+//! machines need agree on nothing but when it starts.
+
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use quorate_lab::{Fault, Region};
+use serde::{Deserialize, Serialize};
+
+/// Time for the workers to start and connect.
+const LEAD: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: u32,
+    /// Operations a second, from all processes together.
+    pub writes: f64,
+    pub reads: f64,
+    pub hot_writes: f64,
+    pub hot_reads: f64,
+    /// The region that is dark or slow. Totals and floors leave it out.
+    pub faulty: Option<Region>,
+    /// It only prepares the next phase, so the table leaves it out. The timeline shows it.
+    pub interlude: bool,
+    /// Each at so many seconds into the phase.
+    #[serde(skip)]
+    pub faults: Vec<(u32, Fault)>,
+}
+
+impl Phase {
+    /// A phase with this one's rates, and no faults.
+    pub fn then(&self, name: impl Into<String>, seconds: u32) -> Phase {
+        Phase { name: name.into(), seconds, faulty: None, interlude: false, faults: Vec::new(), ..self.clone() }
+    }
+
+    pub fn interlude(&self, name: &str, seconds: u32) -> Phase {
+        Phase { interlude: true, ..self.then(name, seconds) }
+    }
+
+    pub fn times(self, load: f64) -> Phase {
+        Phase { writes: self.writes * load, reads: self.reads * load, ..self }
+    }
+
+    pub fn starting_with(mut self, faults: impl IntoIterator<Item = Fault>) -> Phase {
+        self.faults.extend(faults.into_iter().map(|fault| (0, fault)));
+        self
+    }
+
+    pub fn healthy_regions(&self) -> Vec<Region> {
+        Region::ALL.into_iter().filter(|&region| Some(region) != self.faulty).collect()
+    }
+}
+
+/// When an operation should have been sent. Its latency runs from here.
+#[derive(Clone, Copy, Debug)]
+pub struct Due {
+    pub at: Instant,
+    pub phase: usize,
+    pub since_start: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    pub start: Instant,
+    pub unix_start: Duration,
+}
+
+impl Clock {
+    /// Starts at the given Unix time, or else as soon as the workers can.
+    pub fn starting(at: Option<u64>) -> Result<Clock> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().context("this machine's clock is before 1970")?;
+        let unix_start = at.map_or(now + LEAD, Duration::from_secs);
+        let wait = unix_start.checked_sub(now).context("--start-at has passed; no load was sent")?;
+        let start = Instant::now().checked_add(wait).context("--start-at is not a Unix time in seconds")?;
+        Ok(Clock { start, unix_start })
+    }
+
+    pub fn second(&self) -> u32 {
+        self.start.elapsed().as_secs() as u32
+    }
+
+    pub fn at(&self, second: u32) -> Instant {
+        self.start + Duration::from_secs(second.into())
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    pub phases: Vec<Phase>,
+}
+
+impl Schedule {
+    /// Each phase, with its number and its first second.
+    pub fn spans(&self) -> impl Iterator<Item = (usize, u32, &Phase)> {
+        self.phases.iter().enumerate().scan(0, |next, (number, phase)| {
+            let first = std::mem::replace(next, *next + phase.seconds);
+            Some((number, first, phase))
+        })
+    }
+
+    pub fn seconds(&self) -> u32 {
+        self.phases.iter().map(|phase| phase.seconds).sum()
+    }
+}

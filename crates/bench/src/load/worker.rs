@@ -1,0 +1,217 @@
+//! Threads that share nothing: each has its own users, connections and record.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use quorate_lab::Region;
+use rustix::time::{ClockId, clock_gettime};
+use serde::{Deserialize, Serialize};
+use tokio::task::{LocalSet, spawn_local};
+
+use super::pacer::Pacer;
+use super::{Clock, Count, Due, Measure, Phase, Record, Schedule};
+use crate::client::{Client, Routes, Session};
+
+/// An operation that has not succeeded this long after it was due has failed.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Beyond this many in one worker, operations fail unsent, so that overload cannot exhaust memory.
+const MOST_IN_FLIGHT: u32 = 200_000;
+
+/// Every `count`th of something, starting with number `index`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slice {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Slice {
+    pub const WHOLE: Slice = Slice { index: 0, count: 1 };
+}
+
+impl FromStr for Slice {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Slice> {
+        let (index, count) = text.split_once('/').context("expected I/N, such as 0/4")?;
+        let (index, count): (u16, u16) = (index.parse()?, count.parse()?);
+        ensure!(index < count, "in I/N, I runs from 0 to N-1");
+        Ok(Slice { index: index.into(), count: count.into() })
+    }
+}
+
+/// A thread's part of a process's part of the load.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub process: Slice,
+    pub thread: Slice,
+}
+
+impl Share {
+    /// A process's users are the same however many threads it has.
+    pub fn slice(&self) -> Slice {
+        let index = self.process.index + self.process.count * self.thread.index;
+        Slice { index, count: self.process.count * self.thread.count }
+    }
+
+    /// Maps 0..1 to this share's stretch of `items`, so that all shares together cover them evenly.
+    pub fn place(&self, position: f64, items: usize) -> usize {
+        let in_process = (f64::from(self.thread.index) + position) / f64::from(self.thread.count);
+        ((f64::from(self.process.index) + in_process) / f64::from(self.process.count) * items as f64) as usize
+    }
+}
+
+/// This process's workers, before they start.
+#[derive(Clone)]
+pub struct Crew {
+    pub routes: Routes,
+    /// The regions whose clients this process plays.
+    pub origins: Vec<Region>,
+    pub process: Slice,
+    pub threads: u32,
+}
+
+impl Crew {
+    /// Runs `job` on every thread, and adds up their records.
+    pub async fn run<F: Future<Output = Result<()>>>(
+        &self,
+        schedule: &Schedule,
+        clock: Clock,
+        job: impl Fn(Rc<Worker>) -> F + Send + Sync + 'static,
+    ) -> Result<Record> {
+        for region in &self.origins {
+            ensure!(!self.routes.endpoints[region.index()].is_empty(), "--endpoints names no node in {region}");
+        }
+        let job = Arc::new(job);
+        let (sender, mut results) = tokio::sync::mpsc::channel(self.threads as usize);
+        for index in 0..self.threads {
+            let (crew, schedule, job, sender) = (self.clone(), schedule.clone(), job.clone(), sender.clone());
+            std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
+                let worker = Rc::new(Worker::new(crew, index, schedule, clock));
+                let _ = sender.blocking_send(worker.clone().work(job(worker)));
+            })?;
+        }
+        drop(sender);
+        let mut record = Record::default();
+        for _ in 0..self.threads {
+            record.merge(results.recv().await.context("a load thread died")??);
+        }
+        Ok(record)
+    }
+}
+
+pub struct Worker {
+    pub client: Client,
+    pub origins: Vec<Region>,
+    pub share: Share,
+    pub schedule: Schedule,
+    pub clock: Clock,
+    pub record: RefCell<Record>,
+    in_flight: Cell<u32>,
+}
+
+impl Worker {
+    fn new(crew: Crew, thread: u32, schedule: Schedule, clock: Clock) -> Worker {
+        let share = Share { process: crew.process, thread: Slice { index: thread, count: crew.threads } };
+        let client = Client::new(&crew.routes, share, clock);
+        let (record, in_flight) = Default::default();
+        Worker { client, origins: crew.origins, share, schedule, clock, record, in_flight }
+    }
+
+    fn work(self: Rc<Self>, job: impl Future<Output = Result<()>>) -> Result<Record> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        LocalSet::new().block_on(&runtime, async {
+            self.client.warm(&self.origins).await;
+            job.await
+        })?;
+        Ok(self.record.take())
+    }
+
+    /// Calls `arrive` at the moments of a Poisson process, whatever has become of earlier arrivals.
+    /// `rate` is this worker's, a second.
+    pub async fn offer(
+        &self,
+        mut random: fastrand::Rng,
+        rate: impl Fn(&Phase) -> f64,
+        mut arrive: impl FnMut(Due, &mut fastrand::Rng),
+    ) -> Result<()> {
+        let mut pacer = Pacer::new()?;
+        for (phase, first, details) in self.schedule.spans() {
+            let (rate, end) = (rate(details), f64::from(first + details.seconds));
+            let mut now = f64::from(first);
+            loop {
+                now += (1.0 - random.f64()).ln().abs() / rate;
+                if !(0.0..end).contains(&now) {
+                    break;
+                }
+                let since_start = Duration::from_secs_f64(now);
+                let at = self.clock.start + since_start;
+                pacer.until(at).await?;
+                arrive(Due { at, phase, since_start }, &mut random);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts an operation, which is a failure of `measure` if there is no room for it.
+    pub fn launch(self: &Rc<Self>, due: Due, measure: Measure, origin: Region, operation: impl Future + 'static) {
+        if self.in_flight.get() >= MOST_IN_FLIGHT {
+            return self.record.borrow_mut().time(due, measure, origin, None);
+        }
+        self.in_flight.update(|count| count + 1);
+        let worker = self.clone();
+        let operation = Box::pin(operation);
+        spawn_local(async move {
+            worker.record.borrow_mut().time(due, Measure::Lateness, origin, Some(due.at.elapsed()));
+            operation.await;
+            worker.in_flight.update(|count| count - 1);
+        });
+    }
+
+    /// Waits for the schedule's end, and for every operation's.
+    pub async fn drain(&self) -> Result<()> {
+        let end = self.clock.at(self.schedule.seconds());
+        tokio::time::sleep_until(end.into()).await;
+        while self.in_flight.get() > 0 {
+            ensure!(end.elapsed() < 6 * PATIENCE, "the load generator is overwhelmed; give it more threads");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        self.record.borrow_mut().client_cpu = clock_gettime(ClockId::ThreadCPUTime).try_into()?;
+        Ok(())
+    }
+
+    pub fn session(&self, origin: Region, user: u32, due: Due) -> Session<'_> {
+        Session::new(&self.client, origin, user, due.at + PATIENCE)
+    }
+
+    /// For work that is not timed, such as the preload and the audit.
+    pub fn patient_session(&self, origin: Region) -> Session<'_> {
+        Session::new(&self.client, origin, 0, std::time::Instant::now() + 12 * PATIENCE)
+    }
+
+    /// Notes the aborts and errors that an operation met on its way.
+    pub fn note_setbacks(&self, due: Due, origin: Region, session: &Session) {
+        let mut record = self.record.borrow_mut();
+        record.count(due, Count::Aborts, origin, session.aborts);
+        record.count(due, Count::Errors, origin, session.errors.len() as u64);
+        session.errors.iter().for_each(|status| record.error(status));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_cover_the_nodes_evenly() {
+        let mut hits = [0; 7];
+        for (process, thread, step) in (0..3 * 2 * 70).map(|n| (n % 3, n / 3 % 2, n / 6)) {
+            let share = Share { process: Slice { index: process, count: 3 }, thread: Slice { index: thread, count: 2 } };
+            hits[share.place((f64::from(step) + 0.5) / 70.0, 7)] += 1;
+        }
+        assert_eq!(hits, [60; 7]);
+    }
+}

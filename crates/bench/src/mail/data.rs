@@ -1,0 +1,187 @@
+//! The entities. What a message says follows from its key, so any process can check any answer.
+
+use bytes::Bytes;
+use quorate_lab::Region;
+
+use super::users::Users;
+use crate::client::request::{self, Operator, Query, boolean, entity, indexed, integer, text};
+use crate::client::{Row, pb};
+use crate::load::dice;
+
+pub const PAGE: usize = 20;
+/// With its key and other properties, a message then takes about 400 bytes.
+const HEADERS_BYTES: usize = 250;
+const CARD_BYTES: usize = 200;
+/// Preloaded messages are numbered from 1. A delivered one's id is its time, in microseconds, and
+/// so above this.
+const YEAR_2020: i64 = 1_577_836_800_000_000;
+const TALLIES: [&str; 5] = ["by0", "by1", "by2", "by3", "by4"];
+
+/// How many writes each region's clients have made to an entity. One process sends all of a
+/// region's writes for a user, so it can tell alone whether any was lost or applied twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally(pub [u32; 5]);
+
+impl Tally {
+    pub fn read(row: Option<Row>) -> Tally {
+        row.map_or_else(Tally::default, |row| Tally(TALLIES.map(|name| row.integer(name) as u32)))
+    }
+
+    pub fn total(self) -> i64 {
+        self.0.iter().map(|&count| i64::from(count)).sum()
+    }
+
+    pub fn plus_one(mut self, region: Region) -> Tally {
+        self.0[region.index()] = self.0[region.index()].wrapping_add(1);
+        self
+    }
+
+    fn properties<'a>(self) -> impl Iterator<Item = (&'a str, pb::Value)> {
+        let used = TALLIES.into_iter().zip(self.0).filter(|&(_, count)| count > 0);
+        used.map(|(name, count)| (name, integer(count.into()))).chain([("modseq", integer(self.total()))])
+    }
+}
+
+/// An entity that carries a tally.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Item {
+    User,
+    Contact(u8),
+    Event(u8),
+}
+
+impl Item {
+    pub fn kind(self) -> &'static str {
+        match self {
+            Item::User => "User",
+            Item::Contact(_) => "Contact",
+            Item::Event(_) => "Event",
+        }
+    }
+
+    pub fn id(self, user: u32) -> i64 {
+        match self {
+            Item::User => i64::from(user) + 1,
+            Item::Contact(id) | Item::Event(id) => id.into(),
+        }
+    }
+}
+
+/// What can change in a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Flags {
+    pub revision: u32,
+    pub in_inbox: bool,
+    pub unread: bool,
+}
+
+impl Flags {
+    pub const NEW: Flags = Flags { revision: 1, in_inbox: true, unread: true };
+
+    pub fn read(row: Row) -> Flags {
+        let revision = row.integer("revision") as u32;
+        Flags { revision, in_inbox: row.text("folder") == b"inbox", unread: row.boolean("unread") }
+    }
+}
+
+pub fn is_preloaded(message: i64) -> bool {
+    message < YEAR_2020
+}
+
+pub struct Data {
+    pub users: Users,
+    large_bodies: bool,
+    /// Keeps runs apart when they share a cluster.
+    namespace: String,
+    letters: String,
+    noise: Bytes,
+}
+
+impl Data {
+    pub fn new(users: Users, large_bodies: bool) -> Data {
+        let mut random = dice(users.seed);
+        let letters = half_compressible(1 << 20, || random.alphanumeric()).into_iter().collect();
+        let noise = half_compressible(16 << 20, || random.u8(..)).into();
+        Data { users, large_bodies, namespace: format!("{:x}", users.seed), letters, noise }
+    }
+
+    pub fn key(&self, user: u32, item: Item) -> pb::Key {
+        match item {
+            Item::User => request::root(&self.namespace, item.kind(), item.id(user)),
+            _ => self.child(user, item.kind(), item.id(user)),
+        }
+    }
+
+    pub fn child(&self, user: u32, kind: &str, id: i64) -> pb::Key {
+        request::child(self.key(user, Item::User), kind, id)
+    }
+
+    pub fn messages(&self, user: u32) -> Query {
+        Query::new(self.key(user, Item::User), "Message")
+    }
+
+    pub fn newest_in_inbox(&self, user: u32) -> Query {
+        self.messages(user).filter("folder", Operator::Equal, text("inbox")).highest(PAGE, "time")
+    }
+
+    pub fn user(&self, user: u32, unread: i64, next: i64, tally: Tally) -> pb::Entity {
+        let counts = [("unread", integer(unread)), ("next", integer(next))];
+        entity(self.key(user, Item::User), tally.properties().chain(counts))
+    }
+
+    /// Counts a delivery. The results begin with the origin's tally and the modification number.
+    pub fn count_delivery(&self, user: u32, origin: Region) -> pb::Mutation {
+        request::increment(self.key(user, Item::User), &[TALLIES[origin.index()], "modseq", "unread", "next"])
+    }
+
+    pub fn card(&self, user: u32, item: Item, tally: Tally) -> pb::Entity {
+        let details = text(self.letters(user, tally.total(), CARD_BYTES));
+        entity(self.key(user, item), tally.properties().chain([("details", details)]))
+    }
+
+    pub fn message(&self, user: u32, id: i64, flags: Flags) -> pb::Entity {
+        let time = if is_preloaded(id) { YEAR_2020 + id * 60_000_000 } else { id };
+        let properties = [
+            ("folder", indexed(text(if flags.in_inbox { "inbox" } else { "archive" }))),
+            ("time", indexed(request::timestamp(time))),
+            ("unread", boolean(flags.unread)),
+            ("revision", integer(flags.revision.into())),
+            ("headers", text(self.headers(user, id))),
+        ];
+        entity(self.child(user, "Message", id), properties)
+    }
+
+    pub fn headers(&self, user: u32, id: i64) -> &str {
+        self.letters(user, id, HEADERS_BYTES)
+    }
+
+    pub fn has_body(&self, user: u32, id: i64) -> bool {
+        !is_preloaded(id) || self.users.is_busy(user) && id + 1 >= self.users.preloaded_messages(user).into()
+    }
+
+    pub fn body(&self, user: u32, id: i64) -> pb::Entity {
+        entity(self.child(user, "Body", id), [("text", request::blob(self.body_text(user, id)))])
+    }
+
+    pub fn body_text(&self, user: u32, id: i64) -> Bytes {
+        let mut random = dice((self.users.seed, user, id, "body"));
+        let length = if random.u16(..1000) == 0 && self.large_bodies {
+            random.usize(200_000..=1_000_000)
+        } else {
+            let normal = (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
+            200_000.min((2048.0 * (0.8 * normal).exp()) as usize)
+        };
+        let start = random.usize(..self.noise.len() - length);
+        self.noise.slice(start..start + length)
+    }
+
+    fn letters(&self, user: u32, id: i64, length: usize) -> &str {
+        let start = dice((self.users.seed, user, id)).usize(..self.letters.len() - length);
+        &self.letters[start..start + length]
+    }
+}
+
+/// Every stretch is followed by a copy of itself.
+fn half_compressible<T: Copy>(length: usize, mut draw: impl FnMut() -> T) -> Vec<T> {
+    (0..length / 64).flat_map(|_| [std::array::from_fn::<T, 32, _>(|_| draw()); 2]).flatten().collect()
+}

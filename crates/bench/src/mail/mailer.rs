@@ -1,0 +1,202 @@
+//! One worker's mail clients: sends operations, and files each latency under its populations.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use quorate_lab::Region;
+
+use super::data::Data;
+use super::history::History;
+use super::ledger::{Ledger, Sight, Verdict};
+use super::users::{Kind, Popularity, Users};
+use crate::client::Reading;
+use crate::load::{Count, Due, Measure, Phase, Worker, dice, floor};
+
+/// One in this many remote writes is read back at the user's home, if another process plays it.
+const PROBE_EVERY: u32 = 50;
+/// One in this many reads in a faulty region is repeated as a snapshot read.
+const SNAPSHOT_EVERY: u32 = 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Operation {
+    pub user: u32,
+    pub origin: Region,
+    pub kind: Kind,
+}
+
+impl Operation {
+    fn measure(&self) -> Measure {
+        if self.kind.is_write() { Measure::Write } else { Measure::Read }
+    }
+}
+
+/// How an operation went. `None` is a failure.
+pub struct Timing {
+    pub whole: Option<Duration>,
+    pub commit: Option<Duration>,
+    /// No other write to the mailbox was in flight.
+    alone: bool,
+}
+
+pub struct Mailer {
+    pub worker: Rc<Worker>,
+    pub data: Arc<Data>,
+    pub(super) history: Option<Arc<History>>,
+    fresh: bool,
+    /// By the user's place in this worker's slice. Sized at once, since growing would stall the load.
+    /// A read keeps the ledger as it was when it began; a change meanwhile copies it.
+    ledgers: RefCell<Vec<Option<Rc<Ledger>>>>,
+    blank: Rc<Ledger>,
+    pub(super) last_delivery: Cell<i64>,
+}
+
+impl Mailer {
+    pub fn new(worker: Rc<Worker>, data: Arc<Data>, fresh: bool, history: Option<Arc<History>>) -> Rc<Mailer> {
+        let ledgers = RefCell::new(vec![None; worker.share.slice().place(data.users.count) as usize + 5]);
+        Rc::new(Mailer { worker, data, history, fresh, ledgers, blank: Rc::default(), last_delivery: Cell::new(0) })
+    }
+
+    /// Offers the `mail` workload. Each process draws its slice's traffic from all regions and
+    /// drops the others', which leaves a Poisson process of the right rate.
+    pub async fn offer(self: Rc<Self>) -> Result<()> {
+        let (worker, users) = (&self.worker, self.data.users);
+        let slice = worker.share.slice();
+        let by_rate = |phase: &Phase| Popularity::new(users.count, phase.writes.max(phase.reads / 8.0));
+        let popularity: Vec<_> = worker.schedule.phases.iter().map(by_rate).collect();
+        let run = (!self.fresh).then_some(worker.clock.unix_start);
+        let random = dice((users.seed, slice.index, &worker.origins, run));
+        let rate = |phase: &Phase| (phase.writes + phase.reads) / f64::from(slice.count);
+        let arrive = |due: Due, random: &mut fastrand::Rng| {
+            let phase = &worker.schedule.phases[due.phase];
+            let writes = random.f64() * (phase.writes + phase.reads) < phase.writes;
+            let kind = if writes { Kind::some_write(random) } else { Kind::some_read(random) };
+            let Some(user) = popularity[due.phase].pick(slice, random) else { return };
+            let origin = users.origin(user, kind, random);
+            if worker.origins.contains(&origin) {
+                self.launch(due, Operation { user, origin, kind }, None);
+            }
+        };
+        worker.offer(random, rate, arrive).await
+    }
+
+    /// Its latency is filed under `also` too.
+    pub fn launch(self: &Rc<Self>, due: Due, operation: Operation, also: Option<Measure>) {
+        let mailer = self.clone();
+        self.worker.launch(due, operation.measure(), operation.origin, async move {
+            let timing = mailer.perform(due, operation).await;
+            if let Some(measure) = also {
+                mailer.worker.record.borrow_mut().time(due, measure, operation.origin, timing.whole);
+            }
+            if operation.kind.is_write() && timing.whole.is_some() {
+                mailer.maybe_probe(due, operation);
+            }
+        });
+        let faulty = self.worker.schedule.phases[due.phase].faulty == Some(operation.origin);
+        if faulty && operation.kind == Kind::State && fastrand::u32(..SNAPSHOT_EVERY) == 0 {
+            self.launch_aside(due, Measure::Snapshot, operation, Reading::Snapshot);
+        }
+    }
+
+    /// The home's own process never hears of this write, so only we can tell if the home is stale.
+    fn maybe_probe(self: &Rc<Self>, due: Due, write: Operation) {
+        let home = Users::home(write.user);
+        let unseen = !self.worker.origins.contains(&home) && self.worker.client.reaches(home);
+        if unseen && fastrand::u32(..PROBE_EVERY) == 0 {
+            let due = Due { at: std::time::Instant::now(), ..due };
+            self.launch_aside(due, Measure::Probe, Operation { origin: home, ..write }, Reading::Current);
+        }
+    }
+
+    fn launch_aside(self: &Rc<Self>, due: Due, measure: Measure, read: Operation, reading: Reading) {
+        let mailer = self.clone();
+        self.worker.launch(due, measure, read.origin, async move {
+            let mut session = mailer.worker.session(read.origin, read.user, due);
+            let answered = mailer.read_state(&mut session, read, reading).await;
+            mailer.worker.record.borrow_mut().time(due, measure, read.origin, answered.ok().map(|()| due.at.elapsed()));
+        });
+    }
+
+    pub async fn perform(&self, due: Due, operation: Operation) -> Timing {
+        let Operation { user, origin, kind } = operation;
+        let mut session = self.worker.session(origin, user, due);
+        let ended_before = self.ledger(user).writes_ended;
+        let succeeded = if kind.is_write() {
+            self.amend(user, |ledger| ledger.writes_begun += 1);
+            // Boxed, so that reads need not be as large as writes.
+            let written = Box::pin(self.write(&mut session, operation)).await;
+            self.amend(user, |ledger| ledger.writes_ended += 1);
+            written.is_ok()
+        } else {
+            self.read(&mut session, operation, due).await.is_ok()
+        };
+        let timing = Timing {
+            whole: succeeded.then(|| due.at.elapsed()),
+            commit: succeeded.then_some(session.commit_took),
+            alone: self.ledger(user).writes_begun - ended_before == u32::from(kind.is_write()),
+        };
+        self.worker.note_setbacks(due, origin, &session);
+        self.worker.record.borrow_mut().count(due, Count::DataBytes, origin, u64::from(succeeded) * session.commit_bytes);
+        self.file(due, operation, &timing);
+        timing
+    }
+
+    fn file(&self, due: Due, operation: Operation, timing: &Timing) {
+        let Operation { user, origin, kind } = operation;
+        let (users, home) = (&self.data.users, Users::home(user));
+        let faulty = self.worker.schedule.phases[due.phase].faulty;
+        let (at_home, alone) = (origin == home, timing.alone);
+        let bystander = faulty.is_some_and(|faulty| origin != faulty && !users.has_device_in(user, faulty));
+        let mut record = self.worker.record.borrow_mut();
+        let mut file = |applies: bool, measure, latency| {
+            if applies {
+                record.time(due, measure, origin, latency);
+            }
+        };
+        file(true, operation.measure(), timing.whole);
+        if !kind.is_write() {
+            file(true, if at_home { Measure::ReadHome } else { Measure::ReadRemote }, timing.whole);
+            file(at_home && alone, Measure::ReadHomeAlone, timing.whole);
+            return file(bystander, Measure::ReadBystander, timing.whole);
+        }
+        let floor = floor(origin, home, faulty);
+        let excess = |latency: Option<Duration>| latency.map(|latency| latency.saturating_sub(floor));
+        let settled = at_home && alone && users.locality && users.second_region(user).is_none();
+        let remote = !at_home && alone && Some(home) != faulty;
+        file(true, if at_home { Measure::WriteHome } else { Measure::WriteRemote }, timing.whole);
+        file(bystander, Measure::WriteBystander, timing.whole);
+        file(settled && kind != Kind::DeliverAtOnce, Measure::ModifySettled, timing.whole);
+        file(settled && kind != Kind::DeliverAtOnce, Measure::ModifySettledExcess, excess(timing.whole));
+        file(true, Measure::Commit, timing.commit);
+        file(at_home && alone, Measure::CommitHomeAlone, timing.commit);
+        file(at_home && alone, Measure::CommitHomeAloneExcess, excess(timing.commit));
+        file(settled, Measure::CommitSettledExcess, excess(timing.commit));
+        file(remote, Measure::CommitRemoteAlone, timing.commit);
+        file(remote, Measure::CommitRemoteAloneExcess, excess(timing.commit));
+    }
+
+    pub(super) fn ledger(&self, user: u32) -> Rc<Ledger> {
+        let place = self.worker.share.slice().place(user) as usize;
+        self.ledgers.borrow()[place].as_ref().unwrap_or(&self.blank).clone()
+    }
+
+    pub(super) fn amend<T>(&self, user: u32, change: impl FnOnce(&mut Ledger) -> T) -> T {
+        let place = self.worker.share.slice().place(user) as usize;
+        change(Rc::make_mut(self.ledgers.borrow_mut()[place].get_or_insert_default()))
+    }
+
+    pub(super) fn sight(&self, user: u32) -> Sight {
+        let regions = Region::ALL.map(|region| self.worker.origins.contains(&region));
+        let elsewhere = |region: Region| !regions[region.index()] && self.data.users.has_device_in(user, region);
+        Sight { regions, from_the_start: self.fresh, all_changes: self.fresh && !Region::ALL.into_iter().any(elsewhere) }
+    }
+
+    pub(super) fn judge(&self, user: u32, region: Region, verdict: Verdict) {
+        if let Err(fault) = verdict {
+            let (id, second) = (u64::from(user) + 1, self.worker.clock.second());
+            self.worker.record.borrow_mut().wrong(format!("User {id}, in {region}, at second {second}: {fault}"));
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! The `mail` workload: the mailboxes of a five-region mail and calendar service.
+//! `docs/benchmarks.md` specifies it.
+
+mod audit;
+mod data;
+mod history;
+mod ledger;
+mod mailer;
+mod preload;
+mod reads;
+mod users;
+mod writes;
+
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use anyhow::Result;
+
+pub use mailer::{Mailer, Operation};
+pub use users::{Kind, Users};
+
+use crate::load::{Clock, Crew, Phase, Record, Schedule, progress_bar};
+use crate::options::rate;
+use data::Data;
+use history::History;
+use preload::Preload;
+
+const USERS_FOR_EACH_WRITE: f64 = 240.0;
+const READS_FOR_EACH_WRITE: f64 = 8.0;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "The mail workload")]
+pub struct MailOptions {
+    /// Write transactions a second, from all regions together
+    #[arg(long, value_name = "RATE", default_value_t = 2000.0, value_parser = rate)]
+    pub writes: f64,
+    /// Current reads a second [default: 8 for each write]
+    #[arg(long, value_name = "RATE", value_parser = rate)]
+    reads: Option<f64>,
+    /// Users, each with a group [default: 240 for each write a second]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=2_000_000_000))]
+    pub users: Option<u32>,
+    /// Send each request from any region, wherever its user lives
+    #[arg(long)]
+    no_locality: bool,
+    /// Leave out the one body in a thousand that is 200 KB to 1 MB
+    #[arg(long)]
+    no_large_bodies: bool,
+    /// Groups that this process preloads at a time
+    #[arg(long, value_name = "N", default_value_t = 8192)]
+    preload_window: u32,
+    /// Read back the writes of one in N users after the run
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    audit_every: u16,
+    /// Record every access to a modification number, for `quorate-check --judge FILE`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+}
+
+impl MailOptions {
+    /// These rates, as a pattern for phases.
+    pub fn load(&self) -> Phase {
+        Phase { writes: self.writes, reads: self.reads.unwrap_or(self.writes * READS_FOR_EACH_WRITE), ..Phase::default() }
+    }
+}
+
+/// This process's part in the workload.
+pub struct Mail {
+    options: MailOptions,
+    crew: Crew,
+    data: Arc<Data>,
+    history: Option<Arc<History>>,
+    /// No run has changed the preloaded data yet, which allows stricter checks.
+    pub fresh: bool,
+}
+
+impl Mail {
+    pub fn new(options: &MailOptions, seed: u32, crew: Crew) -> Result<Mail> {
+        let count = options.users.unwrap_or(100.max((options.writes * USERS_FOR_EACH_WRITE) as u32));
+        let users = Users { seed, count, locality: !options.no_locality };
+        Ok(Mail {
+            options: options.clone(),
+            crew,
+            data: Arc::new(Data::new(users, !options.no_large_bodies)),
+            history: options.history.as_deref().map(History::create).transpose()?.map(Arc::new),
+            fresh: true,
+        })
+    }
+
+    pub fn users(&self) -> Users {
+        self.data.users
+    }
+
+    /// Returns the bytes that were stored.
+    pub async fn preload(&self) -> Result<u64> {
+        let ours = u64::from(self.users().count) * self.crew.origins.len() as u64 / 5 / u64::from(self.crew.process.count);
+        let (data, window) = (self.data.clone(), self.options.preload_window);
+        let preload = Arc::new(Preload { data, window, bar: progress_bar("preloading", ours), bytes: 0.into() });
+        let job = preload.clone();
+        self.crew.run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker)).await?;
+        Ok(preload.bytes.load(Ordering::Relaxed))
+    }
+
+    /// Lets `offer` send operations from each worker, then audits them.
+    pub async fn run<F: Future<Output = Result<()>>>(
+        &mut self,
+        schedule: &Schedule,
+        clock: Clock,
+        offer: impl Fn(Rc<Mailer>) -> F + Send + Sync + 'static,
+    ) -> Result<Record> {
+        let fresh = std::mem::replace(&mut self.fresh, false);
+        let (data, history, every) = (self.data.clone(), self.history.clone(), self.options.audit_every.into());
+        let job = move |worker| {
+            let mailer = Mailer::new(worker, data.clone(), fresh, history.clone());
+            let offered = offer(mailer.clone());
+            async move {
+                offered.await?;
+                mailer.worker.drain().await?;
+                // What was measured is still worth reporting.
+                if let Err(error) = mailer.audit(every).await {
+                    mailer.worker.record.borrow_mut().wrong(format!("{error:#}"));
+                }
+                Ok(())
+            }
+        };
+        let record = self.crew.run(schedule, clock, job).await?;
+        self.history.as_deref().map_or(Ok(()), History::flush)?;
+        Ok(record)
+    }
+}

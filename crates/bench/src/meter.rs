@@ -1,0 +1,60 @@
+//! What a demo's nodes use, read from outside them.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::Result;
+use quorate_lab::{Cluster, Region};
+use serde::{Deserialize, Serialize};
+
+/// Each array is indexed by region.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sample {
+    /// All that the running nodes have used, in the kernel too.
+    pub cpu_micros: u64,
+    pub resident_bytes: [u64; 5],
+    pub wan_bytes_received: [u64; 5],
+}
+
+impl Sample {
+    pub async fn take(cluster: &Cluster) -> Result<Sample> {
+        let traffic = cluster.traffic().await?;
+        let mut sample = Sample { wan_bytes_received: Region::ALL.map(|to| traffic.received(to)), ..Sample::default() };
+        for node in cluster.nodes().await? {
+            if let Some((cpu_micros, resident_bytes)) = node.pid.and_then(usage) {
+                sample.cpu_micros += cpu_micros;
+                sample.resident_bytes[node.region.index()] += resident_bytes;
+            }
+        }
+        Ok(sample)
+    }
+
+    pub fn resident(&self) -> f64 {
+        self.resident_bytes.iter().sum::<u64>() as f64
+    }
+
+    pub fn wan_bytes(&self) -> f64 {
+        self.wan_bytes_received.iter().sum::<u64>() as f64
+    }
+}
+
+fn usage(pid: u32) -> Option<(u64, u64)> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let after_name: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
+    // Numbered as in proc_pid_stat(5).
+    let field = |number: usize| after_name.get(number - 3)?.parse::<u64>().ok();
+    let cpu_micros = (field(14)? + field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second();
+    Some((cpu_micros, field(24)? * rustix::param::page_size() as u64))
+}
+
+pub async fn disk_bytes(cluster: &Cluster) -> Result<f64> {
+    Ok(cluster.nodes().await?.iter().map(|node| size(&node.data)).sum::<u64>() as f64)
+}
+
+/// Files come and go while a node runs; one that has gone takes no room.
+fn size(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| size(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
+    }
+}

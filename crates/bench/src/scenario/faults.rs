@@ -1,0 +1,183 @@
+//! `quorate bench dark` and `quorate bench slow`: `mail`, while each region in turn has a fault.
+
+use anyhow::Result;
+use quorate_lab::{Fault, NodeInfo, Region};
+
+use super::offer_mail;
+use crate::Report;
+use crate::load::{Clock, Measure, Phase, Schedule};
+use crate::mail::{Mail, MailOptions};
+use crate::options::{SiteOptions, seconds};
+use crate::site::Site;
+
+/// The cluster gets this long to adapt to a fault. It is reported apart from the rest.
+const ONSET_SECONDS: u32 = 2;
+const ADAPTED: &str = "from 2 s";
+
+/// Run `mail` while each region in turn is cut off from the others
+#[derive(Debug, clap::Args)]
+pub struct Dark {
+    #[command(flatten)]
+    turns: Turns,
+}
+
+/// Run `mail` while each region in turn is slow or unreliable
+#[derive(Debug, clap::Args)]
+pub struct Slow {
+    /// What goes wrong. Several are tried one after the other
+    #[arg(long, value_delimiter = ',', default_value = "delay")]
+    fault: Vec<Ailment>,
+    /// Milliseconds that `delay` adds to the region's round trips
+    #[arg(long, default_value_t = 500)]
+    ms: u32,
+    #[command(flatten)]
+    turns: Turns,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Ailment {
+    /// Its round trips take longer
+    Delay,
+    /// Its disks stall
+    Stall,
+    /// It is dark every other second
+    Flap,
+    /// Its link to the nearest region is cut
+    Cut,
+    /// What it sends to the nearest region is lost
+    CutOneWay,
+}
+
+#[derive(Debug, clap::Args)]
+struct Turns {
+    /// The regions that take a turn [default: all]
+    #[arg(long, value_name = "REGION,...", value_delimiter = ',')]
+    regions: Vec<Region>,
+    /// How long each fault lasts
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(3..=86_400))]
+    seconds: u32,
+    /// Seconds without a fault, before the first turn and after each
+    #[arg(long, value_name = "SECONDS", default_value_t = 10, value_parser = seconds())]
+    rest: u32,
+    #[command(flatten)]
+    mail: MailOptions,
+    #[command(flatten)]
+    site: SiteOptions,
+}
+
+/// One region's turn.
+struct Turn {
+    name: String,
+    faulty: Option<Region>,
+    faults: Vec<Fault>,
+    /// The faults and their cure alternate, a second each.
+    flaps: bool,
+    cure: Vec<Fault>,
+}
+
+impl Turn {
+    fn on_the_network(name: String, faulty: Option<Region>, fault: Fault) -> Turn {
+        Turn { name, faulty, faults: vec![fault], flaps: false, cure: vec![Fault::Heal] }
+    }
+
+    fn dark(region: Region) -> Turn {
+        Turn::on_the_network(format!("{region} dark"), Some(region), Fault::Dark { region })
+    }
+
+    fn phases(&self, load: &Phase, seconds: u32, rest: u32) -> [Phase; 4] {
+        let phase = |suffix, seconds| Phase { faulty: self.faulty, ..load.then(format!("{}, {suffix}", self.name), seconds) };
+        let ailing = |suffix, from: u32, until: u32| {
+            let mut phase = phase(suffix, until - from);
+            for second in (from..until).filter(|&second| second == 0 || self.flaps) {
+                let due = if second % 2 == 0 { &self.faults } else { &self.cure };
+                phase.faults.extend(due.iter().map(|fault| (second - from, fault.clone())));
+            }
+            phase
+        };
+        [
+            // What is due just before a fault is still in flight when it strikes.
+            Phase { interlude: true, ..phase("just before", 1) },
+            ailing("onset", 0, ONSET_SECONDS),
+            ailing(ADAPTED, ONSET_SECONDS, seconds),
+            phase("mended", rest).starting_with(self.cure.clone()),
+        ]
+    }
+}
+
+impl Dark {
+    pub async fn run(&self) -> Result<Report> {
+        self.turns.run(|_| self.turns.regions().map(Turn::dark).collect()).await
+    }
+}
+
+impl Slow {
+    pub async fn run(&self) -> Result<Report> {
+        let all = self.fault.iter().flat_map(|&ailment| self.turns.regions().map(move |region| (ailment, region)));
+        self.turns.run(|nodes| all.map(|(ailment, region)| self.turn(ailment, region, nodes)).collect()).await
+    }
+
+    fn turn(&self, ailment: Ailment, region: Region, nodes: &[NodeInfo]) -> Turn {
+        let names = || nodes.iter().filter(|node| node.region == region).map(|node| node.name.clone());
+        let others = Region::ALL.into_iter().filter(|&other| other != region);
+        let nearest = others.min_by_key(|&other| region.round_trip(other)).expect("there are other regions");
+        let cut = |word, one_way| {
+            let fault = Fault::Cut { a: region, b: nearest, one_way };
+            Turn::on_the_network(format!("{region} {word} {nearest} cut"), None, fault)
+        };
+        match ailment {
+            Ailment::Delay => Turn::on_the_network(format!("{region} slow"), Some(region), Fault::Slow { region, ms: self.ms }),
+            Ailment::Flap => Turn { name: format!("{region} flapping"), flaps: true, ..Turn::dark(region) },
+            Ailment::Cut => cut("and", false),
+            Ailment::CutOneWay => cut("to", true),
+            Ailment::Stall => Turn {
+                name: format!("{region} stalled"),
+                faults: names().map(|node| Fault::Stall { node }).collect(),
+                cure: names().map(|node| Fault::Resume { node }).collect(),
+                ..Turn::dark(region)
+            },
+        }
+    }
+}
+
+impl Turns {
+    fn regions(&self) -> impl Iterator<Item = Region> {
+        Region::ALL.into_iter().filter(|region| self.regions.is_empty() || self.regions.contains(region))
+    }
+
+    async fn run(&self, turns: impl FnOnce(&[NodeInfo]) -> Vec<Turn>) -> Result<Report> {
+        let site = Site::open(&self.site).await?;
+        let turns = turns(&site.demo()?.nodes().await?);
+        let load = self.mail.load();
+        let mut phases = vec![load.interlude("warm-up", 4), load.then("no fault", self.rest)];
+        phases.extend(turns.iter().flat_map(|turn| turn.phases(&load, self.seconds, self.rest)));
+        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        mail.preload().await?;
+        let mut report = Report::new(site.seed);
+        report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
+        report.brief = &[
+            Measure::Write,
+            Measure::WriteBystander,
+            Measure::ModifySettledExcess,
+            Measure::Read,
+            Measure::ReadBystander,
+            Measure::Snapshot,
+        ];
+        add_the_worst(&mut report);
+        Ok(report)
+    }
+}
+
+fn add_the_worst(report: &mut Report) {
+    let totals = |measures: [Measure; 2]| report.phases.iter().flat_map(move |phase| measures.map(|m| phase.total(m)));
+    let slowest = |measures| totals(measures).map(|total| total.max_ms).fold(0.0, f64::max);
+    let adapted = report.phases.iter().filter(|phase| phase.name.ends_with(ADAPTED));
+    let excess = adapted.map(|phase| phase.total(Measure::ModifySettledExcess).p99_ms).fold(0.0, f64::max);
+    let all = [Measure::Write, Measure::Read];
+    let figures = [
+        ("failed_in_other_regions", totals(all).map(|total| total.failed as f64).sum()),
+        ("slowest_in_other_regions_ms", slowest(all)),
+        ("slowest_of_users_with_no_device_there_ms", slowest([Measure::WriteBystander, Measure::ReadBystander])),
+        ("worst_home_write_p99_over_floor_from_2_s_ms", excess),
+    ];
+    figures.into_iter().for_each(|(name, value)| report.figures.add(name, value));
+}

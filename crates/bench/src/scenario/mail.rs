@@ -1,0 +1,228 @@
+//! `quorate bench mail`.
+
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use quorate_lab::Region;
+
+use super::offer_mail;
+use super::parts::Part;
+use crate::Report;
+use crate::client::Move;
+use crate::load::{Clock, Count, Crew, Measure, Outcome, Phase, Schedule, Slice};
+use crate::mail::{Mail, MailOptions};
+use crate::meter::{Sample, disk_bytes};
+use crate::options::{SiteOptions, rate, seconds};
+use crate::report::Curve;
+use crate::site::Site;
+
+/// A load is carried if the p99s stay below these, failures included.
+const TOLERABLE_WRITE_MS: f64 = 400.0;
+const TOLERABLE_HOME_READ_MS: f64 = 100.0;
+
+/// The main job: mailboxes written and read from five regions, with every answer checked
+#[derive(Debug, clap::Args)]
+#[command(group = clap::ArgGroup::new("shape").args(["phases", "overload", "costs", "saturate"]))]
+pub struct Options {
+    /// How long the load is measured
+    #[arg(long, default_value_t = 30, value_parser = seconds())]
+    seconds: u32,
+    /// Seconds of load before that
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = seconds())]
+    warm_up: u32,
+    /// Measure these phases in turn. LOAD multiplies the rates
+    #[arg(long, value_name = "NAME:SECONDS[:LOAD],...", value_delimiter = ',')]
+    phases: Vec<Step>,
+    /// Then offer FACTOR times the load, then the usual load again
+    #[arg(long, value_name = "FACTOR", value_parser = rate)]
+    overload: Option<f64>,
+    /// Then offer only the writes, only the reads and nothing, to tell their costs apart
+    #[arg(long)]
+    costs: bool,
+    /// Search for the highest load at which p99 is under 400 ms for writes and 100 ms for home reads
+    #[arg(long, conflicts_with_all = ["start_at", "part", "slice", "from"])]
+    saturate: bool,
+    #[command(flatten)]
+    mail: MailOptions,
+    #[command(flatten)]
+    site: SiteOptions,
+    #[command(flatten)]
+    many: Many,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "One load from many processes (give each the same --seed and workload)")]
+struct Many {
+    /// Play only these regions' clients
+    #[arg(long, value_name = "REGION,...", value_delimiter = ',', requires = "seed", conflicts_with = "history")]
+    from: Vec<Region>,
+    /// Play only slice I of N of the users, counting from 0
+    #[arg(long, value_name = "I/N", requires = "seed")]
+    slice: Option<Slice>,
+    /// Do only one stage, so that one preload can serve several runs
+    #[arg(long, requires = "seed")]
+    stage: Option<Stage>,
+    /// Start the load at this Unix time, in seconds
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<u64>,
+    /// Between these seconds of the run, send a region's clients to the other regions' nodes
+    #[arg(long = "move", value_name = "REGION:FROM:UNTIL")]
+    moves: Vec<Move>,
+    /// Write what this process saw, for `quorate bench merge`
+    #[arg(long, value_name = "FILE")]
+    part: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+enum Stage {
+    /// Create the users, and stop
+    Preload,
+    /// The first run after the preload
+    FirstRun,
+    /// A run on data that earlier runs have changed, which allows slightly fewer checks
+    LaterRun,
+}
+
+#[derive(Clone, Debug)]
+struct Step {
+    name: String,
+    seconds: NonZeroU16,
+    load: f64,
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Step> {
+        let (name, rest) = text.split_once(':').context("expected NAME:SECONDS or NAME:SECONDS:LOAD")?;
+        let (seconds, load) = rest.split_once(':').unwrap_or((rest, "1"));
+        Ok(Step { name: name.into(), seconds: seconds.parse()?, load: rate(load)? })
+    }
+}
+
+impl Options {
+    pub async fn run(&self) -> Result<Report> {
+        let site = Site::open(&self.site).await?;
+        let crew = self.many.crew(site.crew.clone());
+        let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
+        mail.fresh = self.many.stage != Some(Stage::LaterRun);
+        let mut report = Report::new(site.seed);
+        report.figures.add("users", mail.users().count.into());
+        let empty = footprint(&site).await?;
+        let mut written = 0;
+        if matches!(self.many.stage, None | Some(Stage::Preload)) {
+            let began = Instant::now();
+            written = mail.preload().await?;
+            report.figures.add("preload_seconds", began.elapsed().as_secs_f64());
+            report.figures.add("preloaded_mib", written as f64 / f64::from(1 << 20));
+            let grown = (footprint(&site).await?.memory - empty.memory) / 5.0;
+            report.figures.add_ratio("memory_per_preloaded_group_with_caches_bytes", grown, mail.users().count.into());
+        }
+        if self.many.stage == Some(Stage::Preload) {
+            return Ok(report);
+        }
+        if self.saturate {
+            return self.saturate(&site, &mut mail, report).await;
+        }
+        let clock = Clock::starting(self.many.start_at)?;
+        let outcome = offer_mail(&site, &mut mail, &self.schedule(1.0), clock).await?;
+        summarise(&mut report, &outcome);
+        written += (0..report.phases.len()).map(|n| outcome.record.total(n, Count::DataBytes, &Region::ALL)).sum::<u64>();
+        let grown = (footprint(&site).await?.disk - empty.disk) / 5.0;
+        report.figures.add_ratio("disk_bytes_per_written_byte_per_replica", grown, written as f64);
+        if self.costs {
+            tell_costs_apart(&mut report);
+        }
+        if let Some(path) = &self.many.part {
+            Part { seed: site.seed, start: self.many.start_at, origins: crew.origins, slice: crew.process, outcome }.save(path)?;
+        }
+        Ok(report)
+    }
+
+    fn schedule(&self, load: f64) -> Schedule {
+        let usual = self.mail.load().times(load);
+        let step = |step: &Step| usual.then(&step.name, step.seconds.get().into()).times(step.load);
+        let mut phases: Vec<_> = self.phases.iter().map(step).collect();
+        if phases.is_empty() {
+            let name = format!("{:.0} writes and {:.0} reads a second", usual.writes, usual.reads);
+            phases.push(usual.then(name, self.seconds));
+        }
+        phases.insert(0, phases[0].interlude("warm-up", self.warm_up));
+        if let Some(factor) = self.overload {
+            phases.push(usual.then("overload", self.seconds).times(factor));
+            phases.extend([usual.interlude("recovery", 5), usual.then("from 5 s after the overload", self.seconds)]);
+        }
+        if self.costs {
+            let only = |name, writes, reads| Phase { writes, reads, ..usual.interlude(name, self.seconds.div_ceil(2)) };
+            phases.extend([only("writes", usual.writes, 0.0), only("reads", 0.0, usual.reads), only("idle", 0.0, 0.0)]);
+        }
+        Schedule { phases }
+    }
+
+    /// Raises the load by half until it is too much, then halves the gap twice.
+    async fn saturate(&self, site: &Site, mail: &mut Mail, mut report: Report) -> Result<Report> {
+        ensure!(self.mail.writes >= 1.0, "--saturate needs at least one write a second to start from");
+        report.brief = &[Measure::Write, Measure::Read, Measure::ReadHome, Measure::Lateness];
+        let (mut load, mut carried, mut too_much) = (1.0, 0.0, None);
+        let (mut points, mut refinements) = (Vec::new(), 0..2);
+        loop {
+            report.add(&offer_mail(site, mail, &self.schedule(load), Clock::starting(None)?).await?);
+            let (writes, reads) = (report.latest(Measure::Write), report.latest(Measure::ReadHome));
+            points.push((load * self.mail.writes, writes));
+            if writes.p99_ms <= TOLERABLE_WRITE_MS && reads.p99_ms <= TOLERABLE_HOME_READ_MS {
+                carried = load;
+            } else {
+                too_much = Some(load);
+            }
+            load = match too_much {
+                None => 1.5 * load,
+                Some(too_much) if refinements.next().is_some() => (carried + too_much) / 2.0,
+                Some(_) => break,
+            };
+        }
+        points.sort_by(|a, b| a.0.total_cmp(&b.0));
+        report.curves.push(Curve { name: "mail".into(), points });
+        report.figures.add("saturation_writes_per_second", carried * self.mail.writes);
+        Ok(report)
+    }
+}
+
+impl Many {
+    fn crew(&self, mut crew: Crew) -> Crew {
+        crew.origins.retain(|region| self.from.is_empty() || self.from.contains(region));
+        crew.routes.moves = self.moves.clone();
+        Crew { process: self.slice.unwrap_or(Slice::WHOLE), ..crew }
+    }
+}
+
+/// In bytes. Not a number if the cluster is no demo, so that figures made from it are left out.
+struct Footprint {
+    memory: f64,
+    disk: f64,
+}
+
+async fn footprint(site: &Site) -> Result<Footprint> {
+    let Some(cluster) = &site.cluster else { return Ok(Footprint { memory: f64::NAN, disk: f64::NAN }) };
+    Ok(Footprint { memory: Sample::take(cluster).await?.resident(), disk: disk_bytes(cluster).await? })
+}
+
+pub(super) fn summarise(report: &mut Report, outcome: &Outcome) {
+    report.add(outcome);
+    let operations = outcome.record.by_second.values().map(|second| second.count()).sum::<u64>() as f64;
+    report.figures.add_ratio("client_cpu_per_operation_us", outcome.record.client_cpu.as_micros() as f64, operations);
+}
+
+/// Each kind bears all of the idle cost when it runs alone, so these two err on the high side.
+fn tell_costs_apart(report: &mut Report) {
+    for (phase, figure, name) in [
+        ("writes", "server_cpu_per_operation_us", "server_cpu_per_write_us"),
+        ("reads", "server_cpu_per_operation_us", "server_cpu_per_read_us"),
+        ("idle", "server_cores", "idle_server_cores"),
+    ] {
+        let found = report.phases.iter().find(|other| other.name == phase).and_then(|phase| phase.figures.get(figure));
+        report.figures.add(name, found.unwrap_or(f64::NAN));
+    }
+}

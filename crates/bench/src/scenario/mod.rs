@@ -1,0 +1,44 @@
+//! The benchmarks. Each writes a schedule, runs a workload to it, and draws its conclusions.
+
+mod faults;
+mod hot;
+mod mail;
+mod parts;
+mod rejoin;
+mod travel;
+
+use anyhow::Result;
+
+use crate::Report;
+use crate::load::{Clock, Outcome, Schedule, conduct};
+use crate::mail::{Mail, Mailer};
+use crate::site::Site;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Benchmark {
+    Mail(mail::Options),
+    Dark(faults::Dark),
+    Slow(faults::Slow),
+    Hot(hot::Options),
+    Rejoin(rejoin::Options),
+    Travel(travel::Options),
+    Merge(parts::Options),
+}
+
+impl Benchmark {
+    pub async fn run(&self) -> Result<Report> {
+        match self {
+            Benchmark::Mail(options) => options.run().await,
+            Benchmark::Dark(options) => options.run().await,
+            Benchmark::Slow(options) => options.run().await,
+            Benchmark::Hot(options) => options.run().await,
+            Benchmark::Rejoin(options) => options.run().await,
+            Benchmark::Travel(options) => options.run().await,
+            Benchmark::Merge(options) => options.run(),
+        }
+    }
+}
+
+async fn offer_mail(site: &Site, mail: &mut Mail, schedule: &Schedule, clock: Clock) -> Result<Outcome> {
+    conduct(site.cluster.as_ref(), schedule, clock, mail.run(schedule, clock, Mailer::offer)).await
+}

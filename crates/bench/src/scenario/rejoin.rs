@@ -1,0 +1,185 @@
+//! `quorate bench rejoin`.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use anyhow::{Context, Result, ensure};
+use quorate_lab::{Cluster, Fault, Region};
+
+use crate::Report;
+use crate::load::{Clock, Count, Due, Histogram, Measure, Outcome, Phase, Schedule, conduct, dice};
+use crate::mail::{Kind, Mail, MailOptions, Mailer, Operation, Users};
+use crate::options::{SiteOptions, rate, seconds};
+use crate::site::Site;
+
+/// The seconds, after a warm-up, that the rest is compared with.
+const CALM: Range<u32> = 4..19;
+/// The region has this long to learn which groups it missed.
+const SETTLING_SECONDS: u32 = 10;
+const WINDOW_SECONDS: usize = 5;
+/// Phases, by number.
+const BEFORE: usize = 1;
+const DARK: usize = 2;
+
+/// A region comes back after a long partition, and its users read at once
+///
+/// While it is dark each write goes to another group, so all of those are stale when it returns.
+/// The full case is `--users 6000000 --dark-seconds 1200 --after-seconds 240`.
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("writes", |writes| writes.default_value("2500")))]
+#[command(mut_arg("reads", |reads| reads.default_value("2000").help("Current reads a second on its return")))]
+pub struct Options {
+    /// The region that goes dark
+    #[arg(long, default_value = "us-west")]
+    region: Region,
+    /// How long it is dark
+    #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = seconds())]
+    dark_seconds: u32,
+    /// How long the run goes on after it returns
+    #[arg(long, value_name = "SECONDS", default_value_t = 40)]
+    #[arg(value_parser = clap::value_parser!(u32).range(11..=86_400))]
+    after_seconds: u32,
+    /// The capacity of its link when it returns, in Mbit/s
+    #[arg(long, value_name = "MBIT", default_value_t = 1000.0, value_parser = rate)]
+    link: f64,
+    #[command(flatten)]
+    mail: MailOptions,
+    #[command(flatten)]
+    site: SiteOptions,
+}
+
+impl Options {
+    pub async fn run(&self) -> Result<Report> {
+        let (schedule, region) = (self.schedule(), self.region);
+        let site = Site::open(&self.site).await?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let needed = 1.25 * self.mail.writes * f64::from(schedule.seconds());
+        ensure!(f64::from(mail.users().count) >= needed, "writes to so many groups need --users {needed:.0}");
+        let cluster = site.demo()?;
+        mail.preload().await?;
+        let clock = Clock::starting(None)?;
+        let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region));
+        let caught_up = self.time_to_catch_up(cluster, clock, schedule.seconds());
+        let (outcome, caught_up) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), caught_up)?;
+        cluster.inject(Fault::Heal).await?;
+        let mut report = Report::new(site.seed);
+        report.add(&outcome);
+        report.brief = &[Measure::Write, Measure::Read, Measure::ReadStale, Measure::ReadUntouched];
+        self.add_latencies(&mut report, &outcome);
+        self.add_costs(&mut report, &outcome, caught_up);
+        Ok(report)
+    }
+
+    fn return_second(&self) -> u32 {
+        CALM.end + self.dark_seconds
+    }
+
+    fn schedule(&self) -> Schedule {
+        let (region, both) = (self.region, self.mail.load());
+        let writes = Phase { reads: 0.0, ..both.clone() };
+        let dark = Phase { faulty: Some(region), ..writes.then(format!("{region} dark"), self.dark_seconds) };
+        let back = [Fault::Heal, Fault::Bandwidth { region, mbit: self.link }];
+        let phases = vec![
+            writes.interlude("warm-up", CALM.start),
+            writes.then("before", CALM.end - CALM.start),
+            dark.starting_with([Fault::Dark { region }]),
+            both.then("back, first second", 1).starting_with(back),
+            both.then("back, until 10 s", SETTLING_SECONDS - 1),
+            both.then("back, from 10 s", self.after_seconds - SETTLING_SECONDS),
+        ];
+        Schedule { phases }
+    }
+
+    /// The first second since its return from which the region always said that nothing was stale.
+    async fn time_to_catch_up(&self, cluster: &Cluster, clock: Clock, end: u32) -> Result<Option<u32>> {
+        let nodes = cluster.nodes().await?;
+        let mut since = None;
+        for second in self.return_second() + 1..=end {
+            tokio::time::sleep_until(clock.at(second).into()).await;
+            let mut stale = 0.0;
+            for node in nodes.iter().filter(|node| node.region == self.region) {
+                stale += stale_groups(&quorate_lab::get(&node.endpoint, "/metrics").await?)?;
+            }
+            since = if stale > 0.0 { None } else { since.or(Some(second - self.return_second())) };
+        }
+        Ok(since)
+    }
+
+    fn add_latencies(&self, report: &mut Report, Outcome { record, schedule, .. }: &Outcome) {
+        let seconds = Vec::from_iter(self.return_second() + 1..schedule.seconds());
+        let reads = |second: &u32| record.by_second.get(&(*second, Measure::Read, self.region)).cloned();
+        let windows = seconds.windows(WINDOW_SECONDS).map(|window| p99(window.iter().filter_map(reads)));
+        report.figures.add("worst_read_p99_of_5_s_windows_ms", windows.fold(0.0, f64::max));
+        let others = schedule.phases[DARK].healthy_regions();
+        let writes = |phases: Range<usize>| p99(phases.map(|phase| record.latencies(phase, Measure::Write, &others)));
+        let rise = writes(DARK + 1..schedule.phases.len()) / writes(BEFORE..DARK) - 1.0;
+        report.figures.add("rise_of_write_p99_elsewhere_percent", 100.0 * rise);
+    }
+
+    fn add_costs(&self, report: &mut Report, outcome: &Outcome, caught_up: Option<u32>) {
+        let Outcome { record, samples, schedule } = outcome;
+        let (here, back, end) = (self.region.index(), self.return_second(), schedule.seconds());
+        let stale = record.latencies(DARK, Measure::Write, &Region::ALL).succeeded() as f64;
+        let missed = record.total(DARK, Count::DataBytes, &Region::ALL) as f64;
+        let received = |span: Range<u32>| {
+            let until = |second: u32| samples[second as usize].wan_bytes_received[here] as f64;
+            until(span.end) - until(span.start)
+        };
+        // Writes go on meanwhile. What they send to the region is taken from before the fault.
+        let extra = |span: Range<u32>| received(span.clone()) - received(CALM) * span.len() as f64 / CALM.len() as f64;
+        let busiest = (back..end).map(|second| extra(second..second + 1)).fold(0.0, f64::max);
+        let memory = |second: u32| samples[second as usize].resident_bytes[here] as f64;
+        let growth = (back..=end).map(memory).fold(0.0, f64::max) - memory(back);
+        let figures = &mut report.figures;
+        figures.add("stale_groups", stale);
+        figures.add("missed_data_mib", missed / f64::from(1 << 20));
+        figures.add("caught_up_after_seconds", caught_up.map_or(f64::INFINITY, f64::from));
+        figures.add_ratio("bytes_received_per_missed_byte", extra(back..caught_up.map_or(end, |took| back + took)), missed);
+        figures.add("busiest_second_beyond_live_writes_mbit", busiest * 8e-6);
+        figures.add_ratio("memory_growth_per_stale_group_with_caches_bytes", growth, stale);
+    }
+}
+
+fn p99(parts: impl Iterator<Item = Histogram>) -> f64 {
+    let mut whole = Histogram::default();
+    parts.for_each(|part| whole.merge(&part));
+    whole.quantile_ms(0.99)
+}
+
+fn stale_groups(metrics: &str) -> Result<f64> {
+    let line = metrics.lines().find(|line| line.starts_with("quorate_stale_groups"));
+    Ok(line.and_then(|line| line.rsplit(' ').next()).context("/metrics does not count stale groups")?.parse()?)
+}
+
+/// Writes walk up through the users, one each. Reads are by the returned region's own users: half
+/// of them written while it was dark, and half from the far end, which the writes never reach.
+async fn offer(mailer: Rc<Mailer>, returning: Region) -> Result<()> {
+    let (worker, users) = (&mailer.worker, mailer.data.users);
+    let slice = worker.share.slice();
+    let places = slice.place(users.count).saturating_sub(5).max(5);
+    let (mut next, mut missed) = (0, None::<Range<u32>>);
+    let arrive = |due: Due, random: &mut fastrand::Rng| {
+        let phase = &worker.schedule.phases[due.phase];
+        if random.f64() * (phase.writes + phase.reads) >= phase.writes {
+            let stale = missed.clone().filter(|_| random.bool());
+            let measure = if stale.is_some() { Measure::ReadStale } else { Measure::ReadUntouched };
+            let place = random.u32(stale.unwrap_or(places - places.div_ceil(10)..places));
+            let user = slice.user(place - place % 5 + returning.index() as u32) as u32;
+            return mailer.launch(due, Operation { user, origin: returning, kind: Kind::some_read(random) }, Some(measure));
+        }
+        let user = slice.user(next % places) as u32;
+        next += 1;
+        if due.phase == DARK {
+            missed.get_or_insert(next - 1..next).end = next;
+        }
+        // The region's clients leave a second early, so that the fault catches none of their writes.
+        let gone = due.phase <= DARK && due.since_start.as_secs() as u32 + 1 >= CALM.end;
+        let mut origin = Users::home(user);
+        if origin == returning && gone {
+            origin = Region::ALL[(origin.index() + random.usize(1..5)) % 5];
+        }
+        mailer.launch(due, Operation { user, origin, kind: Kind::some_write(random) }, None);
+    };
+    let rate = |phase: &Phase| (phase.writes + phase.reads) / f64::from(slice.count);
+    worker.offer(dice((users.seed, slice.index)), rate, arrive).await
+}

@@ -1,0 +1,78 @@
+//! The cluster under test: a new demo, a running one, or somebody's endpoints.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use quorate_lab::{Cluster, Demo, DemoOptions, Region};
+use tempfile::TempDir;
+
+use crate::client::{Credentials, Endpoint, Routes, parse_region};
+use crate::load::{Crew, Slice};
+use crate::options::{SiteOptions, TEMPORARY};
+
+pub struct Site {
+    pub seed: u32,
+    /// Plays every region's clients, for all users.
+    pub crew: Crew,
+    /// Absent for mere endpoints, which cannot be metered or broken from here.
+    pub cluster: Option<Cluster>,
+    // Dropped in this order: the nodes stop before their folder goes.
+    _demo: Option<Demo>,
+    _folder: Option<TempDir>,
+}
+
+impl Site {
+    pub async fn open(options: &SiteOptions) -> Result<Site> {
+        let seed = options.seed.unwrap_or_else(|| fastrand::u32(..));
+        eprintln!("seed {seed}");
+        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let (mut cluster, mut demo, mut folder) = (None, None, None);
+        let (mut addresses, mut threads) = (listed(&options.endpoints)?, cores);
+        if addresses.is_empty() {
+            let found = find_or_start(options.demo.clone(), &mut demo, &mut folder).await?;
+            addresses = found.nodes().await?.into_iter().map(|node| (node.region, node.endpoint)).collect();
+            (cluster, threads) = (Some(found), cores.div_ceil(6));
+        }
+        let credentials = Credentials::load(options.ca.as_deref(), options.token.as_deref())?;
+        let mut routes = Routes::default();
+        for (region, address) in addresses {
+            routes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));
+        }
+        let threads = options.threads.unwrap_or(threads);
+        let crew = Crew { routes, origins: Region::ALL.into(), process: Slice::WHOLE, threads };
+        Ok(Site { seed, crew, cluster, _demo: demo, _folder: folder })
+    }
+
+    pub fn demo(&self) -> Result<&Cluster> {
+        self.cluster.as_ref().context("this benchmark injects faults, so it needs a demo and not --endpoints")
+    }
+}
+
+async fn find_or_start(
+    mut options: DemoOptions,
+    demo: &mut Option<Demo>,
+    folder: &mut Option<TempDir>,
+) -> Result<Cluster> {
+    if options.dir == Path::new(TEMPORARY) {
+        // Here and not in /tmp, which may be memory, where an fsync costs nothing.
+        let made = tempfile::Builder::new().prefix("bench-data-").tempdir_in(".");
+        options.dir = folder.insert(made.context("cannot make a folder here; choose one with --dir")?).path().into();
+        options.port.get_or_insert(0);
+    } else if let Ok(running) = Cluster::attach(&options.dir).await {
+        let set_up = options.readers.is_some() || options.optimistic_reads || options.nodes_per_region.is_some();
+        ensure!(!set_up && options.settings.is_empty(), "that demo is running already, so its settings cannot change");
+        return Ok(running);
+    }
+    Ok(Cluster::clone(demo.insert(Demo::start(options).await?)))
+}
+
+fn listed(endpoints: &[String]) -> Result<Vec<(Region, String)>> {
+    let mut region = None;
+    let parse = |endpoint: &String| {
+        let (name, address) = endpoint.split_once('=').map_or((None, &**endpoint), |(name, rest)| (Some(name), rest));
+        region = name.map(parse_region).transpose()?.or(region);
+        Ok((region.context("--endpoints must begin with a region, as in us-east=HOST:PORT")?, address.to_owned()))
+    };
+    endpoints.iter().map(parse).collect()
+}

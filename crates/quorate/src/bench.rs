@@ -1,0 +1,58 @@
+//! `quorate bench`.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use quorate_bench::Benchmark;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Measure a cluster through its public API, and check every answer
+///
+/// Load is open-loop: latency runs from when an operation was due, and a failure counts as the
+/// slowest. Exits with an error if any answer was wrong.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    benchmark: Benchmark,
+    /// Print the report as JSON, with every region and every second. The table goes to stderr
+    #[arg(long, global = true, help_heading = "The report")]
+    json: bool,
+    /// Also write the report as a web page with plots
+    #[arg(long, global = true, help_heading = "The report", value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut report = tokio::select! {
+        report = args.benchmark.run() => report?,
+        _ = async { tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} } } => {
+            bail!("interrupted. A demo that was running already may be left with a fault: see `quorate fault heal`")
+        }
+    };
+    report.command = command_line();
+    if args.json {
+        eprint!("{report}");
+        writeln!(std::io::stdout(), "{}", report.json())?;
+    } else {
+        write!(std::io::stdout(), "{report}")?;
+    }
+    if let Some(path) = &args.html {
+        std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    ensure!(report.wrong_answers == 0, "{} answers were wrong, or could not be audited", report.wrong_answers);
+    Ok(())
+}
+
+/// Reports get passed around, so a token is left out, and so are long lists of addresses or files.
+fn command_line() -> String {
+    let (mut line, mut hide_next) = (String::from("quorate"), false);
+    for word in std::env::args_os().skip(1).take(48) {
+        let word = word.to_string_lossy();
+        let hidden = hide_next || word.starts_with("--token=") || word.len() > 120;
+        line = format!("{line} {}", if hidden { "..." } else { &word });
+        hide_next = word == "--token";
+    }
+    line
+}
