@@ -59,7 +59,12 @@ pub async fn run(crew: &Crew, seed: u32, style: Style, schedule: &Schedule, cloc
         let calendar = Rc::new(Calendar { worker, style, root, known: RefCell::default() });
         // From the region farthest from the others: a good place for the leader has to be found.
         let create = vec![request::upsert(calendar.counter(0))];
-        calendar.worker.patient_session(Region::EuEast).put(create).await.context("cannot create the calendar")?;
+        calendar
+            .worker
+            .patient_session(Region::EuEast)
+            .put(create)
+            .await
+            .context("cannot create the calendar")?;
         calendar.offer(seed).await?;
         calendar.worker.drain().await?;
         calendar.audit().await.context("the audit could not be finished")
@@ -73,7 +78,8 @@ impl Calendar {
         let arrive = |due: Due, random: &mut fastrand::Rng| {
             let phase = &worker.schedule.phases[due.phase];
             let writes = random.f64() * (phase.hot_writes + phase.hot_reads) < phase.hot_writes;
-            let (measure, origin) = (if writes { Measure::HotWrite } else { Measure::HotRead }, Region::ALL[random.usize(..5)]);
+            let (measure, origin) =
+                (if writes { Measure::HotWrite } else { Measure::HotRead }, Region::ALL[random.usize(..5)]);
             let calendar = self.clone();
             worker.launch(due, measure, origin, async move { calendar.perform(due, measure, origin).await });
         };
@@ -129,7 +135,9 @@ impl Calendar {
         let transaction = session.lookup(vec![self.root.clone()], Reading::ForUpdate).await?.transaction();
         let clashes = session.query(self.events(number, 1), Reading::Within(transaction.clone())).await?;
         if clashes.rows().next().is_some() {
-            self.wrong(format!("the time of event {number} is taken, though its only writer has not committed"));
+            self.wrong(format!(
+                "the time of event {number} is taken, though its only writer has not committed"
+            ));
         }
         let properties = [("start", indexed(start(number))), ("title", text("Planning, in the large room"))];
         let event = entity(request::child(self.root.clone(), "Event", number), properties);
@@ -139,7 +147,8 @@ impl Calendar {
     async fn increment(&self, session: &mut Session<'_>) -> Result<i64, Status> {
         // It has no id, so a second copy would count again.
         session.resends = false;
-        let committed = session.commit_at_once(vec![request::increment(self.root.clone(), &["count"])]).await?;
+        let committed =
+            session.commit_at_once(vec![request::increment(self.root.clone(), &["count"])]).await?;
         Ok(committed.increments().next().unwrap_or(0))
     }
 
@@ -191,7 +200,9 @@ impl Calendar {
         session.scan(all, Reading::Current, |event| _ = present.insert(event.id)).await?;
         for (number, fate) in (1..).zip(&self.known.borrow().fates) {
             match (fate, present.contains(&number)) {
-                (Fate::Committed, false) => self.wrong(format!("event {number} was acknowledged, and is lost")),
+                (Fate::Committed, false) => {
+                    self.wrong(format!("event {number} was acknowledged, and is lost"))
+                }
                 (Fate::Aborted, true) => self.wrong(format!("event {number} was aborted, and is there")),
                 _ => self.worker.record.borrow_mut().audited += 1,
             }
@@ -210,7 +221,10 @@ impl Calendar {
     }
 
     fn wrong(&self, what: String) {
-        self.worker.record.borrow_mut().wrong(format!("the hot group, at second {}: {what}", self.worker.clock.second()));
+        self.worker
+            .record
+            .borrow_mut()
+            .wrong(format!("the hot group, at second {}: {what}", self.worker.clock.second()));
     }
 }
 

@@ -19,7 +19,8 @@ pub struct Sample {
 impl Sample {
     pub async fn take(cluster: &Cluster) -> Result<Sample> {
         let traffic = cluster.traffic().await?;
-        let mut sample = Sample { wan_bytes_received: Region::ALL.map(|to| traffic.received(to)), ..Sample::default() };
+        let mut sample =
+            Sample { wan_bytes_received: Region::ALL.map(|to| traffic.received(to)), ..Sample::default() };
         for node in cluster.nodes().await? {
             if let Some((cpu_micros, resident_bytes)) = node.pid.and_then(usage) {
                 sample.cpu_micros += cpu_micros;

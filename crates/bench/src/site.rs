@@ -57,11 +57,16 @@ async fn find_or_start(
     if options.dir == Path::new(TEMPORARY) {
         // Here and not in /tmp, which may be memory, where an fsync costs nothing.
         let made = tempfile::Builder::new().prefix("bench-data-").tempdir_in(".");
-        options.dir = folder.insert(made.context("cannot make a folder here; choose one with --dir")?).path().into();
+        options.dir =
+            folder.insert(made.context("cannot make a folder here; choose one with --dir")?).path().into();
         options.port.get_or_insert(0);
     } else if let Ok(running) = Cluster::attach(&options.dir).await {
-        let set_up = options.readers.is_some() || options.optimistic_reads || options.nodes_per_region.is_some();
-        ensure!(!set_up && options.settings.is_empty(), "that demo is running already, so its settings cannot change");
+        let set_up =
+            options.readers.is_some() || options.optimistic_reads || options.nodes_per_region.is_some();
+        ensure!(
+            !set_up && options.settings.is_empty(),
+            "that demo is running already, so its settings cannot change"
+        );
         return Ok(running);
     }
     Ok(Cluster::clone(demo.insert(Demo::start(options).await?)))
@@ -70,9 +75,13 @@ async fn find_or_start(
 fn listed(endpoints: &[String]) -> Result<Vec<(Region, String)>> {
     let mut region = None;
     let parse = |endpoint: &String| {
-        let (name, address) = endpoint.split_once('=').map_or((None, &**endpoint), |(name, rest)| (Some(name), rest));
+        let (name, address) =
+            endpoint.split_once('=').map_or((None, &**endpoint), |(name, rest)| (Some(name), rest));
         region = name.map(parse_region).transpose()?.or(region);
-        Ok((region.context("--endpoints must begin with a region, as in us-east=HOST:PORT")?, address.to_owned()))
+        Ok((
+            region.context("--endpoints must begin with a region, as in us-east=HOST:PORT")?,
+            address.to_owned(),
+        ))
     };
     endpoints.iter().map(parse).collect()
 }

@@ -41,7 +41,11 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(path) = &args.html {
         std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    ensure!(report.wrong_answers == 0, "{} answers were wrong, or could not be audited", report.wrong_answers);
+    ensure!(
+        report.wrong_answers == 0,
+        "{} answers were wrong, or could not be audited",
+        report.wrong_answers
+    );
     Ok(())
 }
 

@@ -1,5 +1,6 @@
 //! The one binary: commands, flags and output. Each family of commands has a file of its own.
 
+mod bench;
 mod cert;
 mod client;
 mod cluster;
@@ -33,6 +34,7 @@ struct Cli {
 enum Command {
     Demo(demo::Args),
     Fault(fault::Args),
+    Bench(Box<bench::Args>),
     Node(node::Args),
     Cluster(cluster::Args),
     Cert(cert::Args),
@@ -52,6 +54,7 @@ fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),
+        Command::Bench(args) => block_on(bench::run(*args)),
         Command::Node(args) => node::run(&args),
         Command::Cluster(args) => cluster::run(args),
         Command::Cert(args) => cert::run(&args),

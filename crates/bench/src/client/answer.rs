@@ -153,8 +153,10 @@ mod tests {
 
     fn response() -> Vec<u8> {
         let key = request::child(request::root("space", "User", 7), "Message", 9);
-        let properties = [("n", request::integer(-3)), ("t", request::text("hello")), ("b", request::boolean(true))];
-        let result = pb::EntityResult { entity: Some(request::entity(key, properties)), ..Default::default() };
+        let properties =
+            [("n", request::integer(-3)), ("t", request::text("hello")), ("b", request::boolean(true))];
+        let result =
+            pb::EntityResult { entity: Some(request::entity(key, properties)), ..Default::default() };
         let transaction = Bytes::from_static(b"id");
         pb::LookupResponse { found: vec![result], transaction, ..Default::default() }.encode_to_vec()
     }

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
+use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tonic::{Code, Status};
@@ -54,7 +55,8 @@ fn trust(authority: &Path) -> Result<TlsConnector> {
     for certificate in CertificateDer::pem_file_iter(authority)? {
         roots.add(certificate?)?;
     }
-    let mut config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
+    let mut config = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
     Ok(Arc::new(config).into())
 }
@@ -72,7 +74,9 @@ impl Endpoint {
         let scheme = if credentials.tls.is_some() { "https" } else { "http" };
         let uri = |method| {
             let uri = format!("{scheme}://{address}/google.datastore.v1.Datastore/{method}").parse::<Uri>();
-            uri.ok().filter(|uri| uri.port().is_some()).with_context(|| format!("`{address}` is not host:port"))
+            uri.ok()
+                .filter(|uri| uri.port().is_some())
+                .with_context(|| format!("`{address}` is not host:port"))
         };
         let uris = [uri("Lookup")?, uri("RunQuery")?, uri("Commit")?];
         Ok(Endpoint { address: address.to_owned(), uris, credentials })

@@ -102,8 +102,11 @@ impl Query {
     }
 
     pub fn filter(mut self, property: &str, operator: Operator, value: pb::Value) -> Query {
-        let filter =
-            pb::PropertyFilter { property: reference(property), op: operator.into(), value: Some(indexed(value)) };
+        let filter = pb::PropertyFilter {
+            property: reference(property),
+            op: operator.into(),
+            value: Some(indexed(value)),
+        };
         self.filters.push(pb::Filter { filter_type: Some(FilterType::PropertyFilter(filter)) });
         self
     }
@@ -121,8 +124,12 @@ impl Query {
     }
 
     pub(super) fn build(self) -> pb::Query {
-        let all = pb::CompositeFilter { op: pb::composite_filter::Operator::And.into(), filters: self.filters };
-        pb::Query { filter: Some(pb::Filter { filter_type: Some(FilterType::CompositeFilter(all)) }), ..self.query }
+        let all =
+            pb::CompositeFilter { op: pb::composite_filter::Operator::And.into(), filters: self.filters };
+        pb::Query {
+            filter: Some(pb::Filter { filter_type: Some(FilterType::CompositeFilter(all)) }),
+            ..self.query
+        }
     }
 }
 

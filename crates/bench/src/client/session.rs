@@ -82,7 +82,12 @@ impl<'a> Session<'a> {
     pub async fn lookup(&mut self, keys: Vec<pb::Key>, reading: Reading) -> Result<Found, Status> {
         let asked = keys.len();
         let read_options = reading.options();
-        let request = frame(&pb::LookupRequest { project_id: PROJECT.into(), keys, read_options, ..Default::default() });
+        let request = frame(&pb::LookupRequest {
+            project_id: PROJECT.into(),
+            keys,
+            read_options,
+            ..Default::default()
+        });
         let found = Found(self.call(Method::Lookup, request).await?);
         if found.answered() != asked {
             return Err(self.failed(Status::data_loss("a small lookup left keys unanswered")));
@@ -102,7 +107,12 @@ impl<'a> Session<'a> {
     }
 
     /// Visits all of a query's rows, however many pages they take.
-    pub async fn scan(&mut self, query: Query, reading: Reading, mut visit: impl FnMut(Row)) -> Result<(), Status> {
+    pub async fn scan(
+        &mut self,
+        query: Query,
+        reading: Reading,
+        mut visit: impl FnMut(Row),
+    ) -> Result<(), Status> {
         let mut next = Some(Bytes::new());
         while let Some(cursor) = next {
             let page = self.query(query.clone().after(cursor), reading.clone()).await?;
@@ -112,7 +122,11 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
-    pub async fn commit(&mut self, transaction: Bytes, mutations: Vec<pb::Mutation>) -> Result<Committed, Status> {
+    pub async fn commit(
+        &mut self,
+        transaction: Bytes,
+        mutations: Vec<pb::Mutation>,
+    ) -> Result<Committed, Status> {
         self.send(Mode::Transactional, Some(TransactionSelector::Transaction(transaction)), mutations).await
     }
 
@@ -167,7 +181,8 @@ impl<'a> Session<'a> {
                 Ok(answer) => return Ok(answer),
                 Err(status) => self.failed(status),
             };
-            let passing = matches!(status.code(), Code::Unavailable | Code::ResourceExhausted | Code::DeadlineExceeded);
+            let passing =
+                matches!(status.code(), Code::Unavailable | Code::ResourceExhausted | Code::DeadlineExceeded);
             if !(passing && self.resends) || Instant::now() + backoff >= self.deadline {
                 return Err(status);
             }
@@ -179,7 +194,8 @@ impl<'a> Session<'a> {
     async fn call_once(&self, method: Method, request: Bytes) -> Result<Bytes, Status> {
         let region = self.client.serving(self.origin, self.user);
         let channel = self.client.channel(region, self.position);
-        let channel = channel.ok_or_else(|| Status::failed_precondition(format!("no endpoint in {region}")))?;
+        let channel =
+            channel.ok_or_else(|| Status::failed_precondition(format!("no endpoint in {region}")))?;
         let answer = timeout_at(self.deadline.into(), channel.call(method, request)).await;
         answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer by the operation's deadline")))
     }

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
 /// At high rates, what falls due within this time leaves together, in fewer packets. The wait
@@ -19,8 +20,12 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new() -> io::Result<Pacer> {
-        let timer = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
-        Ok(Pacer { timer: AsyncFd::with_interest(timer, tokio::io::Interest::READABLE)?, woke: Instant::now() })
+        let timer =
+            time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is owned.
+        #[allow(unsafe_code)]
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(Pacer { timer, woke: Instant::now() })
     }
 
     pub async fn until(&mut self, due: Instant) -> io::Result<()> {

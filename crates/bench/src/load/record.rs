@@ -88,7 +88,10 @@ impl Record {
     /// One phase's latencies, over some regions.
     pub fn latencies(&self, phase: usize, measure: Measure, regions: &[Region]) -> Histogram {
         let mut sum = Histogram::default();
-        regions.iter().filter_map(|&region| self.by_phase.get(&(phase, measure, region))).for_each(|h| sum.merge(h));
+        regions
+            .iter()
+            .filter_map(|&region| self.by_phase.get(&(phase, measure, region)))
+            .for_each(|h| sum.merge(h));
         sum
     }
 

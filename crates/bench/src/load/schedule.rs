@@ -31,7 +31,14 @@ pub struct Phase {
 impl Phase {
     /// A phase with this one's rates, and no faults.
     pub fn then(&self, name: impl Into<String>, seconds: u32) -> Phase {
-        Phase { name: name.into(), seconds, faulty: None, interlude: false, faults: Vec::new(), ..self.clone() }
+        Phase {
+            name: name.into(),
+            seconds,
+            faulty: None,
+            interlude: false,
+            faults: Vec::new(),
+            ..self.clone()
+        }
     }
 
     pub fn interlude(&self, name: &str, seconds: u32) -> Phase {

@@ -83,7 +83,10 @@ impl Crew {
         job: impl Fn(Rc<Worker>) -> F + Send + Sync + 'static,
     ) -> Result<Record> {
         for region in &self.origins {
-            ensure!(!self.routes.endpoints[region.index()].is_empty(), "--endpoints names no node in {region}");
+            ensure!(
+                !self.routes.endpoints[region.index()].is_empty(),
+                "--endpoints names no node in {region}"
+            );
         }
         let job = Arc::new(job);
         let (sender, mut results) = tokio::sync::mpsc::channel(self.threads as usize);
@@ -157,7 +160,13 @@ impl Worker {
     }
 
     /// Starts an operation, which is a failure of `measure` if there is no room for it.
-    pub fn launch(self: &Rc<Self>, due: Due, measure: Measure, origin: Region, operation: impl Future + 'static) {
+    pub fn launch(
+        self: &Rc<Self>,
+        due: Due,
+        measure: Measure,
+        origin: Region,
+        operation: impl Future + 'static,
+    ) {
         if self.in_flight.get() >= MOST_IN_FLIGHT {
             return self.record.borrow_mut().time(due, measure, origin, None);
         }
@@ -209,7 +218,10 @@ mod tests {
     fn workers_cover_the_nodes_evenly() {
         let mut hits = [0; 7];
         for (process, thread, step) in (0..3 * 2 * 70).map(|n| (n % 3, n / 3 % 2, n / 6)) {
-            let share = Share { process: Slice { index: process, count: 3 }, thread: Slice { index: thread, count: 2 } };
+            let share = Share {
+                process: Slice { index: process, count: 3 },
+                thread: Slice { index: thread, count: 2 },
+            };
             hits[share.place((f64::from(step) + 0.5) / 70.0, 7)] += 1;
         }
         assert_eq!(hits, [60; 7]);

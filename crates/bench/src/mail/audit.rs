@@ -35,7 +35,9 @@ impl Mailer {
         let region = if origins.contains(&home) { home } else { origins[0] };
         let users = || {
             let all = self.worker.share.slice().users(self.data.users.count);
-            all.filter(|&user| Users::home(user) == home).step_by(every).filter(|&user| self.ledger(user).writes_begun > 0)
+            all.filter(|&user| Users::home(user) == home)
+                .step_by(every)
+                .filter(|&user| self.ledger(user).writes_begun > 0)
         };
         let written = RefCell::new(users().flat_map(|user| iter::repeat(user).zip(self.written(user))));
         let lane = async || {
@@ -64,12 +66,22 @@ impl Mailer {
             Written::Item(item) => self.data.key(user, item),
             Written::Message(id) => self.data.child(user, "Message", id),
         };
-        let found = self.worker.patient_session(region).lookup(batch.iter().map(key).collect(), Reading::Current).await?;
+        let found = self
+            .worker
+            .patient_session(region)
+            .lookup(batch.iter().map(key).collect(), Reading::Current)
+            .await?;
         let rows: Vec<_> = found.rows().collect();
         for &(user, written) in batch {
-            let find = |kind, id| rows.iter().copied().find(|row| (row.root, row.id) == (Item::User.id(user), id) && row.is(kind));
+            let find = |kind, id| {
+                rows.iter()
+                    .copied()
+                    .find(|row| (row.root, row.id) == (Item::User.id(user), id) && row.is(kind))
+            };
             let verdict = match written {
-                Written::Item(item) => self.check_item(&self.ledger(user), user, item, find(item.kind(), item.id(user))),
+                Written::Item(item) => {
+                    self.check_item(&self.ledger(user), user, item, find(item.kind(), item.id(user)))
+                }
                 Written::Message(id) => self.check_message(&self.ledger(user), user, id, find("Message", id)),
             };
             self.judge(user, region, verdict.map_err(|fault| format!("in the audit, {fault}")));
@@ -84,10 +96,16 @@ impl Mailer {
         let found = session.lookup(vec![self.data.key(user, Item::User)], Reading::Frozen).await?;
         let (stated, mut counted) = (found.of_kind("User").map_or(0, |row| row.integer("unread")), 0);
         let within = Reading::Within(found.transaction());
-        session.scan(self.data.messages(user), within, |row| counted += i64::from(Flags::read(row).unread)).await?;
+        session
+            .scan(self.data.messages(user), within, |row| counted += i64::from(Flags::read(row).unread))
+            .await?;
         session.commit(found.transaction(), Vec::new()).await?;
         if stated != counted {
-            self.judge(user, region, Err(format!("it says that {stated} messages are unread, but {counted} are")));
+            self.judge(
+                user,
+                region,
+                Err(format!("it says that {stated} messages are unread, but {counted} are")),
+            );
         }
         Ok(())
     }

@@ -168,7 +168,8 @@ impl Data {
         let length = if random.u16(..1000) == 0 && self.large_bodies {
             random.usize(200_000..=1_000_000)
         } else {
-            let normal = (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
+            let normal =
+                (-2.0 * (1.0 - random.f64()).ln()).sqrt() * (std::f64::consts::TAU * random.f64()).cos();
             200_000.min((2048.0 * (0.8 * normal).exp()) as usize)
         };
         let start = random.usize(..self.noise.len() - length);

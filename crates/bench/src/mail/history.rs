@@ -29,12 +29,20 @@ pub struct History {
 
 impl History {
     pub fn create(path: &Path) -> Result<History> {
-        let mut file = BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
+        let mut file =
+            BufWriter::new(File::create(path).with_context(|| format!("cannot create {}", path.display()))?);
         writeln!(file, "{}", json!({"format": "quorate-history", "version": 1, "preloaded": true}))?;
         Ok(History { file: Mutex::new(Ok(file)), opened: Instant::now() })
     }
 
-    pub fn add(&self, operation: Operation, item: Item, sent: Instant, access: Access, failure: Option<&Status>) {
+    pub fn add(
+        &self,
+        operation: Operation,
+        item: Item,
+        sent: Instant,
+        access: Access,
+        failure: Option<&Status>,
+    ) {
         let cell = format!("{}/{}", item.kind(), item.id(operation.user));
         // Anything but an abort is put down as an unknown outcome, which is never too strong a claim.
         let code = match failure.map(Status::code) {

@@ -58,9 +58,12 @@ impl Counter {
             let counted = start.map_or(0, |start| start.saturating_add(self.acknowledged.0[index]));
             let least = self.highest.0[index].max(counted);
             if seen < least {
-                return Err(format!("stale or lost: it shows {seen} writes from {region}, after {least} were known"));
+                return Err(format!(
+                    "stale or lost: it shows {seen} writes from {region}, after {least} were known"
+                ));
             }
-            let most = start.filter(|_| sight.regions[index]).map(|start| start.saturating_add(now.begun.0[index]));
+            let most =
+                start.filter(|_| sight.regions[index]).map(|start| start.saturating_add(now.begun.0[index]));
             if let Some(most) = most.filter(|&most| seen > most) {
                 return Err(format!("applied twice: it shows {seen} writes from {region}, of {most} sent"));
             }
@@ -142,7 +145,11 @@ pub struct Ledger {
 
 impl Ledger {
     pub fn counter(&self, item: Item) -> Counter {
-        self.counters.iter().find(|(other, _)| *other == item).map(|(_, counter)| counter.clone()).unwrap_or_default()
+        self.counters
+            .iter()
+            .find(|(other, _)| *other == item)
+            .map(|(_, counter)| counter.clone())
+            .unwrap_or_default()
     }
 
     pub fn counter_mut(&mut self, item: Item) -> &mut Counter {
@@ -163,7 +170,9 @@ impl Ledger {
     }
 
     pub fn note(&self, id: i64) -> Note {
-        self.notes.binary_search_by_key(&id, |note| note.id).map_or(Note::untouched(id), |place| self.notes[place])
+        self.notes
+            .binary_search_by_key(&id, |note| note.id)
+            .map_or(Note::untouched(id), |place| self.notes[place])
     }
 
     pub fn note_mut(&mut self, id: i64) -> &mut Note {
@@ -182,7 +191,13 @@ impl Ledger {
     }
 
     /// `rows` must be the newest in the inbox.
-    pub fn check_listing(&self, now: &Ledger, rows: &[(i64, Flags)], preloaded: u32, sight: Sight) -> Verdict {
+    pub fn check_listing(
+        &self,
+        now: &Ledger,
+        rows: &[(i64, Flags)],
+        preloaded: u32,
+        sight: Sight,
+    ) -> Verdict {
         let in_order = rows.is_sorted_by(|newer, older| newer.0 > older.0);
         if !in_order || rows.len() > PAGE || rows.iter().any(|(_, flags)| !flags.in_inbox) {
             return Err("a listing breaks its own filter, order or limit".into());
@@ -248,7 +263,9 @@ mod tests {
         now.note_mut(2).begin_change(true);
         assert_eq!(before.check_listing(&now, &rows, 3, ALL), Ok(()));
         now.note_mut(2).acknowledge(true, None);
-        assert!(now.check_listing(&now, &[(3, Flags::NEW), (2, Flags::NEW), (1, Flags::NEW)], 3, ALL).is_err());
+        assert!(
+            now.check_listing(&now, &[(3, Flags::NEW), (2, Flags::NEW), (1, Flags::NEW)], 3, ALL).is_err()
+        );
     }
 
     #[test]

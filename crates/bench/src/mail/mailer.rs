@@ -54,9 +54,22 @@ pub struct Mailer {
 }
 
 impl Mailer {
-    pub fn new(worker: Rc<Worker>, data: Arc<Data>, fresh: bool, history: Option<Arc<History>>) -> Rc<Mailer> {
+    pub fn new(
+        worker: Rc<Worker>,
+        data: Arc<Data>,
+        fresh: bool,
+        history: Option<Arc<History>>,
+    ) -> Rc<Mailer> {
         let ledgers = RefCell::new(vec![None; worker.share.slice().place(data.users.count) as usize + 5]);
-        Rc::new(Mailer { worker, data, history, fresh, ledgers, blank: Rc::default(), last_delivery: Cell::new(0) })
+        Rc::new(Mailer {
+            worker,
+            data,
+            history,
+            fresh,
+            ledgers,
+            blank: Rc::default(),
+            last_delivery: Cell::new(0),
+        })
     }
 
     /// Offers the `mail` workload. Each process draws its slice's traffic from all regions and
@@ -115,7 +128,12 @@ impl Mailer {
         self.worker.launch(due, measure, read.origin, async move {
             let mut session = mailer.worker.session(read.origin, read.user, due);
             let answered = mailer.read_state(&mut session, read, reading).await;
-            mailer.worker.record.borrow_mut().time(due, measure, read.origin, answered.ok().map(|()| due.at.elapsed()));
+            mailer.worker.record.borrow_mut().time(
+                due,
+                measure,
+                read.origin,
+                answered.ok().map(|()| due.at.elapsed()),
+            );
         });
     }
 
@@ -138,7 +156,12 @@ impl Mailer {
             alone: self.ledger(user).writes_begun - ended_before == u32::from(kind.is_write()),
         };
         self.worker.note_setbacks(due, origin, &session);
-        self.worker.record.borrow_mut().count(due, Count::DataBytes, origin, u64::from(succeeded) * session.commit_bytes);
+        self.worker.record.borrow_mut().count(
+            due,
+            Count::DataBytes,
+            origin,
+            u64::from(succeeded) * session.commit_bytes,
+        );
         self.file(due, operation, &timing);
         timing
     }
@@ -189,14 +212,22 @@ impl Mailer {
 
     pub(super) fn sight(&self, user: u32) -> Sight {
         let regions = Region::ALL.map(|region| self.worker.origins.contains(&region));
-        let elsewhere = |region: Region| !regions[region.index()] && self.data.users.has_device_in(user, region);
-        Sight { regions, from_the_start: self.fresh, all_changes: self.fresh && !Region::ALL.into_iter().any(elsewhere) }
+        let elsewhere =
+            |region: Region| !regions[region.index()] && self.data.users.has_device_in(user, region);
+        Sight {
+            regions,
+            from_the_start: self.fresh,
+            all_changes: self.fresh && !Region::ALL.into_iter().any(elsewhere),
+        }
     }
 
     pub(super) fn judge(&self, user: u32, region: Region, verdict: Verdict) {
         if let Err(fault) = verdict {
             let (id, second) = (u64::from(user) + 1, self.worker.clock.second());
-            self.worker.record.borrow_mut().wrong(format!("User {id}, in {region}, at second {second}: {fault}"));
+            self.worker
+                .record
+                .borrow_mut()
+                .wrong(format!("User {id}, in {region}, at second {second}: {fault}"));
         }
     }
 }

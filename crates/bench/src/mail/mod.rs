@@ -62,7 +62,11 @@ pub struct MailOptions {
 impl MailOptions {
     /// These rates, as a pattern for phases.
     pub fn load(&self) -> Phase {
-        Phase { writes: self.writes, reads: self.reads.unwrap_or(self.writes * READS_FOR_EACH_WRITE), ..Phase::default() }
+        Phase {
+            writes: self.writes,
+            reads: self.reads.unwrap_or(self.writes * READS_FOR_EACH_WRITE),
+            ..Phase::default()
+        }
     }
 }
 
@@ -95,11 +99,16 @@ impl Mail {
 
     /// Returns the bytes that were stored.
     pub async fn preload(&self) -> Result<u64> {
-        let ours = u64::from(self.users().count) * self.crew.origins.len() as u64 / 5 / u64::from(self.crew.process.count);
+        let ours = u64::from(self.users().count) * self.crew.origins.len() as u64
+            / 5
+            / u64::from(self.crew.process.count);
         let (data, window) = (self.data.clone(), self.options.preload_window);
-        let preload = Arc::new(Preload { data, window, bar: progress_bar("preloading", ours), bytes: 0.into() });
+        let preload =
+            Arc::new(Preload { data, window, bar: progress_bar("preloading", ours), bytes: 0.into() });
         let job = preload.clone();
-        self.crew.run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker)).await?;
+        self.crew
+            .run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker))
+            .await?;
         Ok(preload.bytes.load(Ordering::Relaxed))
     }
 
@@ -111,7 +120,8 @@ impl Mail {
         offer: impl Fn(Rc<Mailer>) -> F + Send + Sync + 'static,
     ) -> Result<Record> {
         let fresh = std::mem::replace(&mut self.fresh, false);
-        let (data, history, every) = (self.data.clone(), self.history.clone(), self.options.audit_every.into());
+        let (data, history, every) =
+            (self.data.clone(), self.history.clone(), self.options.audit_every.into());
         let job = move |worker| {
             let mailer = Mailer::new(worker, data.clone(), fresh, history.clone());
             let offered = offer(mailer.clone());

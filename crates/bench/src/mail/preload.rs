@@ -33,7 +33,8 @@ impl Preload {
     }
 
     async fn fill_region(&self, worker: &Worker, home: Region) -> Result<()> {
-        let users = worker.share.slice().users(self.data.users.count).filter(|&user| Users::home(user) == home);
+        let users =
+            worker.share.slice().users(self.data.users.count).filter(|&user| Users::home(user) == home);
         let mutations = RefCell::new(users.flat_map(|user| self.entities(user)).map(upsert));
         let lane = async || {
             loop {
@@ -54,8 +55,10 @@ impl Preload {
     fn entities(&self, user: u32) -> impl Iterator<Item = pb::Entity> {
         let (data, count) = (&*self.data, i64::from(self.data.users.preloaded_messages(user)));
         self.bar.inc(1);
-        let messages = (1..=count).map(move |id| data.message(user, id, Flags { unread: id == count, ..Flags::NEW }));
-        let bodies = (count - 1..=count).filter(move |&id| data.has_body(user, id)).map(move |id| data.body(user, id));
+        let messages =
+            (1..=count).map(move |id| data.message(user, id, Flags { unread: id == count, ..Flags::NEW }));
+        let bodies =
+            (count - 1..=count).filter(move |&id| data.has_body(user, id)).map(move |id| data.body(user, id));
         messages.chain(bodies).chain([data.user(user, 1, count + 1, Tally::default())])
     }
 }

@@ -13,7 +13,12 @@ use crate::client::{Reading, Row, Session};
 use crate::load::{Count, Due};
 
 impl Mailer {
-    pub(super) async fn read(&self, session: &mut Session<'_>, read: Operation, due: Due) -> Result<(), Status> {
+    pub(super) async fn read(
+        &self,
+        session: &mut Session<'_>,
+        read: Operation,
+        due: Due,
+    ) -> Result<(), Status> {
         match read.kind {
             Kind::Open => self.open(session, read).await,
             Kind::List => self.list(session, read, due).await,
@@ -45,14 +50,19 @@ impl Mailer {
         Ok(())
     }
 
-    async fn open(&self, session: &mut Session<'_>, Operation { user, origin, .. }: Operation) -> Result<(), Status> {
+    async fn open(
+        &self,
+        session: &mut Session<'_>,
+        Operation { user, origin, .. }: Operation,
+    ) -> Result<(), Status> {
         let before = self.ledger(user);
         let id = self.pick_message(&before, user, 2).0;
         let keys = ["Message", "Body"].map(|kind| self.data.child(user, kind, id));
         let found = session.lookup(keys.into(), Reading::Current).await?;
         let (message, body) = (found.of_kind("Message"), found.of_kind("Body"));
         self.judge(user, origin, self.check_message(&before, user, id, message));
-        let expected = (message.is_some() && self.data.has_body(user, id)).then(|| self.data.body_text(user, id));
+        let expected =
+            (message.is_some() && self.data.has_body(user, id)).then(|| self.data.body_text(user, id));
         if body.map(|body| body.blob("text")) != expected.as_deref() {
             self.judge(user, origin, Err(format!("message {id} and its body do not match")));
         }
@@ -72,7 +82,11 @@ impl Mailer {
             self.judge(user, origin, self.check_content(user, row));
             rows.push((row.id, Flags::read(row)));
         }
-        self.judge(user, origin, before.check_listing(&self.ledger(user), &rows, preloaded, self.sight(user)));
+        self.judge(
+            user,
+            origin,
+            before.check_listing(&self.ledger(user), &rows, preloaded, self.sight(user)),
+        );
         for &(id, flags) in rows.iter().filter(|&&(id, flags)| before.note(id).is_news(Some(flags))) {
             self.amend(user, |ledger| ledger.note_mut(id).see(Some(flags)));
         }
@@ -111,7 +125,10 @@ impl Mailer {
 
     fn check_content(&self, user: u32, row: Row) -> Verdict {
         let invented = is_preloaded(row.id) && row.id > self.data.users.preloaded_messages(user).into();
-        if invented || row.root != Item::User.id(user) || row.text("headers") != self.data.headers(user, row.id).as_bytes() {
+        if invented
+            || row.root != Item::User.id(user)
+            || row.text("headers") != self.data.headers(user, row.id).as_bytes()
+        {
             return Err(format!("message {} is not what was written", row.id));
         }
         Ok(())

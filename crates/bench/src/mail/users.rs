@@ -146,7 +146,8 @@ mod tests {
         for _ in 0..2000 * 1000 {
             hits[popularity.pick(Slice::WHOLE, &mut random).unwrap() as usize] += 0.001;
         }
-        let mean = |users: std::ops::Range<usize>| hits[users.clone()].iter().sum::<f64>() / users.len() as f64;
+        let mean =
+            |users: std::ops::Range<usize>| hits[users.clone()].iter().sum::<f64>() / users.len() as f64;
         assert!((mean(0..50) - 1.0).abs() < 0.02);
         assert!((mean(1000..2000) / mean(10_000..20_000) / 10f64.powf(SKEW) - 1.0).abs() < 0.02);
     }

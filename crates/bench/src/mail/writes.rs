@@ -68,14 +68,21 @@ impl Mailer {
         let Operation { user, origin, .. } = write;
         let (id, sent) = (self.new_message_id(write), Instant::now());
         self.amend(user, |ledger| ledger.counter_mut(Item::User).begin(origin));
-        let mutations = [self.data.count_delivery(user, origin)].into_iter().chain(self.new_message(user, id));
+        let mutations =
+            [self.data.count_delivery(user, origin)].into_iter().chain(self.new_message(user, id));
         let answer = session.commit_at_once(mutations.collect()).await;
         let results: Vec<_> = answer.iter().flat_map(|committed| committed.increments()).collect();
         // The inserts make a resend safe: if they exist, an earlier copy was applied.
         let resent = session.errors.len() > 1;
         let refusal = answer.err().filter(|status| !(resent && status.code() == Code::AlreadyExists));
         if let Some(history) = &self.history {
-            history.add(write, Item::User, sent, Access::Increment(results.get(1).copied()), refusal.as_ref());
+            history.add(
+                write,
+                Item::User,
+                sent,
+                Access::Increment(results.get(1).copied()),
+                refusal.as_ref(),
+            );
         }
         refusal.map_or(Ok(()), Err)?;
         self.amend(user, |ledger| ledger.note_mut(id).acknowledge(false, Some(Flags::NEW)));
@@ -135,7 +142,12 @@ impl Mailer {
         let count = |name| found.of_kind("User").map_or(0, |row| row.integer(name));
         let unread = |flags: Option<Flags>| i64::from(flags.is_some_and(|flags| flags.unread));
         let next = count("next") + i64::from(matches!(edit, Edit::Deliver(_)));
-        mutations.push(upsert(self.data.user(user, count("unread") + unread(left) - unread(was), next, tally)));
+        mutations.push(upsert(self.data.user(
+            user,
+            count("unread") + unread(left) - unread(was),
+            next,
+            tally,
+        )));
         (mutations, left)
     }
 

@@ -37,7 +37,8 @@ struct Axis {
 impl Axis {
     fn new(scale: Scale, values: impl Iterator<Item = f64>, pixels: (f64, f64)) -> Axis {
         let usable = values.filter(|value| value.is_finite() && *value > 0.0);
-        let (low, high) = usable.fold((f64::MAX, 1.0), |(low, high): (f64, f64), value| (low.min(value), high.max(value)));
+        let (low, high) =
+            usable.fold((f64::MAX, 1.0), |(low, high): (f64, f64), value| (low.min(value), high.max(value)));
         let round = || (-2..12).flat_map(|power| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(power)));
         let ticks = if scale == Scale::Linear {
             let step = round().find(|step| step * 12.0 >= high).unwrap_or(high);
@@ -70,7 +71,11 @@ impl Display for Chart {
         let frame = format!(r#"viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="11""#);
         writeln!(f, r#"<svg xmlns="http://www.w3.org/2000/svg" {frame}>"#)?;
         writeln!(f, r#"<rect width="100%" height="100%" fill="white"/>"#)?;
-        writeln!(f, r#"<text x="{LEFT}" y="16" font-size="14" font-weight="bold">{}</text>"#, escape(&self.title))?;
+        writeln!(
+            f,
+            r#"<text x="{LEFT}" y="16" font-size="14" font-weight="bold">{}</text>"#,
+            escape(&self.title)
+        )?;
         self.write_bands(f, &x)?;
         self.write_grid(f, &x, &y)?;
         self.write_lines(f, &x, &y)?;
@@ -84,7 +89,10 @@ impl Chart {
             let (left, height, name) = (x.place(*from), BOTTOM - TOP, escape(name));
             let width = (x.place(*until) - left - 1.0).max(0.5);
             // A nested picture clips the name to its band.
-            write!(f, r#"<svg x="{left}" y="{TOP}" width="{width}" height="{height}"><title>{name}</title>"#)?;
+            write!(
+                f,
+                r#"<svg x="{left}" y="{TOP}" width="{width}" height="{height}"><title>{name}</title>"#
+            )?;
             write!(f, r##"<rect width="100%" height="100%" fill="#f0f2f5"/>"##)?;
             writeln!(f, r##"<text x="3" y="11" font-size="9" fill="#555">{name}</text></svg>"##)?;
         }
@@ -96,11 +104,19 @@ impl Chart {
         for &tick in &y.ticks {
             let at = y.place(tick);
             write!(f, r##"<path d="M{LEFT} {at}H{RIGHT}" stroke="#0002"/>"##)?;
-            writeln!(f, r#"<text x="{LEFT}" y="{at}" dx="-6" dy="4" text-anchor="end">{}</text>"#, label(tick))?;
+            writeln!(
+                f,
+                r#"<text x="{LEFT}" y="{at}" dx="-6" dy="4" text-anchor="end">{}</text>"#,
+                label(tick)
+            )?;
         }
         for &tick in &x.ticks {
             let at = x.place(tick);
-            writeln!(f, r#"<text x="{at}" y="{BOTTOM}" dy="16" text-anchor="middle">{}</text>"#, label(tick))?;
+            writeln!(
+                f,
+                r#"<text x="{at}" y="{BOTTOM}" dy="16" text-anchor="middle">{}</text>"#,
+                label(tick)
+            )?;
         }
         writeln!(f, r#"<text x="50%" y="{HEIGHT}" dy="-8" text-anchor="middle">{}</text>"#, self.x_label)
     }
@@ -108,7 +124,11 @@ impl Chart {
     fn write_lines(&self, f: &mut Formatter, x: &Axis, y: &Axis) -> fmt::Result {
         let mut legend = LEFT;
         for ((name, points), colour) in self.lines.iter().zip(COLOURS.iter().cycle()) {
-            writeln!(f, r#"<text x="{legend}" y="36" fill="{colour}" font-weight="bold">━ {}</text>"#, escape(name))?;
+            writeln!(
+                f,
+                r#"<text x="{legend}" y="36" fill="{colour}" font-weight="bold">━ {}</text>"#,
+                escape(name)
+            )?;
             legend += 7.0 * name.len() as f64 + 30.0;
             let (mut path, mut pen) = (String::new(), 'M');
             for &(across, up) in points {

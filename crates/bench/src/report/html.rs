@@ -14,7 +14,12 @@ impl Report {
         let mut charts = self.curve_charts();
         for measure in self.timed_measures() {
             charts.push(self.over_time(measure, "p99 in each second (ms)", Scale::Logarithmic, |l| l.p99_ms));
-            charts.push(self.over_time(measure, "the slowest in each second (ms)", Scale::Logarithmic, |l| l.max_ms));
+            charts.push(self.over_time(
+                measure,
+                "the slowest in each second (ms)",
+                Scale::Logarithmic,
+                |l| l.max_ms,
+            ));
             charts.push(self.over_time(measure, "successes in each second", Scale::Linear, goodput));
         }
         let charts: String = charts.iter().map(Chart::to_string).collect();
@@ -29,27 +34,50 @@ impl Report {
 
     fn over_time(&self, measure: Measure, what: &str, y: Scale, value: fn(&Latency) -> f64) -> Chart {
         let line = |region: Region| {
-            let points = self.series(measure, region).map(|point| (f64::from(point.second) + 0.5, value(&point.latency)));
+            let points = self
+                .series(measure, region)
+                .map(|point| (f64::from(point.second) + 0.5, value(&point.latency)));
             (region.to_string(), points.collect())
         };
         let phases = self.phases.iter().filter(|phase| !phase.interlude);
-        let bands = phases.map(|p| (p.name.clone(), p.first_second.into(), (p.first_second + p.seconds).into()));
+        let bands =
+            phases.map(|p| (p.name.clone(), p.first_second.into(), (p.first_second + p.seconds).into()));
         let title = format!("{}: {what}", measure.label());
-        Chart { title, x_label: "seconds", x: Scale::Linear, y, lines: Region::ALL.map(line).into(), bands: bands.collect() }
+        Chart {
+            title,
+            x_label: "seconds",
+            x: Scale::Linear,
+            y,
+            lines: Region::ALL.map(line).into(),
+            bands: bands.collect(),
+        }
     }
 
     fn curve_charts(&self) -> Vec<Chart> {
         let chart = |title: &str, value: fn(&Latency) -> f64| {
             let lines = self.curves.iter().map(|curve| {
-                (curve.name.clone(), curve.points.iter().map(|(offered, latency)| (*offered, value(latency))).collect())
+                (
+                    curve.name.clone(),
+                    curve.points.iter().map(|(offered, latency)| (*offered, value(latency))).collect(),
+                )
             });
             let (x, y) = (Scale::Logarithmic, Scale::Logarithmic);
-            Chart { title: title.into(), x_label: "writes offered a second", x, y, lines: lines.collect(), bands: Vec::new() }
+            Chart {
+                title: title.into(),
+                x_label: "writes offered a second",
+                x,
+                y,
+                lines: lines.collect(),
+                bands: Vec::new(),
+            }
         };
         if self.curves.is_empty() {
             return Vec::new();
         }
-        vec![chart("goodput (writes a second)", goodput), chart("p99 of a whole write (ms)", |latency| latency.p99_ms)]
+        vec![
+            chart("goodput (writes a second)", goodput),
+            chart("p99 of a whole write (ms)", |latency| latency.p99_ms),
+        ]
     }
 }
 

@@ -100,7 +100,8 @@ pub(crate) struct Latency {
 
 impl Latency {
     fn new(histogram: &Histogram, goodput: Option<f64>) -> Latency {
-        let [p50_ms, p99_ms, p999_ms, max_ms] = [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.quantile_ms(quantile));
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| histogram.quantile_ms(quantile));
         let (count, failed, mean_ms) = (histogram.count(), histogram.failed, histogram.mean_ms());
         Latency { count, failed, goodput, mean_ms, p50_ms, p99_ms, p999_ms, max_ms }
     }

@@ -60,7 +60,8 @@ impl Span<'_> {
 
     fn latencies(&self) -> BTreeMap<Measure, Breakdown> {
         let breakdown = |measure| {
-            let counted = if measure == Measure::Snapshot { Region::ALL.into() } else { self.phase.healthy_regions() };
+            let counted =
+                if measure == Measure::Snapshot { Region::ALL.into() } else { self.phase.healthy_regions() };
             let regions = Region::ALL.into_iter().map(|region| (region, self.latency(measure, &[region])));
             let regions = regions.filter(|(_, latency)| latency.count > 0).collect();
             (measure, Breakdown { total: self.latency(measure, &counted), regions })
@@ -90,15 +91,22 @@ impl Span<'_> {
     fn add_costs(&self, figures: &mut Figures) {
         let Outcome { record, samples, .. } = self.outcome;
         let sample = |second: u32| samples.get(second as usize);
-        let (Some(start), Some(end)) = (sample(self.first), sample(self.first + self.phase.seconds)) else { return };
+        let (Some(start), Some(end)) = (sample(self.first), sample(self.first + self.phase.seconds)) else {
+            return;
+        };
         let succeeded = |measure| record.latencies(self.number, measure, &Region::ALL).succeeded() as f64;
-        let operations: f64 = self.measures().into_iter().filter(|measure| measure.is_operation()).map(succeeded).sum();
+        let operations: f64 =
+            self.measures().into_iter().filter(|measure| measure.is_operation()).map(succeeded).sum();
         let cpu = end.cpu_micros.saturating_sub(start.cpu_micros) as f64;
         figures.add("server_cores", cpu / 1e6 / f64::from(self.phase.seconds));
         figures.add_ratio("server_cpu_per_operation_us", cpu, operations);
         figures.add("server_memory_mib", end.resident() / f64::from(1 << 20));
         let writes = succeeded(Measure::Write) + succeeded(Measure::HotWrite);
         figures.add_ratio("wan_per_write_bytes", end.wan_bytes() - start.wan_bytes(), writes);
-        figures.add_ratio("data_per_write_bytes", record.total(self.number, Count::DataBytes, &Region::ALL) as f64, writes);
+        figures.add_ratio(
+            "data_per_write_bytes",
+            record.total(self.number, Count::DataBytes, &Region::ALL) as f64,
+            writes,
+        );
     }
 }

@@ -15,10 +15,18 @@ const BARS: [char; 8] = ['▁', '▂', '▃', '▄', '▅', '▆', '▇', '█']
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "{}\nseed {}; latencies in ms, from when each operation was due", self.command, self.seed)?;
+        writeln!(
+            f,
+            "{}\nseed {}; latencies in ms, from when each operation was due",
+            self.command, self.seed
+        )?;
         self.write_timeline(f)?;
         for phase in self.phases.iter().filter(|phase| !phase.interlude) {
-            if self.brief.is_empty() { write_in_full(f, phase) } else { write_briefly(f, phase, self.brief) }?;
+            if self.brief.is_empty() {
+                write_in_full(f, phase)
+            } else {
+                write_briefly(f, phase, self.brief)
+            }?;
         }
         writeln!(f, "\n{}", self.figures)?;
         for (code, calls) in &self.failed_calls {
@@ -64,14 +72,20 @@ fn bar(slowest: Option<f64>) -> char {
 
 fn write_heading(f: &mut Formatter, phase: &PhaseReport) -> fmt::Result {
     let scope = phase.faulty.map_or("", |_| "; other regions only");
-    let columns = ["count", "failed", "done/s", "mean", "p50", "p99", "p99.9", "max"].map(|name| format!("{name:>9}"));
+    let columns =
+        ["count", "failed", "done/s", "mean", "p50", "p99", "p99.9", "max"].map(|name| format!("{name:>9}"));
     writeln!(f, "\n== {} ({} s{scope})\n{:LABEL$}{}", phase.name, phase.seconds, "", columns.concat())
 }
 
 fn write_row(f: &mut Formatter, label: &str, latency: &Latency) -> fmt::Result {
     let Latency { count, failed, goodput, mean_ms, p50_ms, p99_ms, p999_ms, max_ms } = *latency;
     let times = [mean_ms, p50_ms, p99_ms, p999_ms, max_ms].map(|ms| format!("{:>9}", number(ms)));
-    writeln!(f, "{label:LABEL$}{count:>9}{failed:>9}{:>9}{}", goodput.map(number).unwrap_or_default(), times.concat())
+    writeln!(
+        f,
+        "{label:LABEL$}{count:>9}{failed:>9}{:>9}{}",
+        goodput.map(number).unwrap_or_default(),
+        times.concat()
+    )
 }
 
 fn write_in_full(f: &mut Formatter, phase: &PhaseReport) -> fmt::Result {
@@ -82,10 +96,16 @@ fn write_in_full(f: &mut Formatter, phase: &PhaseReport) -> fmt::Result {
             write_row(f, &format!("  in {region}"), latency)?;
         }
     }
-    writeln!(f, "\n{:LABEL$}{}", "p50 / p99 by region", Region::ALL.map(|region| format!("{region:>15}")).concat())?;
+    writeln!(
+        f,
+        "\n{:LABEL$}{}",
+        "p50 / p99 by region",
+        Region::ALL.map(|region| format!("{region:>15}")).concat()
+    )?;
     for (measure, breakdown) in phase.latencies.iter().filter(|(measure, _)| **measure != Measure::Lateness) {
         let cell = |latency: &Latency| format!("{} / {}", number(latency.p50_ms), number(latency.p99_ms));
-        let cells = Region::ALL.map(|region| format!("{:>15}", breakdown.regions.get(&region).map(cell).unwrap_or_default()));
+        let cells = Region::ALL
+            .map(|region| format!("{:>15}", breakdown.regions.get(&region).map(cell).unwrap_or_default()));
         writeln!(f, "{:LABEL$}{}", measure.label(), cells.concat())?;
     }
     write!(f, "\n{}", phase.figures)
@@ -97,13 +117,16 @@ fn write_briefly(f: &mut Formatter, phase: &PhaseReport, measures: &[Measure]) -
         write_row(f, measure.label(), &breakdown.total)?;
     }
     let names = ["aborted_attempts", "failed_calls", "server_cores", "untouched_reads_local_percent"];
-    let figure = |name: &str| Some(format!("{} {}", name.replace('_', " "), number(phase.figures.get(name)?)));
+    let figure =
+        |name: &str| Some(format!("{} {}", name.replace('_', " "), number(phase.figures.get(name)?)));
     writeln!(f, "{}", names.into_iter().filter_map(figure).collect::<Vec<_>>().join(", "))
 }
 
 impl Display for Figures {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let line = |(name, value): &(String, f64)| writeln!(f, "{:<57}{:>9}", name.replace('_', " "), number(*value));
+        let line = |(name, value): &(String, f64)| {
+            writeln!(f, "{:<57}{:>9}", name.replace('_', " "), number(*value))
+        };
         self.0.iter().try_for_each(line)
     }
 }

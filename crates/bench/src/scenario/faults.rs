@@ -85,7 +85,10 @@ impl Turn {
     }
 
     fn phases(&self, load: &Phase, seconds: u32, rest: u32) -> [Phase; 4] {
-        let phase = |suffix, seconds| Phase { faulty: self.faulty, ..load.then(format!("{}, {suffix}", self.name), seconds) };
+        let phase = |suffix, seconds| Phase {
+            faulty: self.faulty,
+            ..load.then(format!("{}, {suffix}", self.name), seconds)
+        };
         let ailing = |suffix, from: u32, until: u32| {
             let mut phase = phase(suffix, until - from);
             for second in (from..until).filter(|&second| second == 0 || self.flaps) {
@@ -112,7 +115,8 @@ impl Dark {
 
 impl Slow {
     pub async fn run(&self) -> Result<Report> {
-        let all = self.fault.iter().flat_map(|&ailment| self.turns.regions().map(move |region| (ailment, region)));
+        let all =
+            self.fault.iter().flat_map(|&ailment| self.turns.regions().map(move |region| (ailment, region)));
         self.turns.run(|nodes| all.map(|(ailment, region)| self.turn(ailment, region, nodes)).collect()).await
     }
 
@@ -125,7 +129,11 @@ impl Slow {
             Turn::on_the_network(format!("{region} {word} {nearest} cut"), None, fault)
         };
         match ailment {
-            Ailment::Delay => Turn::on_the_network(format!("{region} slow"), Some(region), Fault::Slow { region, ms: self.ms }),
+            Ailment::Delay => Turn::on_the_network(
+                format!("{region} slow"),
+                Some(region),
+                Fault::Slow { region, ms: self.ms },
+            ),
             Ailment::Flap => Turn { name: format!("{region} flapping"), flaps: true, ..Turn::dark(region) },
             Ailment::Cut => cut("and", false),
             Ailment::CutOneWay => cut("to", true),
@@ -168,7 +176,8 @@ impl Turns {
 }
 
 fn add_the_worst(report: &mut Report) {
-    let totals = |measures: [Measure; 2]| report.phases.iter().flat_map(move |phase| measures.map(|m| phase.total(m)));
+    let totals =
+        |measures: [Measure; 2]| report.phases.iter().flat_map(move |phase| measures.map(|m| phase.total(m)));
     let slowest = |measures| totals(measures).map(|total| total.max_ms).fold(0.0, f64::max);
     let adapted = report.phases.iter().filter(|phase| phase.name.ends_with(ADAPTED));
     let excess = adapted.map(|phase| phase.total(Measure::ModifySettledExcess).p99_ms).fold(0.0, f64::max);
@@ -176,7 +185,10 @@ fn add_the_worst(report: &mut Report) {
     let figures = [
         ("failed_in_other_regions", totals(all).map(|total| total.failed as f64).sum()),
         ("slowest_in_other_regions_ms", slowest(all)),
-        ("slowest_of_users_with_no_device_there_ms", slowest([Measure::WriteBystander, Measure::ReadBystander])),
+        (
+            "slowest_of_users_with_no_device_there_ms",
+            slowest([Measure::WriteBystander, Measure::ReadBystander]),
+        ),
         ("worst_home_write_p99_over_floor_from_2_s_ms", excess),
     ];
     figures.into_iter().for_each(|(name, value)| report.figures.add(name, value));

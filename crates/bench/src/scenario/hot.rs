@@ -24,7 +24,11 @@ const DESIGNS: [(&str, &[&str]); 3] = [
 #[derive(Debug, clap::Args)]
 pub struct Options {
     /// What to run
-    #[arg(long, value_delimiter = ',', default_value = "events,busy,counter,contended,dark,cuts,beside-mail")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "events,busy,counter,contended,dark,cuts,beside-mail"
+    )]
     scenario: Vec<Scenario>,
     /// Writes a second to the calendar, in place of each scenario's own rate
     #[arg(long, value_parser = rate)]
@@ -62,7 +66,8 @@ impl Options {
     pub async fn run(&self) -> Result<Report> {
         let site = Site::open(&self.site).await?;
         let mut report = Report::new(site.seed);
-        report.brief = &[Measure::Write, Measure::Read, Measure::HotWrite, Measure::HotCommit, Measure::HotRead];
+        report.brief =
+            &[Measure::Write, Measure::Read, Measure::HotWrite, Measure::HotCommit, Measure::HotRead];
         for &scenario in &self.scenario {
             self.play(scenario, &site, &mut report).await?;
         }
@@ -71,11 +76,15 @@ impl Options {
 
     async fn play(&self, scenario: Scenario, site: &Site, report: &mut Report) -> Result<()> {
         match scenario {
-            Scenario::Events => self.steady(site, Style::Events, Phase { hot_reads: 200.0, ..self.load(80.0) }, report).await,
+            Scenario::Events => {
+                self.steady(site, Style::Events, Phase { hot_reads: 200.0, ..self.load(80.0) }, report).await
+            }
             Scenario::Busy => self.steady(site, Style::Events, self.load(5000.0), report).await,
             Scenario::Counter => self.steady(site, Style::Increments, self.load(5000.0), report).await,
             Scenario::Contended => self.contended(site, report).await,
-            Scenario::Dark => self.faulty(site, Region::ALL.map(|region| Fault::Dark { region }), report).await,
+            Scenario::Dark => {
+                self.faulty(site, Region::ALL.map(|region| Fault::Dark { region }), report).await
+            }
             Scenario::Cuts => self.faulty(site, every_cut(), report).await,
             Scenario::BesideMail => self.beside_mail(site, report).await,
             Scenario::Sweep => self.sweep(site, report).await,
@@ -100,12 +109,19 @@ impl Options {
         self.steady(site, Style::Contended, self.load(80.0), report).await?;
         let writes = report.phases.last().and_then(|phase| phase.latencies.get(&Measure::HotWrite));
         for (region, latency) in writes.iter().flat_map(|writes| &writes.regions) {
-            report.figures.add(format!("conflicting_writes_per_second_from_{region}"), latency.goodput.unwrap_or(0.0));
+            report
+                .figures
+                .add(format!("conflicting_writes_per_second_from_{region}"), latency.goodput.unwrap_or(0.0));
         }
         Ok(())
     }
 
-    async fn faulty(&self, site: &Site, faults: impl IntoIterator<Item = Fault>, report: &mut Report) -> Result<()> {
+    async fn faulty(
+        &self,
+        site: &Site,
+        faults: impl IntoIterator<Item = Fault>,
+        report: &mut Report,
+    ) -> Result<()> {
         site.demo()?;
         let (load, seconds) = (self.load(80.0), self.seconds.div_ceil(3));
         let mut phases = vec![load.interlude("warm-up", WARM_UP_SECONDS)];
@@ -137,8 +153,11 @@ impl Options {
             Ok(record)
         };
         report.add(&conduct(site.cluster.as_ref(), &schedule, clock, workers).await?);
-        for (name, measure) in [("write", Measure::Write), ("home_read", Measure::ReadHome), ("read", Measure::Read)] {
-            let [alone, beside] = [2, 1].map(|back| report.phases[report.phases.len() - back].total(measure).p99_ms);
+        for (name, measure) in
+            [("write", Measure::Write), ("home_read", Measure::ReadHome), ("read", Measure::Read)]
+        {
+            let [alone, beside] =
+                [2, 1].map(|back| report.phases[report.phases.len() - back].total(measure).p99_ms);
             report.figures.add(format!("rise_of_mail_{name}_p99_percent"), 100.0 * (beside / alone - 1.0));
         }
         Ok(())
@@ -163,7 +182,8 @@ impl Options {
 }
 
 fn every_cut() -> impl Iterator<Item = Fault> {
-    let from = |a| Region::ALL.into_iter().filter(move |&b| a < b).map(move |b| Fault::Cut { a, b, one_way: false });
+    let from =
+        |a| Region::ALL.into_iter().filter(move |&b| a < b).map(move |b| Fault::Cut { a, b, one_way: false });
     Region::ALL.into_iter().flat_map(from)
 }
 

@@ -57,7 +57,13 @@ pub struct Options {
 #[command(next_help_heading = "One load from many processes (give each the same --seed and workload)")]
 struct Many {
     /// Play only these regions' clients
-    #[arg(long, value_name = "REGION,...", value_delimiter = ',', requires = "seed", conflicts_with = "history")]
+    #[arg(
+        long,
+        value_name = "REGION,...",
+        value_delimiter = ',',
+        requires = "seed",
+        conflicts_with = "history"
+    )]
     from: Vec<Region>,
     /// Play only slice I of N of the users, counting from 0
     #[arg(long, value_name = "I/N", requires = "seed")]
@@ -119,7 +125,11 @@ impl Options {
             report.figures.add("preload_seconds", began.elapsed().as_secs_f64());
             report.figures.add("preloaded_mib", written as f64 / f64::from(1 << 20));
             let grown = (footprint(&site).await?.memory - empty.memory) / 5.0;
-            report.figures.add_ratio("memory_per_preloaded_group_with_caches_bytes", grown, mail.users().count.into());
+            report.figures.add_ratio(
+                "memory_per_preloaded_group_with_caches_bytes",
+                grown,
+                mail.users().count.into(),
+            );
         }
         if self.many.stage == Some(Stage::Preload) {
             return Ok(report);
@@ -130,14 +140,23 @@ impl Options {
         let clock = Clock::starting(self.many.start_at)?;
         let outcome = offer_mail(&site, &mut mail, &self.schedule(1.0), clock).await?;
         summarise(&mut report, &outcome);
-        written += (0..report.phases.len()).map(|n| outcome.record.total(n, Count::DataBytes, &Region::ALL)).sum::<u64>();
+        written += (0..report.phases.len())
+            .map(|n| outcome.record.total(n, Count::DataBytes, &Region::ALL))
+            .sum::<u64>();
         let grown = (footprint(&site).await?.disk - empty.disk) / 5.0;
         report.figures.add_ratio("disk_bytes_per_written_byte_per_replica", grown, written as f64);
         if self.costs {
             tell_costs_apart(&mut report);
         }
         if let Some(path) = &self.many.part {
-            Part { seed: site.seed, start: self.many.start_at, origins: crew.origins, slice: crew.process, outcome }.save(path)?;
+            Part {
+                seed: site.seed,
+                start: self.many.start_at,
+                origins: crew.origins,
+                slice: crew.process,
+                outcome,
+            }
+            .save(path)?;
         }
         Ok(report)
     }
@@ -153,11 +172,22 @@ impl Options {
         phases.insert(0, phases[0].interlude("warm-up", self.warm_up));
         if let Some(factor) = self.overload {
             phases.push(usual.then("overload", self.seconds).times(factor));
-            phases.extend([usual.interlude("recovery", 5), usual.then("from 5 s after the overload", self.seconds)]);
+            phases.extend([
+                usual.interlude("recovery", 5),
+                usual.then("from 5 s after the overload", self.seconds),
+            ]);
         }
         if self.costs {
-            let only = |name, writes, reads| Phase { writes, reads, ..usual.interlude(name, self.seconds.div_ceil(2)) };
-            phases.extend([only("writes", usual.writes, 0.0), only("reads", 0.0, usual.reads), only("idle", 0.0, 0.0)]);
+            let only = |name, writes, reads| Phase {
+                writes,
+                reads,
+                ..usual.interlude(name, self.seconds.div_ceil(2))
+            };
+            phases.extend([
+                only("writes", usual.writes, 0.0),
+                only("reads", 0.0, usual.reads),
+                only("idle", 0.0, 0.0),
+            ]);
         }
         Schedule { phases }
     }
@@ -212,7 +242,11 @@ async fn footprint(site: &Site) -> Result<Footprint> {
 pub(super) fn summarise(report: &mut Report, outcome: &Outcome) {
     report.add(outcome);
     let operations = outcome.record.by_second.values().map(|second| second.count()).sum::<u64>() as f64;
-    report.figures.add_ratio("client_cpu_per_operation_us", outcome.record.client_cpu.as_micros() as f64, operations);
+    report.figures.add_ratio(
+        "client_cpu_per_operation_us",
+        outcome.record.client_cpu.as_micros() as f64,
+        operations,
+    );
 }
 
 /// Each kind bears all of the idle cost when it runs alone, so these two err on the high side.
@@ -222,7 +256,11 @@ fn tell_costs_apart(report: &mut Report) {
         ("reads", "server_cpu_per_operation_us", "server_cpu_per_read_us"),
         ("idle", "server_cores", "idle_server_cores"),
     ] {
-        let found = report.phases.iter().find(|other| other.name == phase).and_then(|phase| phase.figures.get(figure));
+        let found = report
+            .phases
+            .iter()
+            .find(|other| other.name == phase)
+            .and_then(|phase| phase.figures.get(figure));
         report.figures.add(name, found.unwrap_or(f64::NAN));
     }
 }

@@ -60,7 +60,8 @@ impl Options {
         let clock = Clock::starting(None)?;
         let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region));
         let caught_up = self.time_to_catch_up(cluster, clock, schedule.seconds());
-        let (outcome, caught_up) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), caught_up)?;
+        let (outcome, caught_up) =
+            tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), caught_up)?;
         cluster.inject(Fault::Heal).await?;
         let mut report = Report::new(site.seed);
         report.add(&outcome);
@@ -111,7 +112,8 @@ impl Options {
         let windows = seconds.windows(WINDOW_SECONDS).map(|window| p99(window.iter().filter_map(reads)));
         report.figures.add("worst_read_p99_of_5_s_windows_ms", windows.fold(0.0, f64::max));
         let others = schedule.phases[DARK].healthy_regions();
-        let writes = |phases: Range<usize>| p99(phases.map(|phase| record.latencies(phase, Measure::Write, &others)));
+        let writes =
+            |phases: Range<usize>| p99(phases.map(|phase| record.latencies(phase, Measure::Write, &others)));
         let rise = writes(DARK + 1..schedule.phases.len()) / writes(BEFORE..DARK) - 1.0;
         report.figures.add("rise_of_write_p99_elsewhere_percent", 100.0 * rise);
     }
@@ -126,7 +128,9 @@ impl Options {
             until(span.end) - until(span.start)
         };
         // Writes go on meanwhile. What they send to the region is taken from before the fault.
-        let extra = |span: Range<u32>| received(span.clone()) - received(CALM) * span.len() as f64 / CALM.len() as f64;
+        let extra = |span: Range<u32>| {
+            received(span.clone()) - received(CALM) * span.len() as f64 / CALM.len() as f64
+        };
         let busiest = (back..end).map(|second| extra(second..second + 1)).fold(0.0, f64::max);
         let memory = |second: u32| samples[second as usize].resident_bytes[here] as f64;
         let growth = (back..=end).map(memory).fold(0.0, f64::max) - memory(back);
@@ -134,7 +138,11 @@ impl Options {
         figures.add("stale_groups", stale);
         figures.add("missed_data_mib", missed / f64::from(1 << 20));
         figures.add("caught_up_after_seconds", caught_up.map_or(f64::INFINITY, f64::from));
-        figures.add_ratio("bytes_received_per_missed_byte", extra(back..caught_up.map_or(end, |took| back + took)), missed);
+        figures.add_ratio(
+            "bytes_received_per_missed_byte",
+            extra(back..caught_up.map_or(end, |took| back + took)),
+            missed,
+        );
         figures.add("busiest_second_beyond_live_writes_mbit", busiest * 8e-6);
         figures.add_ratio("memory_growth_per_stale_group_with_caches_bytes", growth, stale);
     }
@@ -148,7 +156,10 @@ fn p99(parts: impl Iterator<Item = Histogram>) -> f64 {
 
 fn stale_groups(metrics: &str) -> Result<f64> {
     let line = metrics.lines().find(|line| line.starts_with("quorate_stale_groups"));
-    Ok(line.and_then(|line| line.rsplit(' ').next()).context("/metrics does not count stale groups")?.parse()?)
+    Ok(line
+        .and_then(|line| line.rsplit(' ').next())
+        .context("/metrics does not count stale groups")?
+        .parse()?)
 }
 
 /// Writes walk up through the users, one each. Reads are by the returned region's own users: half
@@ -165,7 +176,11 @@ async fn offer(mailer: Rc<Mailer>, returning: Region) -> Result<()> {
             let measure = if stale.is_some() { Measure::ReadStale } else { Measure::ReadUntouched };
             let place = random.u32(stale.unwrap_or(places - places.div_ceil(10)..places));
             let user = slice.user(place - place % 5 + returning.index() as u32) as u32;
-            return mailer.launch(due, Operation { user, origin: returning, kind: Kind::some_read(random) }, Some(measure));
+            return mailer.launch(
+                due,
+                Operation { user, origin: returning, kind: Kind::some_read(random) },
+                Some(measure),
+            );
         }
         let user = slice.user(next % places) as u32;
         next += 1;

@@ -50,8 +50,10 @@ impl Options {
         let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
         mail.preload().await?;
         let every = Duration::from_millis(self.every.into());
-        let phase = |name, requests: u32| Phase::default().then(name, (every * (requests + 1)).as_secs() as u32 + 1);
-        let schedule = Schedule { phases: vec![phase("at home", REQUESTS_AT_HOME), phase("moved", REQUESTS_AWAY)] };
+        let phase =
+            |name, requests: u32| Phase::default().then(name, (every * (requests + 1)).as_secs() as u32 + 1);
+        let schedule =
+            Schedule { phases: vec![phase("at home", REQUESTS_AT_HOME), phase("moved", REQUESTS_AWAY)] };
         let (journeys, clock) = (Arc::new(Mutex::new(Vec::new())), Clock::starting(None)?);
         let collected = journeys.clone();
         let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, every, collected.clone()));
@@ -60,7 +62,11 @@ impl Options {
         report.brief = &[Measure::Write, Measure::Read];
         let journeys = journeys.lock();
         add_figures(&mut report, "a_local_read", journeys.iter().map(|journey| journey.local_read));
-        add_figures(&mut report, "a_commit_at_the_floor", journeys.iter().map(|journey| journey.commit_at_the_floor));
+        add_figures(
+            &mut report,
+            "a_commit_at_the_floor",
+            journeys.iter().map(|journey| journey.commit_at_the_floor),
+        );
         Ok(report)
     }
 }
@@ -89,7 +95,14 @@ async fn travel(mailer: &Mailer, user: u32, every: Duration) -> Journey {
     stay(mailer, user, destination, 1, REQUESTS_AWAY, every).await
 }
 
-async fn stay(mailer: &Mailer, user: u32, origin: Region, phase: usize, requests: u32, every: Duration) -> Journey {
+async fn stay(
+    mailer: &Mailer,
+    user: u32,
+    origin: Region,
+    phase: usize,
+    requests: u32,
+    every: Duration,
+) -> Journey {
     let (worker, mut random) = (&mailer.worker, dice((mailer.data.users.seed, user, phase)));
     let first = worker.schedule.spans().nth(phase).map_or(0, |(_, first, _)| first);
     let arrival = worker.clock.at(first) + every.mul_f64(random.f64());
