@@ -79,6 +79,6 @@ fn main() -> ExitCode {
 }
 
 /// Runs a command on a default runtime. One that needs a runtime of its own builds that instead.
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
 }

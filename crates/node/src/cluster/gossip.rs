@@ -41,14 +41,19 @@ impl Node {
         }
     }
 
-    /// Whether a node answers, and has a working disk.
+    /// Whether a node answers within a few seconds, and has a working disk.
     pub(super) async fn is_serving(&self, peer: NodeId) -> bool {
         if peer == self.id {
             return !self.driver.is_halted();
         }
-        self.ask_by(peer, Question::News, Instant::now() + PATIENCE)
-            .await
-            .is_ok_and(|news: News| !news.halted)
+        let deadline = Instant::now() + PATIENCE / 2;
+        while Instant::now() < deadline {
+            match self.ask_by::<News>(peer, Question::News, deadline).await {
+                Ok(news) => return !news.halted,
+                Err(_) => tokio::time::sleep(EVERY / 10).await,
+            }
+        }
+        false
     }
 
     pub(crate) async fn gossip(self: Arc<Self>) {

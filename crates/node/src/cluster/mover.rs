@@ -44,6 +44,9 @@ impl Node {
                 let (place, standing) = (map.place(shard, me.seat), host.standing(shard));
                 if standing == Some(Standing::Good) {
                     arrived.extend((place.incoming == Some(me.number)).then_some(shard));
+                } else if place.holder == me.number && standing.is_none() {
+                    // Also when the seat is moving away, since a move waits for a healthy shard.
+                    host.acquire(now, shard, map.holders(shard), Mandate::Resume);
                 } else if place.rightful() != me.number {
                     unwanted.extend((standing.is_some() && place.holder != me.number).then_some(shard));
                 } else {

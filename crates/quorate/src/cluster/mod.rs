@@ -4,7 +4,7 @@ mod init;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use quorate_lab::{Cluster, Region};
 use quorate_node::{Command, Progress, Role};
@@ -13,6 +13,7 @@ use crate::client::{Client, Target};
 
 const PATH: &str = "/admin/cluster";
 const POLL_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_JOIN: Duration = Duration::from_secs(120);
 /// Without progress for this long, say what is being waited for.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 
@@ -72,8 +73,10 @@ pub fn run(args: Args) -> Result<()> {
         Action::Init(init) => return init::run(&init),
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
-            let regions = Region::ALL.into_iter().filter(|&each| region.is_none_or(|only| only == each));
-            crate::block_on(start_demo_nodes(&args.target, regions.collect(), new.unwrap_or(0), &mut nodes))?;
+            if let Some(each) = new {
+                let regions = region.map_or(Region::ALL.to_vec(), |only| vec![only]);
+                nodes.extend(start_demo_nodes(&args.target, &regions.repeat(each))?);
+            }
             Command::Add { nodes }
         }
         Action::Drain { nodes } => Command::Drain { nodes },
@@ -89,18 +92,25 @@ pub fn run(args: Args) -> Result<()> {
     show(&progress, args.json)
 }
 
-async fn start_demo_nodes(
-    target: &Target,
-    regions: Vec<Region>,
-    each: usize,
-    names: &mut Vec<String>,
-) -> Result<()> {
-    for region in std::iter::repeat_n(regions, each).flatten() {
-        let node = Cluster::attach(target.dir()).await?.add_node(region).await?;
-        eprintln!("started {}", node.name);
-        names.push(node.name);
+/// Returns their names, once they have joined.
+fn start_demo_nodes(target: &Target, regions: &[Region]) -> Result<Vec<String>> {
+    let client = target.connect()?;
+    let mut names = Vec::new();
+    for &region in regions {
+        names.push(
+            crate::block_on(async { Cluster::attach(target.dir()).await?.add_node(region).await })?.name,
+        );
     }
-    Ok(())
+    eprintln!("started {}", names.join(", "));
+    let began = Instant::now();
+    loop {
+        let members = client.get::<Progress>(PATH)?.nodes;
+        match names.iter().find(|&name| members.iter().all(|member| member.name != *name)) {
+            Some(late) => ensure!(began.elapsed() < LONGEST_JOIN, "{late} has not joined; its log says why"),
+            None => return Ok(names),
+        }
+        std::thread::sleep(POLL_EVERY);
+    }
 }
 
 fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
