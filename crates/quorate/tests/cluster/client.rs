@@ -1,0 +1,118 @@
+//! A gRPC client for one shape of group: a `Tally` that counts its `Mark` children.
+
+use std::collections::BTreeSet;
+
+use pb::commit_request::{Mode, TransactionSelector};
+use pb::datastore_client::DatastoreClient;
+use pb::key::path_element::IdType;
+use pb::mutation::Operation;
+use pb::read_options::{ConsistencyType, ReadConsistency};
+use pb::value::ValueType;
+pub use quorate_entity::pb;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Result, Status};
+
+const PROJECT: &str = "test";
+
+#[derive(Clone)]
+pub struct Client(DatastoreClient<Channel>);
+
+impl Client {
+    pub fn new(endpoint: &str) -> Client {
+        Client(DatastoreClient::new(Endpoint::new(format!("http://{endpoint}")).unwrap().connect_lazy()))
+    }
+
+    /// Adds a mark and counts it, in one transaction. Returns the count.
+    pub async fn mark(&self, tally: i64, mark: i64) -> Result<i64> {
+        let one = pb::Value { value_type: Some(ValueType::IntegerValue(1)), ..Default::default() };
+        let count = pb::Mutation {
+            property_mask: Some(pb::PropertyMask::default()),
+            property_transforms: vec![pb::PropertyTransform {
+                property: "count".into(),
+                transform_type: Some(pb::property_transform::TransformType::Increment(one)),
+            }],
+            ..upsert(key(&[("Tally", tally)]))
+        };
+        let mutations = vec![count, upsert(key(&[("Tally", tally), ("Mark", mark)]))];
+        let reply = self.commit(None, mutations).await?;
+        Ok(integer(&reply.mutation_results[0].transform_results[0]))
+    }
+
+    /// A current read.
+    pub async fn count(&self, tally: i64) -> Result<i64> {
+        self.count_as(ReadConsistency::Strong, tally).await
+    }
+
+    pub async fn count_as(&self, consistency: ReadConsistency, tally: i64) -> Result<i64> {
+        let how = ConsistencyType::ReadConsistency(consistency.into());
+        let found = self.lookup(how, vec![key(&[("Tally", tally)])]).await?;
+        Ok(found.first().map_or(0, |tally| integer(&tally.properties["count"])))
+    }
+
+    /// The count, and which of the marks up to `last` are there, in one state of the group.
+    pub async fn marks(&self, tally: i64, last: i64) -> Result<(i64, BTreeSet<i64>)> {
+        let how = ConsistencyType::Transaction(self.begin().await?);
+        let root = self.lookup(how.clone(), vec![key(&[("Tally", tally)])]).await?;
+        let keys: Vec<_> = (1..=last).map(|mark| key(&[("Tally", tally), ("Mark", mark)])).collect();
+        let mut marks = BTreeSet::new();
+        for keys in keys.chunks(1000) {
+            for entity in self.lookup(how.clone(), keys.to_vec()).await? {
+                let Some(IdType::Id(mark)) = entity.key.unwrap().path[1].id_type else {
+                    panic!("not a mark")
+                };
+                marks.insert(mark);
+            }
+        }
+        Ok((root.first().map_or(0, |tally| integer(&tally.properties["count"])), marks))
+    }
+
+    pub async fn lookup(&self, how: ConsistencyType, keys: Vec<pb::Key>) -> Result<Vec<pb::Entity>> {
+        let read_options = Some(pb::ReadOptions { consistency_type: Some(how) });
+        let request =
+            pb::LookupRequest { project_id: PROJECT.into(), read_options, keys, ..Default::default() };
+        let reply = self.0.clone().lookup(request).await?.into_inner();
+        assert!(reply.deferred.is_empty());
+        Ok(reply.found.into_iter().filter_map(|found| found.entity).collect())
+    }
+
+    pub async fn begin(&self) -> Result<prost::bytes::Bytes> {
+        let request = pb::BeginTransactionRequest { project_id: PROJECT.into(), ..Default::default() };
+        Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
+    }
+
+    /// Without a transaction, in a single-use one.
+    pub async fn commit(
+        &self,
+        transaction: Option<prost::bytes::Bytes>,
+        mutations: Vec<pb::Mutation>,
+    ) -> Result<pb::CommitResponse, Status> {
+        let single_use = TransactionSelector::SingleUseTransaction(pb::TransactionOptions::default());
+        let request = pb::CommitRequest {
+            project_id: PROJECT.into(),
+            mode: Mode::Transactional.into(),
+            transaction_selector: Some(transaction.map_or(single_use, TransactionSelector::Transaction)),
+            mutations,
+            ..Default::default()
+        };
+        Ok(self.0.clone().commit(request).await?.into_inner())
+    }
+}
+
+pub fn key(path: &[(&str, i64)]) -> pb::Key {
+    let element =
+        |&(kind, id): &(&str, i64)| pb::key::PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) };
+    pb::Key { partition_id: None, path: path.iter().map(element).collect() }
+}
+
+pub fn upsert(key: pb::Key) -> pb::Mutation {
+    write(pb::Entity { key: Some(key), ..Default::default() })
+}
+
+pub fn write(entity: pb::Entity) -> pb::Mutation {
+    pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() }
+}
+
+fn integer(value: &pb::Value) -> i64 {
+    let Some(ValueType::IntegerValue(integer)) = value.value_type else { panic!("not an integer") };
+    integer
+}

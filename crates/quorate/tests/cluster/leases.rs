@@ -1,0 +1,146 @@
+//! A lease holder never answers stale: not after a pause, a restart or a jump of its wall clock.
+
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use quorate_lab::Region::{UsEast, UsWest};
+use quorate_lab::{DemoOptions, Fault, Region};
+use tempfile::TempDir;
+
+use crate::load::Load;
+use crate::rig::{Rig, eventually};
+
+const HOLDER: Region = UsWest;
+/// Longer than any lease.
+const A_WHILE: Duration = Duration::from_millis(1200);
+
+/// One round of the trap. The holder reads a new group under its lease, goes dark and suffers
+/// `mishap`, while another region writes the group. Reads are then sent to it, it suffers `awakening`,
+/// and is left in the dark for a while, where only its lease could make it answer.
+async fn trap(rig: &Rig, tally: i64, mishap: impl AsyncFnOnce(), awakening: impl AsyncFnOnce()) {
+    let holder = rig.client(HOLDER);
+    holder.mark(tally, 1).await.unwrap();
+    let before = lease_reads(rig).await;
+    eventually("the holder reads under a lease", async || {
+        assert_eq!(holder.count(tally).await.unwrap(), 1);
+        lease_reads(rig).await > before
+    })
+    .await;
+
+    rig.inject(Fault::Dark { region: HOLDER }).await;
+    mishap().await;
+    assert_eq!(rig.client(UsEast).mark(tally, 2).await.unwrap(), 2);
+    let reads = async {
+        eventually("the holder answers", async || {
+            holder.count(tally).await.inspect(|&count| assert_eq!(count, 2, "a stale read")).is_ok()
+        })
+        .await;
+    };
+    let events = async {
+        tokio::time::sleep(A_WHILE).await;
+        awakening().await;
+        tokio::time::sleep(A_WHILE).await;
+        rig.mend().await;
+    };
+    tokio::join!(reads, events);
+}
+
+async fn lease_reads(rig: &Rig) -> u64 {
+    let metrics = quorate_lab::get(&rig.node(HOLDER).endpoint, "/metrics").await.unwrap();
+    let count =
+        metrics.lines().find_map(|line| line.strip_prefix(r#"quorate_events_total{event="lease_read"} "#));
+    count.unwrap().parse().unwrap()
+}
+
+/// The trap is set once with nothing else going on, so that the lease read is surely its own, and
+/// once under a load that checks its own reads.
+async fn quiet_and_loaded(rig: &Rig, round: impl AsyncFn(i64)) {
+    round(1000).await;
+    let load = Load::start(rig).await;
+    round(1001).await;
+    load.finish(rig).await;
+}
+
+async fn paused_and_restarted(policy: &str) {
+    let rig = Rig::start_with(|options| options.readers = Some(policy.into())).await;
+    let node = || rig.name(HOLDER);
+    let (pause, resume) = (Fault::Pause { node: node() }, Fault::Resume { node: node() });
+    let (kill, start) = (Fault::Kill { node: node() }, Fault::Start { node: node() });
+    quiet_and_loaded(&rig, async |tally| {
+        trap(&rig, tally, || rig.inject(pause.clone()), || rig.inject(resume.clone())).await;
+        trap(&rig, tally + 100, || rig.inject(kill.clone()), || rig.inject(start.clone())).await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_home_reader_is_paused_or_restarted() {
+    paused_and_restarted("adaptive").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_of_five_readers_is_paused_or_restarted() {
+    paused_and_restarted("all").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_holders_wall_clock_moves_by_hours() {
+    let clock = FakeClock::new();
+    let rig = Rig::start_with(|options| clock.give_to("us-west-1", options)).await;
+    let restart = async || {
+        rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
+        rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
+    };
+    quiet_and_loaded(&rig, async |tally| {
+        // Set back, a wall clock would make an old lease look young.
+        trap(&rig, tally, async || clock.set("-7h"), async || {}).await;
+        trap(&rig, tally + 100, async || clock.set("+7h"), restart).await;
+        assert_ne!(hour_at(&rig, HOLDER), hour_at(&rig, UsEast), "the clock was not moved");
+    })
+    .await;
+}
+
+/// libfaketime, told the offset through a file.
+struct FakeClock(TempDir);
+
+impl FakeClock {
+    fn new() -> Self {
+        let clock = Self(TempDir::new().unwrap());
+        clock.set("+0");
+        clock
+    }
+
+    fn set(&self, offset: &str) {
+        let draft = self.0.path().join("draft");
+        std::fs::write(&draft, format!("{offset}\n")).unwrap();
+        std::fs::rename(draft, self.0.path().join("offset")).unwrap();
+    }
+
+    fn give_to(&self, node: &str, options: &mut DemoOptions) {
+        let variables = [
+            ("LD_PRELOAD", libfaketime()),
+            ("FAKETIME_TIMESTAMP_FILE", self.0.path().join("offset")),
+            ("FAKETIME_NO_CACHE", "1".into()),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+        ];
+        options.environment.extend(variables.map(|(name, value)| (node.into(), name.into(), value.into())));
+    }
+}
+
+fn libfaketime() -> PathBuf {
+    let multiarch = format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH);
+    let places = [&multiarch, "/usr/lib64", "/usr/lib"];
+    let mut libraries = places.iter().map(|place| Path::new(place).join("faketime/libfaketimeMT.so.1"));
+    libraries.find(|library| library.exists()).expect("libfaketime is missing: run `scripts/setup test`")
+}
+
+/// The hour in a node's HTTP `Date` header.
+fn hour_at(rig: &Rig, region: Region) -> String {
+    let mut socket = std::net::TcpStream::connect(&rig.node(region).endpoint).unwrap();
+    socket.write_all(b"GET /livez HTTP/1.0\r\n\r\n").unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).unwrap();
+    let date = response.lines().find_map(|line| line.strip_prefix("date: ")).unwrap();
+    date.split(':').next().unwrap().to_owned()
+}

@@ -1,0 +1,11 @@
+//! Tests of the real binary: real processes, sockets and disks, seen only from outside.
+//!
+//! They wait for progress and never for a time, so a loaded machine makes them slow, not wrong.
+
+mod bad_input;
+mod client;
+mod demo;
+mod leases;
+mod load;
+mod majority;
+mod rig;

@@ -1,0 +1,128 @@
+//! Any three regions are enough, two are not, and no crash loses an acknowledged write.
+
+use std::time::Instant;
+
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use tonic::Code;
+
+use crate::client::pb::read_options::ReadConsistency;
+use crate::load::Load;
+use crate::rig::{Rig, eventually};
+
+/// A tally that the load leaves alone.
+const QUIET: i64 = 1000;
+
+fn killed(rig: &Rig, region: Region) -> Fault {
+    Fault::Kill { node: rig.name(region) }
+}
+
+fn dark(_: &Rig, region: Region) -> Fault {
+    Fault::Dark { region }
+}
+
+async fn three_carry_on(fault: fn(&Rig, Region) -> Fault) {
+    let rig = Rig::start().await;
+    let mut load = Load::start(&rig).await;
+    for first in Region::ALL {
+        for second in Region::ALL.into_iter().filter(|&second| second > first) {
+            rig.inject(fault(&rig, first)).await;
+            rig.inject(fault(&rig, second)).await;
+            let rest: Vec<_> = Region::ALL.into_iter().filter(|it| ![first, second].contains(it)).collect();
+            load.progress_in(&rest).await;
+            load.audit(&rig, &rest).await;
+            rig.mend().await;
+        }
+    }
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_two_regions_may_be_killed() {
+    three_carry_on(killed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_two_regions_may_go_dark() {
+    three_carry_on(dark).await;
+}
+
+async fn two_refuse(fault: fn(&Rig, Region) -> Fault) {
+    let rig = Rig::start().await;
+    let load = Load::start(&rig).await;
+    rig.client(UsEast).mark(QUIET, 1).await.unwrap();
+    let snapshot =
+        async |region| rig.client(region).count_as(ReadConsistency::Eventual, QUIET).await.unwrap();
+    eventually("eu-east has the write", async || snapshot(EuEast).await == 1).await;
+    for region in [UsCentral, UsWest, EuWest] {
+        rig.inject(fault(&rig, region)).await;
+    }
+    let refuses = async |region: Region| {
+        let (client, began) = (rig.client(region), Instant::now());
+        assert_eq!(client.mark(QUIET + 1, 1).await.unwrap_err().code(), Code::Unavailable);
+        println!("{region} refused a write after {:?}", began.elapsed());
+        // By now any lease has run out. Until then, a current read was rightly answered.
+        let began = Instant::now();
+        assert_eq!(client.count(QUIET).await.unwrap_err().code(), Code::Unavailable);
+        println!("{region} refused a current read after {:?}", began.elapsed());
+        assert_eq!(snapshot(region).await, 1);
+    };
+    tokio::join!(refuses(UsEast), refuses(EuEast));
+    rig.mend().await;
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_three_killed_only_snapshot_reads_are_answered() {
+    two_refuse(killed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_three_dark_only_snapshot_reads_are_answered() {
+    two_refuse(dark).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killing_every_node_loses_nothing() {
+    let rig = Rig::start().await;
+    let mut load = Load::start(&rig).await;
+    for _ in 0..3 {
+        let kill = |region| rig.inject(killed(&rig, region));
+        tokio::join!(kill(UsEast), kill(UsCentral), kill(UsWest), kill(EuWest), kill(EuEast));
+        rig.mend().await;
+        load.progress_in(&Region::ALL).await;
+    }
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_regions_may_be_wiped_and_then_two_others() {
+    let rig = Rig::start().await;
+    let mut load = Load::start(&rig).await;
+    for pair in [[UsEast, UsCentral], [UsWest, EuWest]] {
+        for region in pair {
+            rig.inject(Fault::Wipe { node: rig.name(region) }).await;
+            assert_eq!(rig.node(region).data.read_dir().unwrap().count(), 0);
+        }
+        rig.mend().await;
+        load.progress_in(&Region::ALL).await;
+    }
+    load.finish(&rig).await;
+}
+
+/// With two regions dark, every vote is needed: so this also proves that a vote waits for its sync.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stalled_disk_does_not_count_towards_a_majority() {
+    let rig = Rig::start().await;
+    let mut load = Load::start(&rig).await;
+    rig.inject(Fault::Stall { node: rig.name(UsCentral) }).await;
+    load.progress_in(&[UsEast, UsWest, EuWest, EuEast]).await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    rig.inject(Fault::Dark { region: EuEast }).await;
+    assert_eq!(rig.client(UsEast).mark(QUIET, 1).await.unwrap_err().code(), Code::Unavailable);
+    quorate_lab::get(&rig.node(UsCentral).endpoint, "/livez").await.unwrap();
+    rig.inject(Fault::Resume { node: rig.name(UsCentral) }).await;
+    load.progress_in(&[UsEast, UsCentral, UsWest]).await;
+    rig.mend().await;
+    load.finish(&rig).await;
+}

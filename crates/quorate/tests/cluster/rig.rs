@@ -1,0 +1,78 @@
+//! A demo in a folder of its own, for one test.
+
+use std::time::{Duration, Instant};
+
+use quorate_lab::{Demo, DemoOptions, Fault, NodeInfo, Region};
+use tempfile::TempDir;
+
+use crate::client::Client;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
+/// Only a cluster that is stuck takes this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Rig {
+    pub demo: Demo,
+    /// One in each region, as they were at the start.
+    pub nodes: Vec<NodeInfo>,
+    dir: TempDir,
+}
+
+impl Rig {
+    pub async fn start() -> Rig {
+        Self::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(adjust: impl FnOnce(&mut DemoOptions)) -> Rig {
+        let dir = TempDir::new().unwrap();
+        let mut options = DemoOptions::new(dir.path());
+        options.binary = Some(BINARY.into());
+        options.settings = vec!["threads=2".into()];
+        adjust(&mut options);
+        let demo = Demo::start(options).await.unwrap();
+        Rig { nodes: demo.nodes().await.unwrap(), demo, dir }
+    }
+
+    pub fn node(&self, region: Region) -> &NodeInfo {
+        &self.nodes[region.index()]
+    }
+
+    pub fn name(&self, region: Region) -> String {
+        self.node(region).name.clone()
+    }
+
+    pub fn client(&self, region: Region) -> Client {
+        Client::new(&self.node(region).endpoint)
+    }
+
+    pub async fn inject(&self, fault: Fault) {
+        println!("{fault}");
+        self.demo.inject(fault).await.unwrap();
+    }
+
+    /// Heals the network, starts every node that is down, and waits until all are ready.
+    pub async fn mend(&self) {
+        self.inject(Fault::Heal).await;
+        for node in self.demo.nodes().await.unwrap().into_iter().filter(|node| node.pid.is_none()) {
+            self.inject(Fault::Start { node: node.name }).await;
+        }
+        self.demo.ready(PATIENCE).await.unwrap();
+    }
+}
+
+impl Drop for Rig {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("The nodes' logs and data are kept in {}", self.dir.path().display());
+        }
+    }
+}
+
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds().await {
+        assert!(Instant::now() < deadline, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
