@@ -4,8 +4,10 @@
 //! which keeps open transactions in `transaction`. Every other path is one of `routes`.
 
 pub mod admin;
+mod console;
 mod datastore;
 mod membership;
+mod metrics;
 mod port;
 mod routes;
 mod transaction;

@@ -14,6 +14,8 @@ pub fn routes(node: Arc<Node>) -> Router {
         .route("/readyz", get(ready))
         .route("/admin/cluster", get(crate::membership::progress).post(crate::membership::order))
         .merge(crate::admin::routes(&node))
+        .route("/metrics", get(crate::metrics::scrape))
+        .merge(crate::console::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .with_state(node)
 }

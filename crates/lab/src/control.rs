@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{UnixListener, UnixStream};
 
+use crate::load::Load;
 use crate::{Fault, Region};
 
 const LONGEST_REQUEST: u64 = 4096;
@@ -22,8 +23,12 @@ const LONGEST_REQUEST: u64 = 4096;
 pub enum Request {
     Nodes,
     Traffic,
-    /// The network faults in force.
-    Conditions,
+    /// The faults and loads in force, for the console.
+    State,
+    Load {
+        load: Load,
+        on: bool,
+    },
     /// The nodes are ready: write `cluster.json`.
     Announce,
     Inject(Fault),
@@ -34,7 +39,7 @@ pub enum Request {
 
 /// A socket's path may have 108 bytes at most, so it is named through its open folder.
 fn socket_path(dir: &File) -> PathBuf {
-    format!("/proc/self/fd/{}/control.sock", dir.as_raw_fd()).into()
+    format!("/proc/{}/fd/{}/control.sock", std::process::id(), dir.as_raw_fd()).into()
 }
 
 pub async fn call<T: DeserializeOwned>(dir: &Path, request: &Request) -> Result<T> {
@@ -63,6 +68,11 @@ impl Listener {
         let _ = fs::remove_file(socket_path(&dir));
         let socket = UnixListener::bind(socket_path(&dir)).context("cannot make the control socket")?;
         Ok(Self { socket, dir })
+    }
+
+    /// Good in any process of this user, for as long as the listener lives.
+    pub fn path(&self) -> PathBuf {
+        socket_path(&self.dir)
     }
 
     pub async fn accept(&self) -> Call {

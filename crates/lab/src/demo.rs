@@ -51,7 +51,8 @@ async fn supervise(
 ) {
     let launch = || {
         let (listener, exits) = (control::Listener::bind(&layout.dir)?, signal(SignalKind::child())?);
-        Ok((listener, exits, Rc::new(Supervisor::launch(layout, options)?)))
+        let supervisor = Supervisor::launch(layout, options, &listener.path())?;
+        Ok((listener, exits, Rc::new(supervisor)))
     };
     let (listener, mut exits, supervisor) = match launch() {
         Ok(launched) => launched,

@@ -10,6 +10,7 @@ mod control;
 mod demo;
 mod fault;
 mod layout;
+mod load;
 mod node_config;
 mod options;
 mod probe;

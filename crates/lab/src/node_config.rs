@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use toml::{Table, Value, toml};
@@ -19,11 +20,12 @@ pub struct Template {
 }
 
 impl Template {
-    pub fn new(layout: &Layout, options: &DemoOptions) -> Result<Self> {
+    pub fn new(control: &Path, layout: &Layout, options: &DemoOptions) -> Result<Self> {
         let saved = &layout.saved;
         let mut settings = toml! {
             indexes = (layout.indexes().display().to_string())
             counter_dir = (layout.counter_dir()?.display().to_string())
+            demo_control = (control.display().to_string())
             optimistic_reads = (options.optimistic_reads)
             [cluster]
             id = (saved.cluster_id.as_str())

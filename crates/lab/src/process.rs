@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
 use anyhow::{Context, Result, bail};
@@ -30,12 +31,8 @@ impl Process {
         if self.child.is_some() {
             return Ok(());
         }
-        let log = File::options().create(true).append(true).open(&self.info.log)?;
-        command.arg("--config").arg(&self.info.config);
-        // In a group of its own, a terminal's Ctrl-C reaches it only through the demo.
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
-        sys::tie_to_this_thread(&mut command);
-        let child = command.spawn().with_context(|| format!("cannot start {}", self.info.name))?;
+        let child = spawn(command.arg("--config").arg(&self.info.config), &self.info.log);
+        let child = child.with_context(|| format!("cannot start {}", self.info.name))?;
         (self.info.pid, self.info.state) = (Some(child.id()), NodeState::Running);
         (self.child, self.doomed) = (Some(child), false);
         Ok(())
@@ -94,6 +91,15 @@ impl Process {
         }
         Ok(())
     }
+}
+
+/// Starts a child that appends its output to `log`, and that cannot outlive this thread.
+pub fn spawn(command: &mut Command, log: &Path) -> std::io::Result<Child> {
+    let log = File::options().create(true).append(true).open(log)?;
+    // In a group of its own, a terminal's Ctrl-C reaches it only through the demo.
+    command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+    sys::tie_to_this_thread(command);
+    command.spawn()
 }
 
 impl Drop for Process {

@@ -3,7 +3,7 @@
 //! It lives on one thread, which must outlast the nodes: the kernel kills them when it ends.
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::control::Request;
 use crate::layout::Layout;
+use crate::load::Loads;
 use crate::node_config::Template;
 use crate::process::Process;
 use crate::wan::{Conditions, Wan};
@@ -26,6 +27,7 @@ const LEAST_MBIT: f64 = 0.01;
 
 /// Fields are dropped in order: the nodes end before the folder is unlocked.
 pub struct Supervisor {
+    loads: RefCell<Loads>,
     nodes: RefCell<Vec<Process>>,
     wan: Wan,
     options: DemoOptions,
@@ -38,14 +40,15 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Starts the emulator and every node.
-    pub fn launch(layout: Layout, options: DemoOptions) -> Result<Self> {
+    pub fn launch(layout: Layout, options: DemoOptions, control: &Path) -> Result<Self> {
         sys::raise_file_limit();
         let count = layout.saved.regions.len();
         let supervisor = Self {
+            loads: RefCell::default(),
             nodes: RefCell::default(),
             wan: Wan::start(layout.saved.subnet).context("cannot start the WAN emulator")?,
             binary: options.binary.clone().map_or_else(std::env::current_exe, Ok)?,
-            template: Template::new(&layout, &options)?,
+            template: Template::new(control, &layout, &options)?,
             options,
             announced: Cell::new(false),
             layout: RefCell::new(layout),
@@ -59,7 +62,14 @@ impl Supervisor {
         let reply = match request {
             Request::Nodes => return Ok(json!(self.list())),
             Request::Traffic => return Ok(json!(self.wan.traffic())),
-            Request::Conditions => return Ok(json!(self.wan.conditions())),
+            Request::State => {
+                let (network, loads) = (self.wan.conditions(), self.loads.borrow_mut().running());
+                return Ok(json!({ "network": network, "loads": loads, "nodes": self.list() }));
+            }
+            Request::Load { load, on } => {
+                let dir = &self.layout.borrow().dir;
+                self.loads.borrow_mut().switch(load, on, &self.binary, dir).map(|()| Value::Null)
+            }
             Request::Announce => self.announce().map(|()| Value::Null),
             Request::Inject(fault) => self.inject(fault).await.map(|()| Value::Null),
             Request::AddNode { region } => self.add_node(region).await.map(|node| json!(node)),

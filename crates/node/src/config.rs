@@ -40,6 +40,8 @@ pub struct Config {
     pub indexes: Option<PathBuf>,
     pub advertise: Option<String>,
     pub wan_proxy: Option<SocketAddr>,
+    /// Set only by `quorate demo`: the socket that the console's buttons talk to.
+    pub demo_control: Option<PathBuf>,
     #[serde(default = "shared_memory")]
     pub counter_dir: PathBuf,
     pub tls: Option<TlsFiles>,

@@ -89,6 +89,11 @@ impl Node {
         self.clients.admit(bytes).ok_or_else(|| self.overloaded(self.id, false))
     }
 
+    /// Clients' requests that have been admitted and not answered.
+    pub fn requests_in_progress(&self) -> usize {
+        self.clients.in_progress()
+    }
+
     /// May be dropped at any time.
     pub async fn read(
         &self,

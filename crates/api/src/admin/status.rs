@@ -8,10 +8,12 @@ use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, stream};
 use quorate_node::{Node, Role};
-use quorate_protocol::{Report, Seat, Standing};
+use quorate_protocol::{HotGroup, Report, Seat, Standing};
+use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::{QUICK, Question, ask, region_of};
+use crate::metrics::{BUCKETS_MS, Calls};
 
 /// How long a node that has stale groups watches them, to tell how fast they go.
 const SAMPLE: Duration = Duration::from_millis(500);
@@ -23,6 +25,8 @@ pub struct ClusterStatus {
     pub via: String,
     pub shards: u16,
     pub regions: Vec<RegionStatus>,
+    /// The upper bounds of the buckets in each node's `calls`.
+    pub buckets_ms: Vec<f64>,
 }
 
 /// Sums over the nodes that answered.
@@ -60,6 +64,20 @@ pub struct NodeStatus {
     pub disk_bytes: u64,
     /// The indexes that it goes by, and from 0 to 1 how far it has built each.
     pub indexes: BTreeMap<String, f64>,
+    pub calls: Calls,
+    /// Of the groups that it leads.
+    pub hot: Vec<Hot>,
+}
+
+/// A group that takes more than about 20 transactions a second.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hot {
+    pub group: String,
+    /// Its root key, if that could be read without waiting for the disk.
+    pub root: Option<String>,
+    /// Transactions that wait for a slot.
+    pub waiting: usize,
+    pub readers: Vec<String>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -106,7 +124,12 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
         }
     });
     let config = node.config();
-    Json(ClusterStatus { via: config.name.clone(), shards: config.cluster.shards, regions: regions.into() })
+    Json(ClusterStatus {
+        via: config.name.clone(),
+        shards: config.cluster.shards,
+        regions: regions.into(),
+        buckets_ms: BUCKETS_MS.into(),
+    })
 }
 
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
@@ -139,6 +162,18 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         links: node.id().seat.others().map(|seat| link(node, &report, seat)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
         indexes,
+        calls: Calls::so_far(),
+        hot: report.hot.iter().filter(|it| it.leader == node.id().seat).map(|it| hot(node, it)).collect(),
+    }
+}
+
+fn hot(node: &Node, hot: &HotGroup) -> Hot {
+    let root = node.store().view(hot.group, Reach::Memory).and_then(|view| quorate_entity::root_of(&view));
+    Hot {
+        group: hot.group.to_string(),
+        root: root.ok().flatten().as_ref().map(quorate_entity::describe),
+        waiting: hot.waiting,
+        readers: hot.readers.iter().map(|seat| region_of(node, seat)).collect(),
     }
 }
 

@@ -17,6 +17,7 @@ use quorate_entity::{Scope, pb};
 use quorate_node::Node;
 use tonic::Status;
 
+use crate::metrics::Stopwatch;
 use crate::port::Message;
 use crate::transaction::{Handle, Table};
 pub use errors::invalid;
@@ -54,6 +55,11 @@ impl Datastore {
     }
 
     pub async fn call(&self, method: Method, bytes: Bytes, deadline: Instant) -> Result<Message, Status> {
+        let watch = Stopwatch::start(method);
+        watch.stop(self.admit(method, bytes, deadline).await)
+    }
+
+    async fn admit(&self, method: Method, bytes: Bytes, deadline: Instant) -> Result<Message, Status> {
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
         let database = [project.as_str(), database.as_str()];

@@ -32,10 +32,14 @@ impl Driver {
 
     /// Group commit: whatever arrives during one sync goes into the next.
     fn write(&self, counter: &Counter) {
+        let (name, help) = ("quorate_disk_sync_seconds", "Time to write and sync one batch of votes.");
+        let buckets = vec![0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5];
+        let syncs = prometheus::register_histogram!(name, help, buckets).expect("a process has one writer");
         loop {
             let batch = self.next_batch();
             let stamp = batch.stamp;
-            match self.store.write(&[batch]).and_then(|()| Ok(counter.raise(stamp)?)) {
+            let written = syncs.observe_closure_duration(|| self.store.write(&[batch]));
+            match written.and_then(|()| Ok(counter.raise(stamp)?)) {
                 Ok(()) => self.act(|host, now| host.synced(now, stamp.seq)),
                 Err(error) => self.halt(error),
             }

@@ -1,0 +1,103 @@
+//! How long clients' calls take, and how they fail. This is the only measuring on a request's path:
+//! two readings of the clock and a few atomic additions.
+
+use std::sync::LazyLock;
+use std::time::Instant;
+
+use prometheus::core::Metric;
+use prometheus::{Histogram, IntCounterVec, register_histogram_vec, register_int_counter_vec};
+use serde::{Deserialize, Serialize};
+use tonic::{Code, Status};
+
+use crate::datastore::Method;
+
+/// Fine where round trips between regions lie, so that a commit can be compared with its floor.
+pub const BUCKETS_MS: [f64; 36] = [
+    0.25, 0.5, 1., 2., 4., 8., 16., 25., 30., 35., 40., 45., 50., 55., 60., 65., 70., 75., 80., 85., 90.,
+    95., 100., 110., 125., 140., 160., 180., 200., 250., 300., 400., 600., 1000., 2000., 5000.,
+];
+
+/// The failures that are ours, as opposed to a client's mistake or a conflict.
+const OUR_FAULT: [Code; 4] = [Code::Unavailable, Code::DeadlineExceeded, Code::Internal, Code::Cancelled];
+
+struct Meters {
+    reads: Histogram,
+    commits: Histogram,
+    failures: IntCounterVec,
+}
+
+static METERS: LazyLock<Meters> = LazyLock::new(|| {
+    let buckets = BUCKETS_MS.map(|ms| ms / 1e3).to_vec();
+    let help = "Time to answer a lookup or a query (read), or a commit, whatever the outcome.";
+    let seconds = register_histogram_vec!("quorate_call_seconds", help, &["call"], buckets).expect("once");
+    let help = "Calls that ended with an error, by gRPC code. Cancelled: the client gave up.";
+    let failures = register_int_counter_vec!("quorate_call_failures_total", help, &["code"]).expect("once");
+    // A series that first appears with its first failure has no rate, and would raise no alert.
+    for code in OUR_FAULT.into_iter().chain([Code::Aborted]) {
+        failures.with_label_values(&[format!("{code:?}")]);
+    }
+    let [reads, commits] = ["read", "commit"].map(|call| seconds.with_label_values(&[call]));
+    Meters { reads, commits, failures }
+});
+
+/// Records one call when it is dropped, so also one whose client has hung up.
+pub struct Stopwatch {
+    method: Method,
+    began: Instant,
+    code: Code,
+}
+
+impl Stopwatch {
+    pub fn start(method: Method) -> Stopwatch {
+        Stopwatch { method, began: Instant::now(), code: Code::Cancelled }
+    }
+
+    pub fn stop<T>(mut self, result: Result<T, Status>) -> Result<T, Status> {
+        self.code = result.as_ref().map_or_else(Status::code, |_| Code::Ok);
+        result
+    }
+}
+
+impl Drop for Stopwatch {
+    fn drop(&mut self) {
+        let seconds = self.began.elapsed().as_secs_f64();
+        match self.method {
+            Method::Lookup | Method::RunQuery | Method::RunAggregationQuery => METERS.reads.observe(seconds),
+            Method::Commit => METERS.commits.observe(seconds),
+            _ => {}
+        }
+        if self.code != Code::Ok {
+            METERS.failures.with_label_values(&[format!("{:?}", self.code)]).inc();
+        }
+    }
+}
+
+/// Counts since the process started. The console turns their changes into rates and percentiles.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Calls {
+    /// How many took at most each of the buckets' bounds, and last how many there were in all.
+    pub reads: Vec<u64>,
+    pub commits: Vec<u64>,
+    /// Those that failed through no fault of the client's.
+    pub failed: u64,
+}
+
+impl Calls {
+    pub fn so_far() -> Calls {
+        let counts = |histogram: &Histogram| {
+            let metric = histogram.metric();
+            let buckets = metric.get_histogram().get_bucket().iter().map(|bucket| bucket.cumulative_count());
+            buckets.chain([metric.get_histogram().get_sample_count()]).collect()
+        };
+        let failed = |code| METERS.failures.with_label_values(&[format!("{code:?}")]).get();
+        Calls {
+            reads: counts(&METERS.reads),
+            commits: counts(&METERS.commits),
+            failed: OUR_FAULT.map(failed).iter().sum(),
+        }
+    }
+}
+
+pub fn register() {
+    LazyLock::force(&METERS);
+}

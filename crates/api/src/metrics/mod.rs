@@ -1,0 +1,120 @@
+//! Prometheus' `/metrics`. No label names a group, a shard or a node, so the number of series is
+//! the same in any cluster. `deploy/alerts.yaml` has rules over them.
+//!
+//! Histograms live in the process's registry. All else is read off the node when it is scraped.
+
+mod calls;
+
+use std::fmt::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+pub use calls::{BUCKETS_MS, Calls, Stopwatch};
+use http::header::CONTENT_TYPE;
+use quorate_node::Node;
+use quorate_protocol::{LinkReport, MAJORITY, Report, Seat, SeatReport, Standing};
+
+pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
+    calls::register();
+    let mut page = Page(String::new());
+    let report = node.report();
+    page.node(&node);
+    page.seats(&report);
+    page.work(&report);
+    page.links(&node, &report);
+    let _ = prometheus::TextEncoder::new().encode_utf8(&prometheus::gather(), &mut page.0);
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page.0)
+}
+
+struct Page(String);
+
+impl Page {
+    fn node(&mut self, node: &Node) {
+        let version = [(env!("CARGO_PKG_VERSION"), 1)];
+        self.by("info", "Always 1.", "version", version);
+        self.one("ready", "1 if /readyz succeeds.", u8::from(node.readiness().is_ok()));
+        self.one("requests_in_progress", "Admitted and not yet answered.", node.requests_in_progress());
+        let sizes = node.store().sizes();
+        self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
+        self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
+        self.one("pending_compaction_bytes", "What compaction has yet to rewrite.", sizes.pending_compaction);
+        let memory = [("cache", sizes.cache), ("write_buffers", sizes.write_buffers)];
+        self.by("store_memory_bytes", "The store's memory.", "part", memory);
+    }
+
+    fn seats(&mut self, report: &Report) {
+        let count = |is: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| is(seat)).count();
+        let standings = [
+            ("good", count(|seat| seat.standing == Standing::Good)),
+            ("recovering", count(|seat| matches!(seat.standing, Standing::Recovering { .. }))),
+            ("superseded", count(|seat| seat.standing == Standing::Superseded)),
+        ];
+        self.by("seats", "This node's seats, one for each of its shards.", "standing", standings);
+        self.one("leased_seats", "Seats that may answer current reads locally.", count(|seat| seat.leased));
+        let stale: usize = report.seats.iter().map(|seat| seat.stale_groups).sum();
+        self.one("stale_groups", "Groups that this node knows itself to be behind on.", stale);
+        self.one("catch_up_bytes_total", "Fetched from other regions to catch up.", report.fetched_bytes);
+    }
+
+    fn work(&mut self, report: &Report) {
+        self.one("groups_in_memory", "Groups whose protocol state is cached.", report.groups_in_memory);
+        self.one("busy_groups", "Groups with a read, a write or a catch-up under way.", report.busy_groups);
+        self.one("hot_groups", "Groups with over 20 transactions a second, up to ten.", report.hot.len());
+        let queue = report.hot.iter().map(|group| group.waiting).max().unwrap_or(0);
+        self.one("hot_group_queue", "The most transactions that wait for a slot in one hot group.", queue);
+        self.by("events_total", "How often the protocol has taken each path.", "event", &report.events);
+    }
+
+    fn links(&mut self, node: &Node, report: &Report) {
+        let name = |seat: Seat| &node.config().cluster.regions[seat.index()];
+        let links = |seat| report.links.iter().filter(move |link| link.peer.seat == seat);
+        let count = |is: fn(&LinkReport) -> bool| {
+            node.id().seat.others().map(move |seat| (name(seat), links(seat).filter(|link| is(link)).count()))
+        };
+        let by = "peer_region";
+        self.by("peers", "Nodes that this one shares shards with.", by, count(|_| true));
+        self.by("healthy_peers", "Those that answer in time.", by, count(|link| link.up && link.healthy));
+        self.by(
+            "shunned_peers",
+            "Those denied a lease for holding up a write.",
+            by,
+            count(|link| link.shunned),
+        );
+
+        let round_trip = |seat| links(seat).filter(|link| link.up).filter_map(|link| link.round_trip).min();
+        let mut trips: Vec<(Duration, Seat)> =
+            node.id().seat.others().filter_map(|seat| Some((round_trip(seat)?, seat))).collect();
+        trips.sort();
+        let seconds = trips.iter().map(|&(trip, seat)| (name(seat), trip.as_secs_f64()));
+        self.by("round_trip_seconds", "Absent while the region is out of reach.", by, seconds);
+        let floor = trips.get(MAJORITY - 2).map_or(f64::NAN, |(trip, _)| trip.as_secs_f64());
+        self.one("floor_seconds", "The round trip to the nearest majority: no write can beat it.", floor);
+    }
+
+    fn one(&mut self, name: &str, help: &str, value: impl ToString) {
+        self.heading(name, help);
+        let _ = writeln!(self.0, "quorate_{name} {}", value.to_string());
+    }
+
+    /// Labels are our own words and regions' names, which need no escaping.
+    fn by<L: AsRef<str>, V: ToString>(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        values: impl IntoIterator<Item = (L, V)>,
+    ) {
+        self.heading(name, help);
+        for (which, value) in values {
+            let _ =
+                writeln!(self.0, "quorate_{name}{{{label}=\"{}\"}} {}", which.as_ref(), value.to_string());
+        }
+    }
+
+    fn heading(&mut self, name: &str, help: &str) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP quorate_{name} {help}\n# TYPE quorate_{name} {kind}");
+    }
+}

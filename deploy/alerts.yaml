@@ -1,0 +1,99 @@
+# Prometheus alert rules. docs/operations.md says what to do about each.
+#
+# They suppose a job named "quorate" that scrapes every node each 15 s or sooner, and gives each
+# target a `region` label.
+groups:
+  - name: A hot group
+    rules:
+      - alert: QuorateHotGroupQueues
+        expr: min_over_time(quorate_hot_group_queue[1m]) > 100
+        labels: { severity: warning }
+        annotations:
+          summary: "Transactions queue for one group's log at {{ $labels.instance }}. The console names the group."
+      - alert: QuorateProposersCollide
+        expr: >
+          sum(rate(quorate_events_total{event="outbid"}[1m])) > 1 and
+          sum(rate(quorate_events_total{event="outbid"}[1m]))
+            > 0.05 * sum(rate(quorate_events_total{event="slot_proposed"}[1m]))
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "Regions keep taking groups from each other. Look for a flapping link."
+      - alert: QuorateManyConflicts
+        expr: >
+          sum(rate(quorate_call_failures_total{code="Aborted"}[5m]))
+            > 0.2 * sum(rate(quorate_call_seconds_count{call="commit"}[5m]))
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over a fifth of commits abort: clients read and write the same entities at once."
+
+  - name: A region comes back
+    rules:
+      - alert: QuorateCatchUpIsStuck
+        expr: quorate_stale_groups > 1000 and deriv(quorate_stale_groups[3m]) >= 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} stale groups, and is not gaining. Is catch_up_mbit below the write rate?"
+      - alert: QuorateReadsStall
+        expr: >
+          histogram_quantile(0.99, sum by (region, le) (rate(quorate_call_seconds_bucket{call="read"}[1m]))) > 0.4
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Reads in {{ $labels.region }} take {{ $value | humanizeDuration }} at p99."
+      - alert: QuorateRecoveryIsLong
+        expr: quorate_seats{standing="recovering"} > 0 and rate(quorate_catch_up_bytes_total[2m]) == 0
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is recovering and fetches nothing. `quorate status` says what it waits for."
+
+  - name: A region is slow or cut off
+    rules:
+      - alert: QuorateRegionIsOutOfReach
+        expr: >
+          sum by (peer_region) (quorate_healthy_peers) < 0.5 * sum by (peer_region) (quorate_peers)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.peer_region }} is dark or slow. The others carry on, and can lose one more."
+      - alert: QuorateRegionHasNoLease
+        expr: >
+          sum by (region) (quorate_leased_seats) < 0.5 * sum by (region) (quorate_seats{standing="good"})
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.region }} has stopped serving current reads locally. Each costs a round trip."
+      - alert: QuorateWritesAreSlow
+        expr: >
+          histogram_quantile(0.5, sum by (region, le) (rate(quorate_call_seconds_bucket{call="commit"}[1m])))
+            > on (region) 2 * min by (region) (quorate_floor_seconds)
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The median commit in {{ $labels.region }} takes over twice the floor: it waits for something."
+
+  - name: Nodes
+    rules:
+      - alert: QuorateCallsFail
+        expr: >
+          sum by (region) (rate(quorate_call_failures_total{code=~"Unavailable|DeadlineExceeded|Internal"}[1m]))
+            > 0.01 * sum by (region) (rate(quorate_call_seconds_count[1m]))
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of calls in {{ $labels.region }} fail: no majority, or overload."
+      - alert: QuorateNodeIsDown
+        expr: up{job="quorate"} == 0 or quorate_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+      - alert: QuorateDiskIsSlow
+        expr: histogram_quantile(0.99, rate(quorate_disk_sync_seconds_bucket[5m])) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Syncs at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99."

@@ -1,0 +1,137 @@
+// The console in headless Chromium, against a demo, worked only through its own buttons.
+//
+// SCREENSHOTS=DIR also saves a picture of each step; docs/console.png is one of them.
+
+import assert from "node:assert/strict";
+import { execSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const binary = fileURLToPath(new URL("../../target/release/quorate", import.meta.url));
+const dir = mkdtempSync(join(tmpdir(), "quorate-console-"));
+const surprises = [];
+let demo, browser, page, nodes;
+
+before(async () => {
+  // The small budget makes a catch-up long enough to be seen.
+  demo = spawn(binary, ["demo", "--dir", dir, "--port", "0", "--catch-up-budget", "2"], { stdio: ["ignore", "pipe", "inherit"] });
+  await once(demo.stdout, "readable");
+  nodes = JSON.parse(readFileSync(join(dir, "cluster.json"))).nodes;
+  browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
+  page = await open(0);
+});
+
+after(async () => {
+  await browser?.close();
+  if (demo.kill()) await once(demo, "exit");
+  rmSync(dir, { recursive: true });
+});
+
+async function open(node) {
+  const origin = `http://${nodes[node].endpoint}`;
+  const page = await browser.newPage({ viewport: { width: 1440, height: 860 }, colorScheme: "dark" });
+  page.setDefaultTimeout(90_000);
+  page.on("pageerror", (error) => surprises.push(error));
+  page.on("request", (request) => request.url().startsWith(origin) || surprises.push(request.url()));
+  await page.goto(origin);
+  return page;
+}
+
+const press = (group, name) => page.locator(`fieldset[name="${group}"]`).getByRole("button", { name }).click();
+const see = (selector, hasText, on = page) => on.locator(selector, { hasText }).first().waitFor({ state: "attached" });
+const region = (name) => `[data-region="${name}"]`;
+
+async function screenshot(name) {
+  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+}
+
+test("five regions, their leases and their round trips", async () => {
+  await see("#verdict", "All five regions are serving");
+  await see(region("eu-east"), "held");
+  await page.locator(".trip.up").nth(9).waitFor();
+  const measured = parseInt(await page.locator('[data-link="us-west eu-east"]').textContent());
+  assert.ok(!(measured < 150), `a round trip of 150 ms is shown as ${measured}`);
+});
+
+test("load shows as latency against the floor, a hot group and its log", async () => {
+  await press("Load", "Mail");
+  await press("Load", "Shared calendar");
+  await see(region("us-west"), /\d+ \/ [\d,]+ floor \d+/);
+  await see("#hot a", "Calendar/");
+  for (const { region } of nodes) await see(`[data-replica="${region}"] .slot.applied`);
+  await see("[data-replica]", "leader");
+  await see(region("eu-west"), /\d{3}(up to date|[\d.]+ failing)/);
+  await screenshot("load");
+});
+
+test("a region goes dark, and its own console works without a majority", async () => {
+  await press("eu-west", "Dark");
+  await see("#verdict", "Serving with 4 of 5 regions");
+  await see(region("eu-west"), "not answering");
+  await see('[data-link="us-east eu-west"]', "×");
+  await see('[data-replica="eu-west"]', "does not answer");
+  const inside = await open(3);
+  await see("#verdict", "No majority from here: 1 of 5", inside);
+  await see(region("eu-west"), "none", inside);
+  await see(region("eu-west"), "failing", inside);
+  await inside.close();
+  await screenshot("dark");
+});
+
+test("it comes back, and catches up", async () => {
+  await press("Network", "Heal");
+  await see(region("eu-west"), /[\d,]+ stale/);
+  await screenshot("catching-up");
+  await press("Load", "Mail");
+  await press("Load", "Shared calendar");
+  await see(region("eu-west"), /up to date[\d.]+ MB fetched/);
+  await see(region("eu-west"), "held");
+  await see("#verdict", "All five regions are serving");
+  await page.waitForFunction(() => document.querySelectorAll("[data-replica] .slot.applied").length === 5 * 18);
+});
+
+test("a group is found by its key, which is never taken for markup", async () => {
+  execSync(`"${binary}" put --dir "${dir}" 'User/<i>ada' unread=1`);
+  await page.getByLabel("Root key").fill("User/<i>ada");
+  await page.getByRole("button", { name: "Show log" }).click();
+  await see("#log b", "User/<i>ada");
+  await see('[data-replica="eu-east"] .applied-to', /^1$/);
+});
+
+test("a node is killed and started", async () => {
+  await press("us-west", "Kill");
+  await see(region("us-west"), "not answering");
+  await press("us-west", "Start");
+  await see(region("us-west"), "serving");
+});
+
+test("another site can neither press the buttons nor frame them", async () => {
+  const target = `http://${nodes[0].endpoint}`;
+  const site = createServer((_, response) => response.end(`<!doctype html><iframe src="${target}/"></iframe>`));
+  await once(site.listen(0, "127.0.0.1"), "listening");
+  const other = await browser.newPage();
+  await other.goto(`http://127.0.0.1:${site.address().port}/`);
+  await other.evaluate(async (url) => {
+    const post = { method: "POST", body: JSON.stringify({ request: "inject", fault: "kill", node: "eu-east-1" }) };
+    await fetch(url, { ...post, mode: "no-cors" });
+    await fetch(url, { ...post, headers: { "content-type": "application/json" } }).catch(() => {});
+  }, `${target}/console/demo`);
+  assert.notEqual(other.frames()[1].url(), `${target}/`);
+  assert.equal(JSON.parse(readFileSync(join(dir, "cluster.json"))).nodes[4].pid, nodes[4].pid);
+  await other.close();
+  site.close();
+});
+
+test("the alert rules name only metrics that exist", async () => {
+  const metrics = await (await fetch(`http://${nodes[0].endpoint}/metrics`)).text();
+  const rules = readFileSync(new URL("../../deploy/alerts.yaml", import.meta.url), "utf8");
+  for (const [name] of rules.matchAll(/quorate_\w+|event="\w+"/g)) assert.match(metrics, new RegExp(`\\b${name}[ {}]`));
+});
+
+test("no script failed, and nothing came from elsewhere", () => assert.deepEqual(surprises, []));
