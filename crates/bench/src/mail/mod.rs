@@ -48,8 +48,8 @@ pub struct MailOptions {
     /// Leave out the one body in a thousand that is 200 KB to 1 MB
     #[arg(long)]
     no_large_bodies: bool,
-    /// Groups that this process preloads at a time
-    #[arg(long, value_name = "N", default_value_t = 8192)]
+    /// The most groups that this process preloads at a time
+    #[arg(long, value_name = "N", default_value_t = 16_384)]
     preload_window: u32,
     /// Read back the writes of one in N users after the run
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]

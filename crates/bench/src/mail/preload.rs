@@ -1,12 +1,13 @@
 //! Creates each user from their home region, so that the group starts out led there.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
 use quorate_lab::Region;
 
@@ -18,10 +19,28 @@ use crate::load::Worker;
 
 const GROUPS_A_CALL: u32 = 64;
 const MUTATIONS_A_CALL: usize = 500;
+/// Queueing that keeps the nodes busy, but does not make them look dead to each other.
+const QUEUEING: Duration = Duration::from_millis(150);
+
+/// How many calls are in flight. It settles where half of them queue for longer than `QUEUEING`, so
+/// a cluster of any size is filled about as fast as it can take it.
+struct Window {
+    calls: f64,
+    most: f64,
+    quickest: Duration,
+}
+
+impl Window {
+    fn adapt(&mut self, took: Duration) {
+        self.quickest = self.quickest.min(took);
+        let step = if took < self.quickest + QUEUEING { 0.3 } else { -0.3 };
+        self.calls = (self.calls + step).clamp(1.0, self.most);
+    }
+}
 
 pub struct Preload {
     pub data: Arc<Data>,
-    /// Groups that this process is creating at a time.
+    /// The most groups that this process creates at a time.
     pub window: u32,
     pub bar: ProgressBar,
     pub bytes: AtomicU64,
@@ -35,20 +54,24 @@ impl Preload {
     async fn fill_region(&self, worker: &Worker, home: Region) -> Result<()> {
         let users =
             worker.share.slice().users(self.data.users.count).filter(|&user| Users::home(user) == home);
-        let mutations = RefCell::new(users.flat_map(|user| self.entities(user)).map(upsert));
-        let lane = async || {
-            loop {
-                let batch = next_batch(&mut *mutations.borrow_mut());
-                if batch.is_empty() {
-                    return Ok(());
-                }
-                let mut session = worker.patient_session(home);
-                session.put(batch).await.with_context(|| format!("cannot preload in {home}"))?;
-                self.bytes.fetch_add(session.commit_bytes, Ordering::Relaxed);
+        let mut mutations = users.flat_map(|user| self.entities(user)).map(upsert).peekable();
+        let most = self.window / GROUPS_A_CALL / worker.share.thread.count / worker.origins.len() as u32;
+        let mut window = Window { calls: 1.0, most: most.max(1).into(), quickest: Duration::MAX };
+        let mut calls = FuturesUnordered::new();
+        loop {
+            while calls.len() < window.calls as usize && mutations.peek().is_some() {
+                calls.push(self.put(worker, home, next_batch(&mut mutations)));
             }
-        };
-        let lanes = self.window / GROUPS_A_CALL / worker.share.thread.count / worker.origins.len() as u32;
-        try_join_all((0..lanes.max(1)).map(|_| lane())).await.map(drop)
+            let Some(took) = calls.next().await else { return Ok(()) };
+            window.adapt(took?);
+        }
+    }
+
+    async fn put(&self, worker: &Worker, home: Region, batch: Vec<pb::Mutation>) -> Result<Duration> {
+        let mut session = worker.patient_session(home);
+        session.put(batch).await.with_context(|| format!("cannot preload in {home}"))?;
+        self.bytes.fetch_add(session.commit_bytes, Ordering::Relaxed);
+        Ok(session.commit_took)
     }
 
     /// The User comes last, and marks the group's end.
