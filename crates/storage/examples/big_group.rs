@@ -6,7 +6,7 @@
 mod build;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use build::{Op, filter, int, key, query, scope, text, upsert};
@@ -53,6 +53,11 @@ fn main() -> Result<()> {
             Group::new(&store, batch)?.book(batch)?
         );
     }
+    let took = Group::mailbox(&store, args.messages / 10)?.outgrow_scans()?;
+    println!(
+        "a busy group of {} with no index: checks are fast after {took:.1?} of wall time",
+        args.messages / 10
+    );
     drop(store);
     Ok(std::fs::remove_dir_all(&args.dir)?)
 }
@@ -146,6 +151,21 @@ impl<'a> Group<'a> {
             took += self.apply(vec![txn])?;
         }
         Ok(took / 10_000)
+    }
+
+    /// Applies, back to back, transactions whose check is a long scan, until the index that they ask
+    /// for has been built in between.
+    fn outgrow_scans(&mut self) -> Result<Duration> {
+        let empty = vec![filter("size", Op::Equal, int(0))];
+        let (_, read) = Read::query(scope(), None, query(&self.root, "Message", empty, &[]), None)?;
+        let (observed, began) = (self.read(&read.observing())?.observed, Instant::now());
+        loop {
+            let txns = (0..4).map(|_| self.txn(observed.clone(), vec![upsert(&self.root, &[])]));
+            let txns = txns.collect::<Result<_>>()?;
+            if self.apply(txns)? < Duration::from_millis(2) {
+                return Ok(began.elapsed());
+            }
+        }
     }
 
     /// Each booking reads the root and its own hour, and is applied after others that it has not seen.

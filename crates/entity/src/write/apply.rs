@@ -61,8 +61,15 @@ impl<R: Rows> Group<'_, R> {
         if let Some(outcome) = self.head.ledger.recall(&self.rows, txn.id, begun)? {
             return Ok(outcome);
         }
-        let outcome = work.map_or(Ok(Outcome::Cancelled), |work| self.decide(&work))?.encode();
-        self.head.ledger.record(&mut self.rows, txn.id, begun, outcome.clone())?;
+        let outcome = match work {
+            Some(work) => {
+                self.head.ledger.expire(&mut self.rows, work.now)?;
+                self.decide(&work)?.encode()
+            }
+            // Its stamp comes from an id that a client handed in, so it is not taken for the time.
+            None => Outcome::Cancelled.encode(),
+        };
+        self.head.ledger.record(&mut self.rows, txn.id, begun, outcome.clone());
         Ok(outcome)
     }
 

@@ -54,25 +54,16 @@ impl Ledger {
         Ok(spilled.or_else(|| (begun < self.floor).then(|| Outcome::Forgotten.encode())))
     }
 
-    pub(super) fn record<R: Rows>(
-        &mut self,
-        rows: &mut Overlay<R>,
-        id: TxnId,
-        begun: u64,
-        outcome: Bytes,
-    ) -> Result<(), R::Error> {
-        self.forget(rows, begun.saturating_sub(KEEP))?;
+    pub(super) fn record<R>(&mut self, rows: &mut Overlay<R>, id: TxnId, begun: u64, outcome: Bytes) {
         let kept = Kept { id, begun, outcome };
         if kept.outcome.len() > MOST_INLINE_BYTES {
-            self.spill(rows, kept);
-            return Ok(());
+            return self.spill(rows, kept);
         }
         if self.inline.len() >= MOST_INLINE {
             let earliest = self.inline.remove(0);
             self.spill(rows, earliest);
         }
         self.inline.push(kept);
-        Ok(())
     }
 
     fn spill<R>(&mut self, rows: &mut Overlay<R>, Kept { id, begun, outcome }: Kept) {
@@ -81,8 +72,9 @@ impl Ledger {
         rows.changes.insert(layout::outcome_row(begun, id), Some(outcome));
     }
 
-    /// Forgets some of the outcomes of transactions begun before `horizon`.
-    fn forget<R: Rows>(&mut self, rows: &mut Overlay<R>, horizon: u64) -> Result<(), R::Error> {
+    /// Forgets some of the outcomes that nobody should ask for any more by `now`.
+    pub(super) fn expire<R: Rows>(&mut self, rows: &mut Overlay<R>, now: u64) -> Result<(), R::Error> {
+        let horizon = now.saturating_sub(KEEP);
         for kept in self.inline.extract_if(.., |kept| kept.begun < horizon) {
             self.floor = self.floor.max(kept.begun + 1);
         }

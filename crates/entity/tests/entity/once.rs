@@ -68,6 +68,13 @@ fn a_clock_that_is_a_year_fast_does_not_shut_the_others_out() {
 }
 
 #[test]
+fn cancelling_made_up_ids_from_the_future_does_not_shut_the_present_out() {
+    let cancel = |year: u64| Commit::cancel(id(year), START + year * 365 * 86_400 * SECOND).into_txn();
+    let outcomes = Replica::default().apply(&[cancel(1), cancel(2), count(0, 0)]);
+    assert!(matches!(outcomes[2], Outcome::Committed(_)), "{outcomes:?}");
+}
+
+#[test]
 fn random_copies_and_clocks_count_once_however_entries_are_batched() {
     for seed in 0..40 {
         let mut rng = fastrand::Rng::with_seed(seed);
