@@ -32,3 +32,11 @@ test-sim:
 
 test-clients: build
 	tests/clients/run
+
+# No sanitizer: the code under test has no `unsafe`.
+FUZZ_SECONDS ?= 1200
+.PHONY: fuzz
+fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md)
+	for target in requests stored peers; do \
+		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
+	done

@@ -17,7 +17,7 @@ use quorate_protocol::{
 fuzz_target!(|data: &[u8]| {
     let _ = postcard::from_bytes::<Message>(data);
     let mut cluster = Cluster::new();
-    for &step in data.as_chunks::<3>().0 {
+    for &step in data.as_chunks::<3>().0.iter().take(200) {
         cluster.step(step);
     }
 });

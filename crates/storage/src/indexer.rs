@@ -5,6 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::Instant;
 
 use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Catalog, Index};
@@ -127,15 +128,26 @@ fn sweep_from(engine: &Engine, catalog: &Catalog, first: GroupId) -> Result<Opti
     Ok(found.get(GROUPS_PER_STEP).copied())
 }
 
-/// One step in one group. Returns whether it changed anything.
+/// One turn in one group. Returns whether it changed anything.
+///
+/// A turn is one step, or as long as the wait for it. Writes that hold the lock for long are mostly
+/// scanning for want of this very index, and one step between each two of them would take hours.
 fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
+    let asked = Instant::now();
     let _exclusive = engine.lock(group);
+    let until = Instant::now() + asked.elapsed();
     let reader = engine.latest(Reach::Sweep);
     let Some(state) = reader.state(group)? else { return Ok(false) };
     let rows = GroupRows { reader, group, generation: state.generation };
-    let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { return Ok(false) };
-    let mut batch = WriteBatch::default();
-    rows.add_changes(&mut batch, &changes);
-    engine.commit(batch)?;
-    Ok(true)
+    let mut changed = false;
+    while let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? {
+        let mut batch = WriteBatch::default();
+        rows.add_changes(&mut batch, &changes);
+        engine.commit(batch)?;
+        changed = true;
+        if Instant::now() >= until {
+            break;
+        }
+    }
+    Ok(changed)
 }

@@ -76,7 +76,11 @@ impl<'a, R: Rows> Searcher<'a, R> {
         self.examined = 0;
         let sources = query.plan(self.rows, self.indexes)?;
         match &sources[..] {
-            [one] if !query.is_spread() && (one.ordered || (order == Order::Any && query.distinct == 0)) => {
+            // One result to a round makes the scan hop over all that are not distinct.
+            _ if query.distinct > 0 && sources.iter().all(|source| source.ordered) => {
+                self.select(query, sources, 1, take)?
+            }
+            [one] if query.distinct == 0 && !query.is_spread() && (one.ordered || order == Order::Any) => {
                 self.stream(query, one, take)?;
             }
             _ => self.select(query, sources, needs, take)?,
@@ -87,21 +91,20 @@ impl<'a, R: Rows> Searcher<'a, R> {
         Ok(())
     }
 
+    /// For a query in which each entity has one position at most.
     fn stream(&mut self, query: &Query, source: &Source, take: &mut Take) -> Result<(), R::Error> {
         let mut matcher = None;
-        let mut last = Vec::new();
         self.scan(source, |met| {
-            if let Some(position) = met.at.filter(|_| met.certain && query.distinct == 0) {
-                return take(Hit { position, identity: position, row: met.row });
+            let mut found = |position: &[u8]| take(Hit { position, identity: position, row: met.row });
+            if let Some(position) = met.at.filter(|_| met.certain) {
+                return found(position);
             }
             let mut flow = Ok(ControlFlow::Continue(()));
             let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
             matcher.positions(met.path, Stored::parse(met.row)?, &mut |position| {
-                let identity = &position.bytes[..position.identity];
                 // An entity with an array is met several times, and counts at its own position only.
-                if met.at.is_none_or(|at| at == position.bytes) && identity != last {
-                    identity.clone_into(&mut last);
-                    flow = take(Hit { position: &position.bytes, identity, row: met.row });
+                if met.at.is_none_or(|at| at == position.bytes) {
+                    flow = found(&position.bytes);
                 }
                 ControlFlow::Break(())
             })?;

@@ -46,6 +46,18 @@ fn listing_a_folder_is_one_scan_of_twenty_rows_in_a_mailbox_of_any_size() {
 }
 
 #[test]
+fn distinct_values_are_found_by_hopping() {
+    let replica = mailbox(BY_FOLDER, 3000);
+    let folders = pb::Query {
+        distinct_on: vec![property("folder")],
+        ..query("User/ada", "Message", vec![], &["folder", "-time"])
+    };
+    replica.cost.take();
+    assert_eq!(replica.keys(&folders), ["User/ada/Message/2999", "User/ada/Message/3000"]);
+    assert_eq!(replica.cost.take().scanned, 4);
+}
+
+#[test]
 fn a_lookup_is_one_get() {
     let replica = mailbox(BY_FOLDER, 5);
     replica.cost.take();
