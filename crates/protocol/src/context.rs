@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::backlog::Backlog;
 use crate::job::Jobs;
-use crate::link::Links;
+use crate::link::{Link, Links};
 use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::writer::Writer;
@@ -105,6 +105,18 @@ impl Cx<'_> {
 
     pub fn has_majority(&self) -> bool {
         self.reachable().count() >= MAJORITY
+    }
+
+    /// How long after `then` the peer has still been heard. Time-outs run on this and not on the clock:
+    /// while a link merely lags, the answer may be in its queue, and asking again would add to that queue.
+    pub fn heard_since(&self, peer: NodeId, then: Instant) -> Duration {
+        self.env.links.get(peer).and_then(Link::heard_until).map_or(Duration::ZERO, |heard| heard.since(then))
+    }
+
+    /// Whether a majority has been heard for longer than `span` after `then`.
+    pub fn has_waited(&self, then: Instant, span: Duration) -> bool {
+        let heard = self.replica.peers().filter(|&peer| self.heard_since(peer, then) > span);
+        self.now().since(then) > span && heard.count() + 1 >= MAJORITY
     }
 
     pub fn unavailable(&self) -> Answer {

@@ -32,6 +32,11 @@ impl Link {
         self.pong.as_ref().is_some_and(|(pong, _)| pong.ping.round >= round || Rule::FreshPing.is_off())
     }
 
+    /// All that the peer had to say by this time has arrived.
+    pub fn heard_until(&self) -> Option<Instant> {
+        self.pong.as_ref().map(|(pong, _)| pong.ping.sent)
+    }
+
     pub fn position(&self) -> Option<Seq> {
         self.pong.as_ref().map(|(pong, _)| pong.position)
     }
@@ -49,7 +54,7 @@ impl Link {
     }
 
     fn is_prompt(&self, now: Instant, within: Duration) -> bool {
-        self.pong.as_ref().is_some_and(|(pong, _)| now.since(pong.ping.sent) < within)
+        self.heard_until().is_some_and(|heard| now.since(heard) < within)
     }
 
     fn is_healthy(&self, now: Instant, within: Duration) -> bool {

@@ -10,7 +10,7 @@ use crate::report::Event;
 use crate::{Goods, Instant, Message, NodeId, Page, Slot, Want};
 
 /// Votes should have released a slot well within this.
-const STUCK_AFTER: Duration = Duration::from_millis(300);
+const STUCK_AFTER: Duration = Duration::from_millis(200);
 /// A client's fetch goes to another peer after this long.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing, they are asked no more often than this.
@@ -78,7 +78,7 @@ impl Group {
             self.catch_up.asked = None;
             return;
         }
-        let is_stuck = cx.now().since(self.progressed) > STUCK_AFTER;
+        let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
         if !is_stuck && !self.learner.has_missed_next() {
             return;
         }

@@ -29,8 +29,8 @@ pub(super) struct Proposer {
     /// The last slot that changed them.
     pub readers_changed: Slot,
     last_proposal: Instant,
-    /// When all that is in flight was last sent, and the peers' epoch then.
-    sent: Option<(Instant, u64)>,
+    /// When all that is in flight was last sent.
+    sent: Option<Sent>,
 }
 
 #[derive(Clone, Debug)]
@@ -38,7 +38,7 @@ struct Campaign {
     ballot: Ballot,
     promises: [Option<Promised>; SEATS],
     began: Instant,
-    sent: Option<(Instant, u64)>,
+    sent: Option<Sent>,
 }
 
 #[derive(Clone, Debug)]
@@ -48,11 +48,26 @@ struct Promised {
     votes: Vec<Vote>,
 }
 
-/// Whether a request must be sent again: a peer has come or gone, or it has been long.
-fn is_due(sent: Option<(Instant, u64)>, cx: &Cx) -> bool {
-    sent.is_none_or(|(at, epoch)| {
-        epoch != cx.replica.epoch || (cx.now().since(at) > SEND_AGAIN_AFTER && cx.has_majority())
-    })
+/// When a request went out, and the shard's epoch then.
+#[derive(Clone, Copy, Debug)]
+struct Sent {
+    at: Instant,
+    epoch: u64,
+}
+
+impl Sent {
+    fn now(cx: &Cx) -> Option<Sent> {
+        Some(Sent { at: cx.now(), epoch: cx.replica.epoch })
+    }
+}
+
+/// The seats that may lack a request: they have come since it was sent, or have long had time to answer.
+fn due(sent: Option<Sent>, cx: &Cx) -> Seats {
+    let Some(Sent { at, epoch }) = sent else { return Seats::ALL };
+    let is_due = |&peer: &NodeId| {
+        cx.replica.has_come_since(peer.seat, epoch) || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
+    };
+    cx.replica.peers().filter(is_due).map(|peer| peer.seat).collect()
 }
 
 impl Proposer {
@@ -81,7 +96,7 @@ impl Proposer {
 
     pub fn note_progress(&mut self, now: Instant) {
         self.attempts = 0;
-        self.sent = self.sent.map(|(_, epoch)| (now, epoch));
+        self.sent = self.sent.map(|sent| Sent { at: now, ..sent });
     }
 }
 
@@ -116,9 +131,10 @@ impl Group {
         if campaign.promises.iter().flatten().count() + 1 >= MAJORITY {
             return self.take_office(cx, *campaign);
         }
-        if is_due(campaign.sent, cx) {
-            campaign.sent = Some((cx.now(), cx.replica.epoch));
-            for seat in cx.seat().others().filter(|seat| campaign.promises[seat.index()].is_none()) {
+        let due = due(campaign.sent, cx);
+        if due != Seats::NONE {
+            campaign.sent = Sent::now(cx);
+            for seat in due.iter().filter(|seat| campaign.promises[seat.index()].is_none()) {
                 if let Some(peer) = cx.replica.peer(seat) {
                     cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot });
                 }
@@ -147,7 +163,7 @@ impl Group {
         pledge.highest = last;
         self.save_pledge(cx);
         self.progressed = cx.now();
-        self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+        self.proposer.sent = Sent::now(cx);
         self.state.usage.take_office();
         for slot in (decided.0 + 1..=last.0).map(Slot) {
             let entry = likeliest.remove(&slot);
@@ -177,7 +193,7 @@ impl Group {
             }
             cx.env.count(if txns.is_empty() && readers.is_none() { Event::NoOp } else { Event::Proposed });
             if last <= self.learner.released.applied {
-                self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+                self.proposer.sent = Sent::now(cx);
             }
             self.proposer.last_proposal = cx.now();
             self.put(cx, last.next(), Entry { txns: txns.into(), readers });
@@ -195,15 +211,16 @@ impl Group {
 
     /// Asks again for the votes that unreleased slots lack.
     pub(super) fn resend(&mut self, cx: &mut Cx) {
-        if !is_due(self.proposer.sent, cx) {
+        let due = due(self.proposer.sent, cx);
+        if due == Seats::NONE {
             return;
         }
-        self.proposer.sent = Some((cx.now(), cx.replica.epoch));
+        self.proposer.sent = Sent::now(cx);
         for vote in self.learner.own_votes() {
             if vote.ballot == self.state.leader && vote.slot > self.learner.released.applied {
                 cx.env.count(Event::Reproposed);
                 let voters = self.learner.voters(vote.slot, vote.ballot);
-                self.vote(cx, vote, Some(Seats::ALL.iter().filter(|&seat| !voters.contains(seat)).collect()));
+                self.vote(cx, vote, Some(due.iter().filter(|&seat| !voters.contains(seat)).collect()));
             }
         }
     }

@@ -185,7 +185,7 @@ impl Group {
                 Place::Peer(peer, at) => {
                     route != Route::Via(peer)
                         || !cx.env.links.is_up_since(peer, at)
-                        || cx.now().since(at) > SEND_AGAIN_AFTER
+                        || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
                 }
             };
             if pending.sent.take_if(is_lost).is_some() {

@@ -84,7 +84,7 @@ impl Group {
 
     fn is_stalled(&self, cx: &Cx) -> bool {
         let patience = STALLED * (1 << self.proposer.attempts.min(4)) + STAGGER * cx.seat().index() as u32;
-        cx.now().since(self.progressed) > patience
+        cx.has_waited(self.progressed, patience)
     }
 }
 

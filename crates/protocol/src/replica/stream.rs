@@ -6,7 +6,7 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, SEATS, Scope, Slot};
+use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, SEATS, Scope, Seat, Slot};
 
 /// What this seat has heard from one other.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +14,8 @@ pub(super) struct Stream {
     source: Option<Source>,
     /// Every vote up to here is applied, marked, or known to a group in memory.
     cursor: Option<Cursor>,
+    /// The shard's epoch in which the source came.
+    epoch: u64,
     /// The summary of what was missed, until all of it is here.
     pub gap: Option<Pull>,
 }
@@ -78,8 +80,13 @@ impl Replica {
             if self.streams[seat.index()].source != source {
                 self.streams[seat.index()].switch(env, source);
                 self.epoch += 1;
+                self.streams[seat.index()].epoch = self.epoch;
             }
         }
+    }
+
+    pub fn has_come_since(&self, seat: Seat, epoch: u64) -> bool {
+        self.streams[seat.index()].epoch > epoch
     }
 
     /// The peers of whom this seat knows every vote, up to their newest message.
