@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use crate::rules::Rule;
 use crate::{
-    Ballot, Batch, Entry, GroupId, Instant, Message, NodeId, Record, Seats, Seq, Shard, Slot, Stamp,
+    Ballot, Batch, Entry, GroupId, Instant, Lane, Message, NodeId, Record, Seats, Seq, Shard, Slot, Stamp,
 };
 
 /// Something that may happen only once all earlier writes are durable.
 #[derive(Clone, Debug)]
 pub(crate) enum AfterSync {
     Vote(OwnVote),
-    Send(NodeId, Message),
+    Send(Lane, NodeId, Message),
     /// The recovery attempt with this token has ended.
     Reinstate(Shard, u64),
 }

@@ -7,7 +7,7 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote};
-use crate::{Ballot, Entry, GroupMessage, Message, NodeId, Record, Seats, Slot, Stored, Vote};
+use crate::{Ballot, Entry, GroupMessage, Lane, Message, NodeId, Record, Seats, Slot, Stored, Vote};
 
 /// A disk this far behind is given no more votes, which would only pile up in memory.
 const STALLED_DISK: Duration = Duration::from_secs(2);
@@ -23,7 +23,7 @@ impl Group {
         self.save_pledge(cx);
         let reply =
             GroupMessage::Promise { ballot, applied: self.applied(), votes: self.learner.own_votes() };
-        cx.env.writer.after_sync(AfterSync::Send(peer, Message::Group(self.id, reply)));
+        cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
     }
 
     pub(super) fn on_accept(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot, ballot: Ballot, entry: Entry) {

@@ -296,7 +296,7 @@ impl Host {
         while let Some(action) = self.env.writer.next_due() {
             match action {
                 AfterSync::Vote(vote) => self.send_vote(vote),
-                AfterSync::Send(peer, message) => self.env.send(peer, message),
+                AfterSync::Send(lane, peer, message) => self.env.send_on(lane, peer, message),
                 AfterSync::Reinstate(shard, token) => {
                     self.with_replica(shard, |replica, env| replica.reinstate(env, token))
                 }

@@ -157,7 +157,7 @@ impl Replica {
             ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
             ShardMessage::Record { token } => {
                 let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token });
-                env.writer.after_sync(AfterSync::Send(peer, recorded));
+                env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
             }
             ShardMessage::Recorded { token } => self.on_recorded(peer, token),
             ShardMessage::Survey(survey) => self.on_survey(env, peer, survey),
@@ -295,9 +295,11 @@ impl Replica {
         env.start(Work::Survey { peer, shard: self.shard, survey, last });
     }
 
+    /// The scan may have seen a vote that is not durable yet. If a crash took that back after a peer had
+    /// copied it, this seat could propose another entry under the same ballot.
     pub fn on_surveyed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {
         if self.is_alive(life) {
-            env.send_on(Lane::Bulk, peer, Message::Shard(self.shard, listing));
+            env.writer.after_sync(AfterSync::Send(Lane::Bulk, peer, Message::Shard(self.shard, listing)));
         }
     }
 
