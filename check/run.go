@@ -60,7 +60,11 @@ func (r run) examineEndpoints(ctx context.Context) error {
 			return fmt.Errorf("the survivor %q has no endpoint", region)
 		}
 	}
-	return r.examine(ctx, nodes, exam.Outside{Survivors: survivors})
+	clients, err := r.connect(nodes)
+	if err != nil {
+		return err
+	}
+	return r.examine(ctx, clients.Load, exam.Outside{Survivors: survivors})
 }
 
 func (r run) examineDemo(ctx context.Context) error {
@@ -88,11 +92,14 @@ func (r run) examineDemo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	nodes, err := cluster.Nodes()
+	clients, err := r.connect(storms.Nodes())
 	if err != nil {
 		return err
 	}
-	err = r.examine(ctx, nodes, storms)
+	storms.NodesChanged = clients.use
+	if err = r.examine(ctx, clients.Load, storms); err == nil {
+		err = storms.Verify()
+	}
 	total := 0
 	for _, count := range storms.Faults {
 		total += count
@@ -101,20 +108,47 @@ func (r run) examineDemo(ctx context.Context) error {
 	return err
 }
 
-func (r run) examine(ctx context.Context, nodes []demo.Node, weather exam.Weather) error {
-	var clients []*client.Node
-	for _, node := range nodes {
-		connection, err := client.Dial(node.Name, node.Region, node.Endpoint)
-		if err != nil {
-			return err
-		}
-		defer connection.Close()
-		clients = append(clients, connection)
+// clients are the load and its connections, which last as long as the process.
+type clients struct {
+	*load.Load
+	connections map[demo.Node]*client.Node
+}
+
+func (r run) connect(nodes []demo.Node) (*clients, error) {
+	c := &clients{connections: map[demo.Node]*client.Node{}}
+	connections, err := c.dial(nodes)
+	if err != nil {
+		return nil, err
 	}
+	name := strconv.FormatInt(time.Now().UnixMilli(), 36)
+	c.Load = load.New(load.Options{Run: name, Seed: r.seed, Rate: r.rate, Optimistic: r.optimistic}, connections)
+	return c, nil
+}
+
+func (c *clients) use(nodes []demo.Node) error {
+	connections, err := c.dial(nodes)
+	if err == nil {
+		c.SetNodes(connections)
+	}
+	return err
+}
+
+func (c *clients) dial(nodes []demo.Node) (connections []*client.Node, err error) {
+	for _, node := range nodes {
+		if c.connections[node] == nil {
+			if c.connections[node], err = client.Dial(node.Name, node.Region, node.Endpoint); err != nil {
+				return nil, err
+			}
+		}
+		connections = append(connections, c.connections[node])
+	}
+	return connections, nil
+}
+
+func (r run) examine(ctx context.Context, clients *load.Load, weather exam.Weather) error {
 	start := time.Now()
-	name := strconv.FormatInt(start.UnixMilli(), 36)
 	e := exam.Exam{
-		Load:    load.New(load.Options{Run: name, Seed: r.seed, Rate: r.rate, Optimistic: r.optimistic}, clients),
+		Load:    clients,
 		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing,
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())

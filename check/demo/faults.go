@@ -35,9 +35,12 @@ var faults = []fault{
 	{"old-disk", 4, (*Storms).oldDisk},
 }
 
+// moves is the kind of fault that adds, drains and replaces nodes.
+const moves = "moves"
+
 // FaultNames lists the kinds of fault.
 func FaultNames() []string {
-	var names []string
+	names := []string{moves}
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
@@ -128,7 +131,8 @@ func (s *Storms) onNodes(most int, do harm) bool {
 func (s *Storms) mayLoseDisk(victim *member) bool {
 	others := map[string]bool{}
 	for _, m := range s.members {
-		if m.lost && !m.busy.Load() && m.ready() == nil {
+		// While shards move, a ready node may have passed its loss on to another.
+		if m.lost && !s.moving && !m.busy.Load() && m.ready() == nil {
 			m.lost = false
 		}
 		if m.lost && m.Region != victim.Region {

@@ -31,10 +31,16 @@ type Storms struct {
 	random  *rand.Rand
 	log     io.Writer
 	members []*member
+	// known are the names of all nodes that there have ever been.
+	known   map[string]bool
 	regions []string
 	// targets are the regions that this storm may harm.
 	targets []string
 	storms  int
+	// reshapes allows moving shards; moving says that some may be under way.
+	reshapes, moving bool
+	// NodesChanged is told the new Nodes, and must be set.
+	NodesChanged func([]Node) error
 	// Faults counts what was injected, by kind. Undoing one is not counted.
 	Faults map[string]int
 
@@ -45,36 +51,22 @@ type Storms struct {
 	failure  atomic.Pointer[error]
 }
 
-// member is a node, and what has been done to it.
-type member struct {
-	Node
-	// busy means that an episode has it: two at once could not both be undone.
-	busy atomic.Bool
-	// lost means that it lost its disk, and has not been seen ready since.
-	lost bool
-	// copied means that an older copy of its folder is at hand.
-	copied bool
-}
-
 // NewStorms prepares storms of the given length, of the named kinds of fault.
 func NewStorms(demo *Demo, seed uint64, length time.Duration, kinds []string, log io.Writer) (*Storms, error) {
 	s := &Storms{demo: demo, length: length, random: rand.New(rand.NewPCG(seed, 2)), log: log,
-		Faults: map[string]int{}, calmed: make(chan struct{})}
+		Faults: map[string]int{}, known: map[string]bool{}, calmed: make(chan struct{})}
 	for _, name := range kinds {
+		if name == moves {
+			s.reshapes = true
+			continue
+		}
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("unknown fault %q: choose from %s", name, strings.Join(FaultNames(), ","))
 		}
 		s.kinds = append(s.kinds, slices.Repeat(faults[i:i+1], faults[i].weight)...)
 	}
-	nodes, err := demo.Nodes()
-	for _, node := range nodes {
-		s.members = append(s.members, &member{Node: node})
-		if !slices.Contains(s.regions, node.Region) {
-			s.regions = append(s.regions, node.Region)
-		}
-	}
-	return s, err
+	return s, s.discover()
 }
 
 // Storm implements exam.Weather.
@@ -86,6 +78,9 @@ func (s *Storms) Storm(ctx context.Context) ([]string, error) {
 		s.targets = shuffled(s.random, s.regions)[:2]
 	}
 	s.note("storm %d, on %s", s.storms, strings.Join(s.targets, " "))
+	if s.reshapes && ctx.Err() == nil && s.random.IntN(2) == 0 {
+		s.reshape()
+	}
 	ctx, cancel := context.WithTimeout(ctx, s.length)
 	defer cancel()
 	// Some storms are dense; others leave time for leases to form between faults.
@@ -133,8 +128,22 @@ func (s *Storms) Calm() error {
 	if err := s.err(); err != nil {
 		return err
 	}
+	if err := s.awaitReady(); err != nil {
+		return err
+	}
+	if err := s.settle(); err != nil {
+		return err
+	}
+	s.note("calm")
+	return s.awaitReady()
+}
+
+func (s *Storms) awaitReady() error {
 	deadline := time.Now().Add(recoveryLimit)
 	for _, m := range s.members {
+		if m.replaced {
+			continue
+		}
 		for err := m.ready(); err != nil; err = m.ready() {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("BROKEN: nodes recover by themselves\n%s is not ready, %s after a heal: %w", m.Name, recoveryLimit, err)
@@ -143,7 +152,6 @@ func (s *Storms) Calm() error {
 		}
 		m.lost = false
 	}
-	s.note("all ready")
 	return nil
 }
 

@@ -1,0 +1,119 @@
+package demo
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// mostNodes bounds a region's growth.
+const mostNodes = 3
+
+// silence is long enough for a paused node to be taken for dead.
+const silence = 4 * time.Second
+
+// member is a node, and what has been done to it.
+type member struct {
+	Node
+	// busy means that an episode has it: two at once could not both be undone.
+	busy atomic.Bool
+	// lost means that it lost its disk, and has not been seen ready since.
+	lost bool
+	// copied means that an older copy of its folder is at hand.
+	copied bool
+	// drained means that it holds no shards, and only passes requests on.
+	drained bool
+	// replaced means that it has been written off. It runs on as a zombie,
+	// and is sent requests, until the storm is calmed.
+	replaced bool
+}
+
+// discover takes in the nodes of cluster.json that are new.
+func (s *Storms) discover() error {
+	nodes, err := s.demo.Nodes()
+	for _, node := range nodes {
+		if !s.known[node.Name] {
+			s.known[node.Name] = true
+			s.members = append(s.members, &member{Node: node})
+		}
+		if !slices.Contains(s.regions, node.Region) {
+			s.regions = append(s.regions, node.Region)
+		}
+	}
+	return err
+}
+
+// Nodes returns the nodes that clients should use.
+func (s *Storms) Nodes() []Node {
+	var nodes []Node
+	for _, m := range s.members {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// reshape gives an order that moves shards in a target region. It comes as a
+// storm begins, when it must be accepted, and is carried out under the faults.
+func (s *Storms) reshape() {
+	region := pick(s.random, s.targets)
+	nodes := s.idle(func(m *member) bool { return m.Region == region })
+	holders := slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.drained })
+	switch m := nodes[0]; {
+	case m.drained:
+		m.drained = false
+		s.order("add", m.Name)
+	case len(holders) == 1 || len(nodes) < mostNodes && s.random.IntN(3) == 0:
+		s.order("add", "--new", "1", "--region", region)
+		s.fail(s.discover())
+		s.fail(s.NodesChanged(s.Nodes()))
+	case s.random.IntN(2) == 0:
+		m.drained = true
+		s.order("drain", m.Name)
+	default:
+		m.replaced, m.lost = true, true
+		s.inject("pause", m.Name)
+		time.Sleep(silence)
+		s.order("replace", m.Name)
+		s.episode(m, s.lasting(), s.haunt)
+	}
+}
+
+func (s *Storms) haunt(m *member, after time.Duration) {
+	sleep(after, s.calmed)
+	s.inject("resume", m.Name)
+	<-s.calmed
+	s.inject("kill", m.Name)
+}
+
+func (s *Storms) order(verb string, arguments ...string) {
+	s.Faults[verb]++
+	s.note("cluster %s %v", verb, arguments)
+	s.fail(s.cluster(append([]string{verb, "--no-wait"}, arguments...)...))
+	s.moving = true
+}
+
+func (s *Storms) cluster(arguments ...string) error {
+	return s.demo.Command("cluster", append([]string{"--via", s.running().Name}, arguments...)...)
+}
+
+func (s *Storms) running() *member {
+	return s.members[slices.IndexFunc(s.members, func(m *member) bool { return !m.replaced })]
+}
+
+// settle waits for the moves that were ordered, and retires replaced nodes.
+func (s *Storms) settle() error {
+	if !s.moving {
+		return nil
+	}
+	s.moving = false
+	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.replaced })
+	s.fail(s.NodesChanged(s.Nodes()))
+	s.note("cluster rebalance")
+	return s.cluster("rebalance")
+}
+
+// Verify has the store compare its replicas. The cluster must be calm.
+func (s *Storms) Verify() error {
+	s.note("verify")
+	return s.demo.Command("verify", "--via", s.running().Name)
+}
