@@ -3,7 +3,7 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build demo test lint test-rust test-sim test-clients
+.PHONY: build demo test lint test-rust test-sim test-clients checker check test-check
 # The steps share one target folder, and some start clusters of their own.
 .NOTPARALLEL:
 
@@ -14,7 +14,7 @@ build: ## target/release/quorate
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo $(DEMO)
 
-test: setup-test lint test-rust test-sim test-clients ## all that CI runs
+test: setup-test lint test-rust test-sim test-check test-clients ## all that CI runs
 
 .PHONY: setup-test
 setup-test:
@@ -29,6 +29,16 @@ test-rust: build
 
 test-sim:
 	cargo test --release --locked -p quorate-sim
+
+checker: ## target/release/quorate-check, one static binary; needs Go
+	cd check && CGO_ENABLED=0 go build -o ../target/release/quorate-check .
+
+check: build checker ## try to break the promises of docs/guarantees.md; pass flags as CHECK="--length 1h"
+	target/release/quorate-check $(CHECK)
+
+test-check: build checker
+	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
+	target/release/quorate-check --length 45s --storm 10s --rate 400
 
 test-clients: build
 	tests/clients/run

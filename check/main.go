@@ -48,7 +48,7 @@ func parseFlags() options {
 	flag.StringVar(&o.readers, "readers", "adaptive", "the demo's reader policy: adaptive, all or none")
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
-	flag.IntVar(&o.port, "port", 27000, "the demo's first port")
+	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
 	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")
 	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
 	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")
