@@ -79,7 +79,9 @@ impl Group {
             return;
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
-        if !is_stuck && !self.learner.has_missed_next() {
+        // If only this seat's link to a reader is cut, its peers have released the slot.
+        let is_held_up = || self.has_clients() && self.silent_readers(cx).is_some();
+        if !is_stuck && !self.learner.has_missed_next() && !is_held_up() {
             return;
         }
         // If no peer has the slot either, then it is undecided, and only a leader can end that.
@@ -139,6 +141,7 @@ impl Group {
                     entries.into_iter().skip(released.since(after) as usize).filter(|_| after <= released)
                 {
                     cx.env.count(Event::EntriesFetched);
+                    self.shun_silent_readers(cx);
                     self.learner.push_released(entry);
                     self.learner.hear_say(self.learner.released.applied);
                     self.note_progress(cx);

@@ -224,6 +224,23 @@ impl Group {
         })
     }
 
+    /// The readers that hold up the next slot and whose votes are unlikely to get here, and its ballot.
+    pub(super) fn silent_readers(&self, cx: &Cx) -> Option<(Ballot, Seats)> {
+        let Head { applied, readers } = self.learner.released;
+        let tally = self.learner.slots.get(&applied.next())?.tallies.iter().find(|tally| tally.has_waited)?;
+        let is_silent = |&seat: &Seat| tally.votes[seat.index()].is_none() && cx.healthy_peer(seat).is_none();
+        let silent: Seats = readers.without(cx.seat()).iter().filter(is_silent).collect();
+        (silent != Seats::NONE).then_some((tally.ballot, silent))
+    }
+
+    /// A leader that takes a peer's word in place of a reader's vote has waited for that reader too.
+    /// Script: traps/16_reader_that_the_leader_cannot_hear
+    pub(super) fn shun_silent_readers(&self, cx: &mut Cx) {
+        if let Some((_, silent)) = self.silent_readers(cx).filter(|(ballot, _)| ballot.seat == cx.seat()) {
+            silent.iter().filter_map(|reader| cx.replica.holder(reader)).for_each(|node| cx.env.shun(node));
+        }
+    }
+
     /// One job at a time changes a group's rows, and takes all that is ready.
     pub(super) fn write_next(&mut self, cx: &mut Cx) {
         if self.learner.is_writing {

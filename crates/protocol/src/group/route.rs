@@ -8,8 +8,6 @@ use crate::context::Cx;
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
-/// Seats lose patience one after the other.
-const STAGGER: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
@@ -83,7 +81,11 @@ impl Group {
     }
 
     fn is_stalled(&self, cx: &Cx) -> bool {
-        let patience = STALLED * (1 << self.proposer.attempts.min(4)) + STAGGER * cx.seat().index() as u32;
+        // The clock stops when the last client gives up, so it has to run out before that.
+        let stalled = STALLED.min(cx.env.settings.patience / 2);
+        // Seats lose patience one after the other.
+        let patience =
+            stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.seat().index() as u32;
         cx.has_waited(self.progressed, patience)
     }
 }
