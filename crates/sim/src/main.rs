@@ -1,11 +1,14 @@
 //! The simulator's command line.
 
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use quorate_protocol::rules::{self, Rule};
 use quorate_sim::model::Check;
 use quorate_sim::random::Plan;
+use quorate_sim::script::Script;
 use quorate_sim::sweep::Sweep;
 
 #[global_allocator]
@@ -41,6 +44,8 @@ enum Command {
         #[arg(long)]
         shrink: bool,
     },
+    /// Play a script, and print it with the output that it gives.
+    Script { path: PathBuf },
     /// Check the models exhaustively.
     Models {
         /// Also those that take minutes.
@@ -64,6 +69,7 @@ fn main() -> ExitCode {
         Command::Trace { seed, shrink } => {
             trace(if shrink { Plan::draw(seed).shrink() } else { Plan::draw(seed) })
         }
+        Command::Script { path } => script(&path),
         Command::Models { long } => {
             let checks = Check::SHORT.iter().chain(Check::LONG.iter().filter(|_| long));
             checks.filter(|check| !model(check, without, threads)).count() == 0
@@ -85,6 +91,12 @@ fn trace(plan: Plan) -> bool {
     let outcome = plan.run(true);
     println!("{plan:?}\n{}\n{}", outcome.trace.join("\n"), outcome.failure.as_deref().unwrap_or("passed"));
     outcome.failure.is_none()
+}
+
+fn script(path: &Path) -> bool {
+    let text = fs::read_to_string(path).map_err(|error| format!("cannot read {}: {error}", path.display()));
+    let played = text.and_then(|text| Script::play(&text));
+    played.map(|played| print!("{played}")).map_err(|failure| println!("{failure}")).is_ok()
 }
 
 fn model(check: &Check, without: Option<Rule>, threads: usize) -> bool {

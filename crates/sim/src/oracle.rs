@@ -30,6 +30,8 @@ impl Log {
 #[derive(Default)]
 pub struct Oracle {
     pub logs: BTreeMap<GroupId, Log>,
+    /// The highest ballot under which anybody has led each group.
+    pub leaders: BTreeMap<GroupId, Ballot>,
     proposals: FxHashMap<(GroupId, Slot, Ballot), Entry>,
     applied_copies: FxHashSet<u64>,
     refused_copies: FxHashSet<u64>,

@@ -5,9 +5,8 @@
 
 use std::error::Error;
 use std::fmt::Write as _;
-use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
-use std::{fs, io, mem, path::Path};
+use std::{mem, panic};
 
 use goldenscript::Context;
 use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing};
@@ -79,11 +78,12 @@ struct Stage {
 }
 
 impl Script {
-    /// Runs a script whatever it prints, and returns the promise that it sees broken.
-    pub fn broken_promise(path: &Path) -> io::Result<Option<String>> {
-        let text = fs::read_to_string(path)?;
-        let run = AssertUnwindSafe(|| goldenscript::generate(&mut Script::default(), &text));
-        Ok(panic::catch_unwind(run).err().map(|panic| crate::panic_message(&*panic)))
+    /// The script with the output that it gives now, or else the promise that it sees broken.
+    pub fn play(text: &str) -> Result<String, String> {
+        match panic::catch_unwind(|| goldenscript::generate(&mut Script::default(), text)) {
+            Ok(played) => played.map_err(|error| format!("script: {error}")),
+            Err(panic) => Err(crate::panic_message(&*panic)),
+        }
     }
 }
 
@@ -124,6 +124,7 @@ fn setup(options: &[(String, String)]) -> Result<Setup, Box<dyn Error>> {
             ("readers", "none") => settings.readers = ReaderPolicy::None,
             ("shards", _) => settings.shards = value.parse()?,
             ("lease", _) => settings.lease = Duration::from_millis(value.parse()?),
+            ("patience", _) => settings.patience = Duration::from_millis(value.parse()?),
             ("cached_groups", _) => settings.cached_groups = value.parse()?,
             ("pipeline", _) => settings.pipeline = value.parse()?,
             ("batch", _) => settings.batch = value.parse()?,
@@ -227,7 +228,7 @@ impl Stage {
         let slowest = self.replies.iter().map(|(reply, _)| reply.took).max().unwrap_or(0);
         self.replies
             .retain(|(reply, _)| !matches!(reply.answer, Some(Answer::Readable | Answer::Decided(_))));
-        Ok(format!("the slowest answer took under {} s", slowest / SECOND + 1))
+        Ok(format!("the slowest answer took under {} s\n", slowest / SECOND + 1))
     }
 
     fn pass(&mut self, span: Micros) {
@@ -235,11 +236,11 @@ impl Stage {
         while self.world.step(until) {
             self.take_replies();
         }
+        self.world.cues.clear();
     }
 
     fn wait(&mut self, is_over: impl Fn(&Stage) -> bool) -> Result<(), Box<dyn Error>> {
         let until = self.world.now() + LIMIT;
-        self.world.cues.clear();
         self.take_replies();
         while !is_over(self) {
             self.world.cues.clear();

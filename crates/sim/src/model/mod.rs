@@ -35,25 +35,28 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 1, ballots: 3 },
-            Check::Agreement { slots: 2, ballots: 2 },
             Check::Leases { is_reader: [true, false], faults: 1 },
-            Check::Leases { is_reader: [true, true], faults: 1 },
-            Check::Leases { is_reader: [false, true], faults: 1 },
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 2 },
-            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 2 },
         ]
     };
 
-    /// Each takes minutes.
+    /// Together they take many minutes, and some gigabytes.
     pub const LONG: &[Check] = {
         use Mishap::*;
         &[
-            Check::Leases { is_reader: [true, false], faults: 4 },
-            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 3 },
+            Check::Agreement { slots: 2, ballots: 2 },
+            Check::Leases { is_reader: [true, false], faults: 3 },
+            Check::Leases { is_reader: [true, true], faults: 3 },
+            Check::Leases { is_reader: [false, true], faults: 3 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 3 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Reboot, 1), (Replace, 2)], draws: 2 },
+            Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Wipe, 2)], draws: 3 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Reboot, 3), (Wipe, 2)], draws: 2 },
+            Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 0)], draws: 3 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0), (Wipe, 1)], draws: 2 },
+            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 3 },
         ]
     };
 

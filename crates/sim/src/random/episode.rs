@@ -1,7 +1,7 @@
 //! An episode is a few faults that belong together, and usually their repair.
 
 use fastrand::Rng;
-use quorate_protocol::{Seat, Shard};
+use quorate_protocol::{Seat, Seats, Shard};
 
 use super::draw::Draw;
 use crate::names::{Node, Nodes};
@@ -11,6 +11,8 @@ use crate::world::{Cue, Fault, MILLIS, Micros, SECOND, World};
 pub enum Kind {
     Isolate,
     Split,
+    /// Leaves three regions joined, and few other links, until the next of its kind.
+    BareMajority,
     Cut,
     Mute,
     Deafen,
@@ -35,11 +37,35 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Kind; 22] = {
+    /// Those that make a node forget something. They are drawn more often.
+    pub const FORGETFUL: [Kind; 5] = [Kind::Restart, Kind::Reboot, Kind::OldDisk, Kind::Wipe, Kind::Replace];
+
+    pub const ALL: [Kind; 23] = {
         use Kind::*;
         [
-            Isolate, Split, Cut, Mute, Deafen, Clog, Congest, Gap, Reset, Slow, Pause, Drift, Stall,
-            SlowDisk, Trim, Restart, Stop, Reboot, OldDisk, Wipe, Replace, Move,
+            Isolate,
+            Split,
+            BareMajority,
+            Cut,
+            Mute,
+            Deafen,
+            Clog,
+            Congest,
+            Gap,
+            Reset,
+            Slow,
+            Pause,
+            Drift,
+            Stall,
+            SlowDisk,
+            Trim,
+            Restart,
+            Stop,
+            Reboot,
+            OldDisk,
+            Wipe,
+            Replace,
+            Move,
         ]
     };
 }
@@ -50,6 +76,8 @@ pub struct Episode {
     pub after: Micros,
     /// It begins at the first such cue after that time, and usually strikes the node that gave it.
     pub cue: Option<Cue>,
+    /// Its repair comes after at most this long.
+    pub longest: Micros,
     pub seed: u64,
 }
 
@@ -65,11 +93,12 @@ impl Episode {
         let victims = random.one_of(&[one, one, one, one | drawn.into(), one | some, all]);
         let running = victims & (world.awake() | world.mapped());
         let start = if random.bool() { 0 } else { random.span(50, 50 * MILLIS) };
-        let end = start + random.span(8 * MILLIS, 4 * SECOND);
+        let end = start + random.span(self.longest / 256, self.longest);
         let between = |first, last| vec![(start, first), (end, last)];
         match self.kind {
             Kind::Isolate => between(Isolate(one), Join(one, all)),
             Kind::Split => between(Isolate(some), Join(some, !some)),
+            Kind::BareMajority => bare_majority(random).into_iter().map(|fault| (start, fault)).collect(),
             Kind::Cut => between(Cut(one, some), Join(one, some)),
             Kind::Mute => between(Mute(one, some), Join(one, some)),
             Kind::Deafen => between(Mute(some, one), Join(one, some)),
@@ -110,6 +139,21 @@ impl Episode {
             }
         }
     }
+}
+
+fn bare_majority(random: &mut Rng) -> Vec<Fault> {
+    let mut regions = Seat::ALL.map(|seat| Nodes::of_regions(Seats::NONE.with(seat)));
+    random.shuffle(&mut regions);
+    let mut faults = Vec::from_iter(random.percent(75).then_some(Fault::TimeOut));
+    faults.extend([
+        Fault::Join(Nodes::ALL, Nodes::ALL),
+        Fault::Isolate(regions[0]),
+        Fault::Isolate(regions[1]),
+    ]);
+    for _ in 0..random.usize(..4) {
+        faults.push(Fault::Join(regions[random.usize(..2)], random.one_of(&regions)));
+    }
+    faults
 }
 
 /// The old node is dead, or only seems so: cut off with a friend, paused, or not even that.

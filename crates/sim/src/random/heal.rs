@@ -12,6 +12,8 @@ use crate::world::{Ask, Fault, MILLIS, Micros, Request, SECOND, World};
 
 /// Generous, because this tells "never" from "late". Speed is for benchmarks.
 const LIMIT: Micros = 30 * SECOND;
+/// A state transfer takes a round trip for each page, and a recovery may need several transfers.
+const LIMIT_PER_PAGE: Micros = 500 * MILLIS;
 const LOOK_EVERY: Micros = 50 * MILLIS;
 /// With no requests, disks and bulk lanes must fall silent for this long.
 const SILENCE: Micros = 1500 * MILLIS;
@@ -46,14 +48,26 @@ impl Healing<'_> {
 
     fn everything(&mut self) {
         self.repair(Nodes::ALL);
-        self.wait("recovery", |world| unsettled(world, Seats::ALL));
-        self.wait("summary", gap);
+        let limit = self.limit();
+        while !self.settle() {
+            assert!(self.world.now() < limit, "no rest: seats go on asking for summaries");
+        }
+    }
+
+    /// False if late news, of a broken session or a forgotten incarnation, has opened another gap.
+    fn settle(&mut self) -> bool {
+        self.wait("recovery", |world| unsettled(world, Seats::ALL).or_else(|| gap(world)));
+        let settled = self.world.last_survey;
         let groups = self.groups.clone();
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
         }
         self.serve(Seats::ALL, |_| false);
-        self.wait("rest", |world| behind(world, &groups).or_else(|| busy(world)));
+        let unrest = |world: &World| {
+            unsettled(world, Seats::ALL).or_else(|| behind(world, &groups)).or_else(|| busy(world))
+        };
+        self.wait("rest", |world| unrest(world).filter(|_| world.last_survey == settled));
+        self.world.last_survey == settled
     }
 
     fn repair(&mut self, nodes: Nodes) {
@@ -66,6 +80,11 @@ impl Healing<'_> {
         }
     }
 
+    fn limit(&self) -> Micros {
+        let rows: usize = self.world.oracle.logs.values().map(|log| log.rows.0.len()).sum();
+        self.world.now() + LIMIT + (rows / self.world.setup.rows_per_page) as Micros * LIMIT_PER_PAGE
+    }
+
     fn pass_time(&mut self) {
         let until = self.world.now() + LOOK_EVERY;
         while self.world.step(until) {}
@@ -73,7 +92,7 @@ impl Healing<'_> {
     }
 
     fn wait(&mut self, what: &str, obstacle: impl Fn(&World) -> Option<String>) {
-        let limit = self.world.now() + LIMIT;
+        let limit = self.limit();
         while let Some(obstacle) = obstacle(self.world) {
             assert!(self.world.now() < limit, "no {what}: {obstacle}");
             self.pass_time();
@@ -82,7 +101,7 @@ impl Healing<'_> {
 
     /// Each of these regions commits to every group, and then reads it. Says whether all did.
     fn serve(&mut self, seats: Seats, excused: impl Fn(&World) -> bool) -> bool {
-        let limit = self.world.now() + LIMIT;
+        let limit = self.limit();
         let mut open = Vec::new();
         for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
         {

@@ -33,7 +33,7 @@ impl Plan {
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
             seed: random.u64(..),
         };
-        let length = random.u64(SECOND..6 * SECOND);
+        let length = random.u64(2 * SECOND..12 * SECOND);
         let (groups, heal_majority_first) = (random.one_of(&[1, 1, 1, 2, 2, 3, 6]), random.percent(40));
         Plan { setup, groups, length, episodes: episodes(random, length), heal_majority_first }
     }
@@ -74,15 +74,21 @@ fn pace(random: &mut Rng) -> Pace {
 
 /// A run has only some kinds of fault, so that those meet each other often, and in a few bursts.
 fn episodes(random: &mut Rng, length: Micros) -> Vec<Episode> {
-    let kinds: Vec<Kind> = (0..random.usize(1..8)).map(|_| random.one_of(&Kind::ALL)).collect();
+    let mut kinds: Vec<Kind> = (0..random.usize(1..6)).map(|_| random.one_of(&Kind::ALL)).collect();
+    kinds.extend(random.percent(50).then(|| random.one_of(&Kind::FORGETFUL)));
     let cues: Vec<Cue> = (0..random.usize(1..5)).map(|_| random.one_of(Cue::ALL)).collect();
-    let bursts: Vec<Micros> = (0..random.usize(1..6)).map(|_| random.u64(..length)).collect();
-    let count = random.span(3, 40);
-    let episode = |_| Episode {
-        kind: random.one_of(&kinds),
-        after: random.one_of(&bursts) + random.span(MILLIS, SECOND),
+    let bursts: Vec<Micros> = (0..random.usize(1..8)).map(|_| random.u64(..length)).collect();
+    let (count, changes_of_majority) = (random.span(3, 40), random.one_of(&[0, 0, 4, 8, 16]));
+    let episode = |index| Episode {
+        kind: if index < count { random.one_of(&kinds) } else { Kind::BareMajority },
+        after: if index < count {
+            random.one_of(&bursts) + random.span(MILLIS, SECOND)
+        } else {
+            random.u64(..length)
+        },
         cue: random.percent(60).then(|| random.one_of(&cues)),
+        longest: random.one_of(&[SECOND, 4 * SECOND]),
         seed: random.u64(..),
     };
-    (0..count).map(episode).collect()
+    (0..count + changes_of_majority).map(episode).collect()
 }

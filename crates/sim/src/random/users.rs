@@ -28,6 +28,8 @@ pub struct Users {
     crowds: Vec<Crowd>,
     /// How often a slot's first application is followed at once by a read of it elsewhere.
     ambush_percent: u32,
+    /// When nodes that are behind are next asked to read, whatever else happens.
+    patrol: Micros,
     /// Writes that will be sent again, and when.
     resends: Vec<(Micros, GroupId, Ask)>,
     pub last_value: u32,
@@ -44,7 +46,7 @@ impl Users {
                 group: names::group(number),
                 writers,
                 readers: random.one_of(&[writers, others, Seats::ALL]),
-                gap: random.span(15 * MILLIS, 250 * MILLIS) * u64::from(plan.groups),
+                gap: random.span(15 * MILLIS, 1000 * MILLIS) * u64::from(plan.groups),
                 write_percent: random.one_of(&[15, 30, 50, 80]),
                 travel_percent: random.one_of(&[0, 0, 3, 10]),
                 due: random.span(MILLIS, SECOND),
@@ -52,12 +54,13 @@ impl Users {
         };
         let crowds = (0..plan.groups).map(crowd).collect();
         let ambush_percent = random.one_of(&[0, 10, 50, 100]);
-        Users { random, crowds, ambush_percent, resends: Vec::new(), last_value: 0 }
+        let patrol = random.one_of(&[0, Micros::MAX]);
+        Users { random, crowds, ambush_percent, patrol, resends: Vec::new(), last_value: 0 }
     }
 
     pub fn next_due(&self) -> Micros {
         let resends = self.resends.iter().map(|(due, ..)| *due);
-        self.crowds.iter().map(|crowd| crowd.due).chain(resends).min().unwrap_or(Micros::MAX)
+        self.crowds.iter().map(|crowd| crowd.due).chain(resends).fold(self.patrol, Micros::min)
     }
 
     /// Sends what is due, and takes the answers.
@@ -67,6 +70,10 @@ impl Users {
             if self.crowds[index].due <= now {
                 self.visit(world, index);
             }
+        }
+        if self.patrol <= now {
+            self.patrol = now + self.random.span(20 * MILLIS, 200 * MILLIS);
+            (0..self.crowds.len()).for_each(|index| self.ambush(world, Nodes::ALL, self.crowds[index].group));
         }
         for (_, group, ask) in self.resends.extract_if(.., |(due, ..)| *due <= now).collect::<Vec<_>>() {
             self.send(world, Seats::ALL, group, ask);

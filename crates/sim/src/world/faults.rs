@@ -23,6 +23,8 @@ pub enum Fault {
     Join(Nodes, Nodes),
     /// Ends the sessions between two sets of nodes, which loses what is on its way.
     Reset(Nodes, Nodes),
+    /// The same, for every session that is cut.
+    TimeOut,
     Pause(Nodes),
     Resume(Nodes),
     /// Makes these clocks 5% faster than the others, or stops that.
@@ -94,6 +96,13 @@ impl World {
             }
             Fault::Join(one, other) => both_ways(one, other).for_each(|(from, to)| self.join(from, to)),
             Fault::Reset(one, other) => pairs(one, other).for_each(|(one, other)| self.reset(one, other)),
+            Fault::TimeOut => {
+                for (from, to) in pairs(Nodes::ALL, Nodes::ALL) {
+                    if self.network.pipe(from, to).cut {
+                        self.reset(from, to);
+                    }
+                }
+            }
             Fault::Pause(nodes) => {
                 (nodes & self.awake()).iter().for_each(|node| self.process(node).paused = true)
             }
@@ -123,14 +132,6 @@ impl World {
                 }
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
-        }
-    }
-
-    fn join(&mut self, from: Node, to: Node) {
-        let pipe = self.network.pipe(from, to);
-        pipe.delay = 0;
-        if std::mem::take(&mut pipe.cut) | std::mem::take(&mut pipe.clogged) {
-            self.unblock(from, to);
         }
     }
 

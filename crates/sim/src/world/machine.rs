@@ -141,8 +141,8 @@ impl World {
         self.sync_some(node);
         self.machine(node).drive.forget_unsynced();
         self.abandon_requests(node);
-        self.drop_links(node);
         self.machine(node).process = None;
+        self.drop_links(node);
     }
 
     /// Hands the process what it missed, in any order that threads could take it up.

@@ -74,6 +74,8 @@ pub struct World {
     pub trace: Option<Vec<String>>,
     /// When a disk or a bulk lane last had work.
     pub last_busy: Micros,
+    /// When a node last asked for a summary or an inventory.
+    pub last_survey: Micros,
     agenda: Agenda<Event>,
     random: fastrand::Rng,
     machines: Vec<Machine>,
@@ -97,6 +99,7 @@ impl World {
             cues: Vec::new(),
             trace: trace.then(Vec::new),
             last_busy: 0,
+            last_survey: 0,
             agenda: Agenda::default(),
             random: fastrand::Rng::with_seed(setup.seed),
             machines: Vec::new(),

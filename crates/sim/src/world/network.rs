@@ -50,7 +50,11 @@ impl World {
 
     pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         assert!(from.seat() != to.seat(), "link: {from} sent to its own region");
-        self.cues.extend(Cue::of_sending(&message).map(|cue| (cue, from, None)));
+        let cue = Cue::of_sending(&message);
+        self.cues.extend(cue.map(|cue| (cue, from, None)));
+        if cue == Some(Cue::Surveys) {
+            self.last_survey = self.now();
+        }
         let pipe = self.network.pipe(from, to);
         if !(pipe.up && pipe.open && pipe.known == pipe.session) {
             return;
@@ -129,17 +133,34 @@ impl World {
     pub(super) fn reset(&mut self, one: Node, other: Node) {
         for (from, to) in [(one, other), (other, one)] {
             let latency = self.latency(from, to);
-            let notice = if self.setup.pace.outliers.is_some() { self.random.u64(..=2 * latency) } else { 0 };
+            let steady = self.setup.pace.outliers.is_none();
+            // Across a cut, an end may learn nothing until its own timer runs out.
+            let unaware = self.network.pipe(from, to).cut
+                && (self.host(from).is_none() || (!steady && self.random.bool()));
+            let soon = if steady { 0 } else { self.random.u64(..=2 * latency) };
+            let notice = if unaware { self.setup.link_timeout } else { soon };
             let pipe = self.network.pipe(from, to);
             if !std::mem::take(&mut pipe.open) {
                 return;
             }
             for lane in &mut pipe.lanes {
-                let steady = self.setup.pace.outliers.is_none();
                 lane.truncate(if pipe.cut || steady { 0 } else { self.random.usize(..=lane.len()) });
             }
             let session = pipe.session;
             self.schedule(to, notice, Local::LinkDown(from, session));
+        }
+    }
+
+    /// Ends cuts and delays in one direction.
+    pub(super) fn join(&mut self, from: Node, to: Node) {
+        let pipe = self.network.pipe(from, to);
+        pipe.delay = 0;
+        if std::mem::take(&mut pipe.cut) | std::mem::take(&mut pipe.clogged) {
+            if let (false, session @ 1..) = (pipe.open, pipe.session) {
+                let latency = self.latency(from, to);
+                self.schedule(to, latency, Local::LinkDown(from, session));
+            }
+            self.unblock(from, to);
         }
     }
 

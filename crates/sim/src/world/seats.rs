@@ -1,10 +1,13 @@
 //! The shard map, and the account of which disks count: the check that nothing decided is ever lost.
 
+use std::fmt::Debug;
+
 use quorate_protocol::{
     GroupId, Incarnation, MAJORITY, Mandate, NodeId, Record, SEATS, Seat, Shard, Slot, Standing,
 };
 
 use super::{Cue, World};
+use crate::disk::Image;
 use crate::names::{Node, Nodes, group_number};
 
 /// One seat of one shard.
@@ -86,7 +89,12 @@ impl World {
 
     /// A seat that is changing nodes counts as a lost disk.
     fn is_lost(&self, shard: Shard, seat: Seat) -> bool {
-        !self.placements[usize::from(shard.0)][seat.index()].intact || self.is_contested(shard, seat)
+        let Placement { tenant, intact, .. } = self.placements[usize::from(shard.0)][seat.index()];
+        let stored = || self.disk(tenant).seats.get(&shard).map(|record| record.standing);
+        let standing = self.host(tenant).and_then(|host| host.standing(shard)).or_else(stored);
+        let was_fenced =
+            matches!(standing, Some(Standing::Superseded | Standing::Recovering { blank: true }));
+        !intact || was_fenced || self.is_contested(shard, seat)
     }
 
     /// Whether a shard would be left with at most two lost disks if this seat's were lost too.
@@ -177,6 +185,12 @@ impl World {
                     self.took_seat(*shard, node, holder.incarnation);
                 }
             }
+            Record::Pledge(group, pledge)
+                if pledge.leading && Some(&pledge.promise) > self.oracle.leaders.get(group) =>
+            {
+                self.oracle.leaders.insert(*group, pledge.promise);
+                self.check_promised(*group);
+            }
             Record::Forget(shard) => {
                 let placement = self.placement(*shard, node.seat());
                 placement.intact &= placement.tenant != node;
@@ -187,8 +201,8 @@ impl World {
 
     fn took_seat(&mut self, shard: Shard, node: Node, incarnation: Incarnation) {
         let placement = self.placement(shard, node.seat());
-        if incarnation > placement.incarnation || (incarnation == placement.incarnation && !placement.intact)
-        {
+        let (new, old) = ((incarnation, node), (placement.incarnation, placement.tenant));
+        if new > old || (new == old && !placement.intact) {
             (placement.incarnation, placement.tenant, placement.intact) = (incarnation, node, true);
             self.cues.push((Cue::Recovers, node, None));
             self.check_shard(shard);
@@ -196,27 +210,37 @@ impl World {
     }
 
     fn check_shard(&self, shard: Shard) {
-        let groups = self.oracle.logs.keys().filter(|group| self.shard_of(**group) == shard);
-        groups.for_each(|group| self.check_durable(*group, Slot(0)));
+        let is_in_shard = |group: &&GroupId| self.shard_of(**group) == shard;
+        self.oracle.logs.keys().filter(is_in_shard).for_each(|group| self.check_durable(*group, Slot(0)));
+        self.oracle.leaders.keys().filter(is_in_shard).for_each(|group| self.check_promised(*group));
     }
 
-    /// Every decided entry is on a majority of the disks that count, less those that are lost now.
-    /// So it is never lost, and a recovery that fails to restore it is caught at once.
     pub(super) fn check_durable(&self, group: GroupId, after: Slot) {
-        let row = &self.placements[usize::from(self.shard_of(group).0)];
-        for (slot, (entry, _)) in
-            (1..).map(Slot).zip(&self.oracle.logs[&group].entries).skip(after.0 as usize)
-        {
-            let holds = |seat: &&Placement| {
-                !seat.intact || self.machines[seat.tenant.index()].drive.durable.holds(group, slot, entry)
-            };
-            let holders = row.iter().filter(holds).map(|seat| seat.tenant);
-            assert!(
-                holders.clone().count() >= MAJORITY,
-                "durability: {slot:?} of group {} is decided, but only on {:?}",
-                group_number(group),
-                holders.collect::<Nodes>(),
-            );
+        let entries = (1..).map(Slot).zip(&self.oracle.logs[&group].entries);
+        for (slot, (entry, _)) in entries.skip(after.0 as usize) {
+            self.check_majority(group, slot, |disk| disk.holds(group, slot, entry));
         }
+    }
+
+    fn check_promised(&self, group: GroupId) {
+        let ballot = self.oracle.leaders[&group];
+        self.check_majority(group, ballot, |disk| {
+            disk.groups.get(&group).is_some_and(|held| held.pledge.promise >= ballot)
+        });
+    }
+
+    /// Every decided entry, and every leader's ballot, is on a majority of the disks that count, less
+    /// those that are lost now. So a recovery that fails to restore one is caught at once, and not
+    /// only if a further failure happens to lose it.
+    fn check_majority(&self, group: GroupId, what: impl Debug, holds: impl Fn(&Image) -> bool) {
+        let row = self.placements[usize::from(self.shard_of(group).0)].iter();
+        let holders =
+            row.filter(|seat| !seat.intact || holds(&self.machines[seat.tenant.index()].drive.durable));
+        let holders: Nodes = holders.map(|seat| seat.tenant).collect();
+        let group = group_number(group);
+        assert!(
+            holders.iter().count() >= MAJORITY,
+            "durability: {what:?} of group {group} is only on {holders:?}"
+        );
     }
 }

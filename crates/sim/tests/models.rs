@@ -1,0 +1,35 @@
+//! The short model checks. `quorate-sim models --long` runs the others too.
+
+use quorate_protocol::rules::Rule;
+use quorate_sim::model::Check;
+
+#[test]
+fn the_models_hold() {
+    for check in Check::SHORT {
+        assert_eq!(check.run(None, 2).counterexample, None, "{check:?}");
+    }
+}
+
+#[test]
+fn each_model_fails_without_any_one_of_its_rules() {
+    use Rule::*;
+    let agreement = [LeadOnlyAfterPrepare];
+    let leases =
+        [NoGap, ReadersOfEarlierSlots, WaitOut, GrantsAsOfSending, RestartAssumesGrants, StillReader];
+    let copying = [ThreeGoodOrAllFour, RecordBeforeCopy, CopyPromises, CopyVotes, PeerKeepsItsLife];
+    let fencing = [IncarnationNonce, TableFirst, IgnoreSuperseded, ForgetSuperseded];
+    let is_agreement: fn(&&Check) -> bool = |check| matches!(check, Check::Agreement { .. });
+    let is_leases: fn(&&Check) -> bool = |check| matches!(check, Check::Leases { .. });
+    let is_recovery: fn(&&Check) -> bool = |check| matches!(check, Check::Recovery { .. });
+    for (rules, is_model) in [
+        (&agreement[..], is_agreement),
+        (&leases, is_leases),
+        (&copying, is_recovery),
+        (&fencing, is_recovery),
+    ] {
+        for &rule in rules {
+            let fails = |check: &Check| check.run(Some(rule), 2).counterexample.is_some();
+            assert!(Check::SHORT.iter().filter(is_model).any(fails), "no model fails without {rule:?}");
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Random runs. `quorate-sim trace SEED --shrink` replays one that fails.
+
+use std::thread;
+
+use quorate_sim::random::Plan;
+use quorate_sim::sweep::Sweep;
+
+#[test]
+fn ten_thousand_seeds_pass_and_take_every_path() {
+    let threads = thread::available_parallelism().map_or(2, usize::from).min(8);
+    let findings = Sweep { seeds: 0..10_000, threads, without: None, most_failures: 5 }.run();
+    assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
+    for (path, (runs, _)) in findings.paths {
+        assert!(runs >= 10, "only {runs} runs took the path {path}");
+    }
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    for seed in 0..10 {
+        let elsewhere = thread::spawn(move || Plan::draw(seed).run(true));
+        let outcome = Plan::draw(seed).run(true);
+        assert!(outcome.trace.len() > 100);
+        assert!(outcome == elsewhere.join().unwrap(), "seed {seed} ran in two ways");
+        assert_eq!(outcome.counts, Plan::draw(seed).run(false).counts, "tracing changed seed {seed}");
+    }
+}

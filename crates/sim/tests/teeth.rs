@@ -1,0 +1,78 @@
+//! The checks can fail: without any one safety rule, a named script does. See `docs/testing.md`.
+
+use std::fs;
+
+use quorate_protocol::rules::{self, Rule};
+use quorate_sim::script::Script;
+use quorate_sim::sweep::Sweep;
+
+const STALE: Option<&str> = Some("stale read");
+const LOST: Option<&str> = Some("durability");
+
+/// The script that needs a rule, and the promise that is broken without it. A new rule needs a line here.
+fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
+    use Rule::*;
+    match rule {
+        LeadOnlyAfterPrepare => ("traps/10_promise_is_not_leadership", Some("agreement")),
+        RecoveryEndsLeadership => ("recovery/a_recovered_leader_prepares_again", Some("one entry a ballot")),
+        SendAfterSync => ("recovery/nothing_is_sent_before_it_is_durable", LOST),
+        SummaryCoversApplied | NewStreamFromTheStart => {
+            ("recovery/a_recovered_seat_speaks_for_its_lost_votes", STALE)
+        }
+        NoGap => ("catch_up/a_gap_makes_pongs_useless", STALE),
+        FreshPing => ("leases/a_barrier_needs_new_pongs", STALE),
+        ReadersOfEarlierSlots => ("leases/a_reader_is_waited_for_until_it_is_dropped", STALE),
+        WaitOut => ("leases/a_dark_reader_is_waited_out_once", STALE),
+        GrantsAsOfSending => ("traps/11_pong_overtakes_vote", STALE),
+        RestartAssumesGrants => ("leases/a_restart_assumes_grants", STALE),
+        StillReader => ("traps/01_dropped_reader", STALE),
+        SkipNeedsEveryEntry | NeverSkipHearsay => ("traps/02_skip_of_a_losing_entry", STALE),
+        CursorPassesOnlyApplied => ("catch_up/a_cursor_waits_for_what_it_has_passed", STALE),
+        FreshnessCounter => ("traps/18_reboot_start_crash_start", LOST),
+        ThreeGoodOrAllFour => ("recovery/three_peers_must_be_good", LOST),
+        RefuseThreeBlank => ("traps/12_five_moves_at_once", LOST),
+        // It only keeps a margin: without it the move goes ahead, and no promise is broken yet.
+        MoveNeedsFourGood => ("recovery/a_move_waits_for_the_other_four", None),
+        IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
+        RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
+        CopyPromises => ("recovery/a_recovered_seat_speaks_for_its_lost_votes", LOST),
+        CopyVotes => ("recovery/an_undecided_vote_is_copied", LOST),
+        PeerKeepsItsLife => ("traps/07_all_four_is_no_snapshot", LOST),
+        RecoveryWaitsOutGrants => ("recovery/a_successor_waits_for_the_old_lease", STALE),
+        TableFirst | IgnoreSuperseded => ("traps/09_pong_of_a_zombie", STALE),
+        ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
+        StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
+    }
+}
+
+#[test]
+fn every_rule_has_a_script_that_fails_without_it() {
+    for &rule in Rule::ALL {
+        let (name, promise) = witness(rule);
+        let script = fs::read_to_string(format!("tests/scripts/{name}")).unwrap();
+        rules::switch_off(Some(rule));
+        let played = Script::play(&script);
+        let broken = played.as_ref().err().and_then(|failure| failure.split(':').next());
+        assert_eq!(broken, promise, "without {rule:?}, in {name}");
+        assert_ne!(played.as_ref(), Ok(&script), "without {rule:?}, in {name}");
+    }
+}
+
+/// These are found within a few hundred seeds, so the test does not rest on a lucky one.
+#[test]
+fn random_runs_find_broken_rules_too() {
+    use Rule::*;
+    for rule in [
+        SendAfterSync,
+        NoGap,
+        WaitOut,
+        SkipNeedsEveryEntry,
+        FreshnessCounter,
+        CopyPromises,
+        CopyVotes,
+        TableFirst,
+    ] {
+        let findings = Sweep { seeds: 0..3000, threads: 2, without: Some(rule), most_failures: 1 }.run();
+        assert!(!findings.failures.is_empty(), "no seed fails without {rule:?}");
+    }
+}
