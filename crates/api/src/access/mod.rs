@@ -1,0 +1,9 @@
+//! Who may do what. See journal/tokens.md.
+
+mod guard;
+mod keeper;
+mod token;
+
+pub use guard::Guard;
+pub use keeper::{Keeper, Spread};
+pub use token::{Access, Grant, Hash, Token};

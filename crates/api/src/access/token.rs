@@ -1,0 +1,142 @@
+//! Tokens, and the book that lists them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tonic::Status;
+
+use crate::transaction::unguessable;
+
+/// Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Access {
+    Read,
+    Write,
+    Admin,
+}
+
+impl fmt::Display for Access {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub access: Access,
+    /// `None` is all of them.
+    pub projects: Option<Vec<String>>,
+}
+
+impl Grant {
+    pub const EVERYTHING: Grant = Grant { access: Access::Admin, projects: None };
+
+    /// `project` is `None` for what concerns the whole cluster, and so every project.
+    pub fn check(&self, access: Access, project: Option<&str>) -> Result<(), Status> {
+        let listed = |projects: &Vec<String>| projects.iter().any(|listed| Some(listed.as_str()) == project);
+        if self.access >= access && self.projects.as_ref().is_none_or(listed) {
+            return Ok(());
+        }
+        let what = project.map_or("all projects".into(), |project| format!("project {project}"));
+        Err(Status::permission_denied(format!("this needs a token with {access} access to {what}. Nothing was done.")))
+    }
+}
+
+/// All that is ever stored of a secret. A secret is 256 random bits, so a fast hash is enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hash([u8; blake3::OUT_LEN]);
+
+impl Hash {
+    /// Lets people and scanners know a secret when they see one.
+    pub const SECRET_PREFIX: &str = "quorate_";
+
+    pub fn of(secret: &[u8]) -> Hash {
+        Hash(blake3::hash(secret).into())
+    }
+
+    /// A new secret, and its hash.
+    pub fn draw() -> (String, Hash) {
+        let [high, low] = [unguessable(), unguessable()].map(u128::from_le_bytes);
+        let secret = format!("{}{high:032x}{low:032x}", Hash::SECRET_PREFIX);
+        let hash = Hash::of(secret.as_bytes());
+        (secret, hash)
+    }
+
+    pub fn from_hex(hex: &str) -> Option<Hash> {
+        blake3::Hash::from_hex(hex).ok().map(|hash| Hash(hash.into()))
+    }
+
+    pub fn to_hex(self) -> String {
+        blake3::Hash::from(self.0).to_string()
+    }
+
+    /// What people call a token by.
+    pub fn id(self) -> String {
+        self.to_hex()[..12].to_owned()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Token {
+    pub hash: Hash,
+    pub name: String,
+    pub grant: Arc<Grant>,
+    pub revoked: bool,
+}
+
+/// Tokens are only ever added or revoked, so books can be merged in any order, and need no consensus.
+#[derive(Clone, Default)]
+pub struct Book(BTreeMap<Hash, Token>);
+
+impl Book {
+    /// Whether it learned anything.
+    pub fn merge(&mut self, tokens: Vec<Token>) -> bool {
+        let mut changed = false;
+        for token in tokens {
+            if self.0.get(&token.hash).is_none_or(|known| token.revoked && !known.revoked) {
+                self.0.insert(token.hash, token);
+                changed = true;
+            }
+        }
+        changed
+    }
+
+    pub fn grant(&self, hash: Hash) -> Option<Arc<Grant>> {
+        self.0.get(&hash).filter(|token| !token.revoked).map(|token| token.grant.clone())
+    }
+
+    pub fn tokens(&self) -> Vec<Token> {
+        self.0.values().cloned().collect()
+    }
+
+    /// The same for books that allow the same.
+    pub fn digest(&self) -> Hash {
+        let mut hasher = blake3::Hasher::new();
+        for token in self.0.values() {
+            hasher.update(&token.hash.0).update(&[token.revoked.into()]);
+        }
+        Hash(hasher.finalize().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_wins_whichever_is_heard_first() {
+        let live = Token { hash: Hash::draw().1, name: "a".into(), grant: Grant::EVERYTHING.into(), revoked: false };
+        let revoked = Token { revoked: true, ..live.clone() };
+        let (mut first, mut second) = (Book::default(), Book::default());
+        assert!(first.merge(vec![live.clone()]) && second.merge(vec![revoked.clone()]));
+        assert!(first.grant(live.hash).is_some());
+        assert_ne!(first.digest(), second.digest());
+
+        assert!(first.merge(vec![revoked]) && !second.merge(vec![live.clone()]));
+        assert_eq!((first.grant(live.hash), second.grant(live.hash)), (None, None));
+        assert_eq!(first.digest(), second.digest());
+    }
+}

@@ -1,0 +1,34 @@
+//! TLS for clients. The certificate's files may be replaced while the node runs.
+
+use std::error::Error;
+use std::io;
+use std::sync::Arc;
+
+use quorate_node::ClientSecurity;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+pub const HTTP2: &[u8] = b"h2";
+
+pub fn load(files: &ClientSecurity) -> io::Result<TlsAcceptor> {
+    configure(files).map(|config| Arc::new(config).into()).map_err(|error| {
+        let (cert, key) = (files.cert.display(), files.key.display());
+        io::Error::other(format!("cannot use {cert} and {key} for clients: {error}"))
+    })
+}
+
+fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {
+    let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
+    let mut provider = crypto::ring::default_provider();
+    // The cheapest suite first: servers have AES in hardware.
+    provider.cipher_suites.sort_by_key(|suite| *suite != crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    let mut config = ServerConfig::builder_with_provider(provider.into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?;
+    config.ignore_client_order = true;
+    config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
+    Ok(config)
+}

@@ -1,0 +1,111 @@
+//! `quorate token`.
+
+use anyhow::Result;
+use quorate_api::admin::{ChangedToken, ListedToken, NewToken};
+use quorate_api::{Access, Grant, Hash};
+use serde_json::json;
+
+use crate::client::Target;
+
+/// Make, list and revoke the tokens that clients show.
+///
+/// Changes take effect at once, with no restart, and need no majority. Nodes store only hashes.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token, and print it. It cannot be shown again
+    #[command(alias = "make")]
+    Create {
+        /// What it is for
+        #[arg(default_value = "")]
+        name: String,
+        /// What it may do. /metrics needs `read`, and the console and these commands `admin`, on all projects
+        #[arg(long)]
+        access: Level,
+        /// A project that it is good for. May be repeated
+        #[arg(long = "project", value_name = "PROJECT", required_unless_present = "all_projects")]
+        projects: Vec<String>,
+        /// Make it good for every project
+        #[arg(long, conflicts_with = "projects")]
+        all_projects: bool,
+    },
+    /// List the tokens, revoked ones too
+    List,
+    /// Revoke a token for good
+    Revoke {
+        /// Its id, or the token itself
+        id: String,
+    },
+    /// Make a cluster's first token, and the line for its nodes' configuration. Needs no running node
+    Root,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Level {
+    Read,
+    Write,
+    Admin,
+}
+
+pub fn run(Args { action, json, target }: Args) -> Result<()> {
+    let changed: ChangedToken = match action {
+        Action::Root => return root(json),
+        Action::List => return list(&target, json),
+        Action::Create { name, access, projects, all_projects } => {
+            let access = [Access::Read, Access::Write, Access::Admin][access as usize];
+            let grant = Grant { access, projects: (!all_projects).then_some(projects) };
+            target.connect()?.post("/admin/tokens", &NewToken { name, grant })?
+        }
+        Action::Revoke { id } => {
+            let id = if id.starts_with(Hash::SECRET_PREFIX) { Hash::of(id.as_bytes()).id() } else { id };
+            target.connect()?.post("/admin/tokens/revoke", &id)?
+        }
+    };
+    if json {
+        println!("{}", json!(changed));
+        return Ok(());
+    }
+    let done = changed.token.inspect(|secret| println!("{secret}")).map_or("Revoked", |_| "Made");
+    eprintln!("{done} token {} at {} nodes.", changed.id, changed.spread.stored_at);
+    if !changed.spread.unconfirmed.is_empty() {
+        eprintln!("These will not know until they are in reach again: {}.", changed.spread.unconfirmed.join(", "));
+    }
+    Ok(())
+}
+
+fn root(json: bool) -> Result<()> {
+    let (secret, hash) = Hash::draw();
+    if json {
+        println!("{}", json!({ "token": secret, "root_token_hash": hash.to_hex() }));
+    } else {
+        println!("{secret}");
+        eprintln!("Keep that token safe, and put this in every node's [clients] table:");
+        eprintln!("root_token_hash = \"{}\"", hash.to_hex());
+    }
+    Ok(())
+}
+
+fn list(target: &Target, json: bool) -> Result<()> {
+    let tokens: Vec<ListedToken> = target.connect()?.get("/admin/tokens")?;
+    if json {
+        println!("{}", json!(tokens));
+        return Ok(());
+    }
+    println!("{:14}{:9}{:24}NAME", "ID", "ACCESS", "PROJECTS");
+    for ListedToken { id, name, grant, revoked } in tokens {
+        let access = if revoked { "revoked".into() } else { grant.access.to_string() };
+        let projects = grant.projects.map_or("all".into(), |projects| projects.join(","));
+        println!("{id:14}{access:9}{projects:23} {name}");
+    }
+    Ok(())
+}
