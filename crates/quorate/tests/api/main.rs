@@ -1,0 +1,41 @@
+//! The client port of real nodes, as a client sees it.
+
+mod calls;
+mod hostile;
+mod security;
+mod terminal;
+mod transactions;
+
+use std::process::{Command, Output};
+
+use quorate_lab::{Demo, DemoOptions, NodeInfo};
+use tempfile::TempDir;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
+
+struct Running {
+    demo: Demo,
+    nodes: Vec<NodeInfo>,
+    dir: TempDir,
+}
+
+impl Running {
+    async fn start(adjust: impl FnOnce(&mut DemoOptions)) -> Running {
+        let dir = tempfile::tempdir().unwrap();
+        let mut options = DemoOptions { binary: Some(BINARY.into()), shards: Some(8), ..DemoOptions::new(dir.path()) };
+        adjust(&mut options);
+        let demo = Demo::start(options).await.unwrap();
+        Running { nodes: demo.nodes().await.unwrap(), demo, dir }
+    }
+
+    fn try_command(&self, line: &str) -> Output {
+        Command::new(BINARY).args(line.split(' ')).arg("--dir").arg(self.dir.path()).output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    fn command(&self, line: &str) -> String {
+        let output = self.try_command(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+}

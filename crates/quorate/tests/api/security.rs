@@ -1,0 +1,149 @@
+//! With security on, every way in needs the right token.
+
+use std::io::{Read, Write};
+use std::process::Command;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_lab::{Fault, NodeInfo};
+use tonic::Code;
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
+use ureq::tls::{RootCerts, TlsConfig};
+
+use crate::calls::{Client, add, code};
+use crate::{BINARY, Running};
+
+/// `/nowhere` stands for any path that is added later.
+const PATHS: [&str; 6] = ["/", "/metrics", "/admin/status", "/admin/vouch", "/admin/tokens", "/nowhere"];
+
+struct Secure {
+    running: Running,
+    ca: Vec<u8>,
+}
+
+impl Secure {
+    fn client(&self, node: usize, project: &'static str, token: Option<&str>) -> Client {
+        let endpoint: Endpoint = format!("https://{}", self.running.nodes[node].endpoint).parse().unwrap();
+        let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.ca));
+        Client::to(&endpoint.tls_config(tls).unwrap(), project, token)
+    }
+
+    fn status(&self, method: &str, path: &str, token: Option<&str>, origin: Option<&str>) -> u16 {
+        let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&self.ca).unwrap()]);
+        let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+        let agent: ureq::Agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+        let uri = format!("https://{}{path}", self.running.nodes[0].endpoint);
+        let request = ureq::http::Request::builder().method(method).uri(uri).header("content-type", quorate_api::PROTOBUF);
+        let request = token.iter().fold(request, |request, token| request.header("authorization", format!("Bearer {token}")));
+        let request = origin.iter().fold(request, |request, origin| request.header("origin", *origin));
+        agent.run(request.body(()).unwrap()).unwrap().status().as_u16()
+    }
+
+    fn token(&self, flags: &str) -> String {
+        self.running.command(&format!("token create {flags}"))
+    }
+
+    /// Project `mail` and the whole cluster are closed to this token, over gRPC and HTTP.
+    async fn refuses(&self, token: Option<&str>, grpc: Code, http: u16) {
+        let client = self.client(0, "mail", token);
+        assert_eq!(code(client.begin().await), grpc);
+        assert_eq!(code(client.get(None, "a").await), grpc);
+        assert_eq!(code(client.page("a", Bytes::new()).await), grpc);
+        assert_eq!(code(client.commit(None, &[add("a", 1)]).await), grpc);
+        assert_eq!(code(client.rollback(&Bytes::new()).await), grpc);
+        let methods = "lookup runQuery runAggregationQuery beginTransaction commit rollback allocateIds reserveIds";
+        for method in methods.split(' ') {
+            assert_eq!(self.status("POST", &format!("/v1/projects/mail:{method}"), token, None), http, "{method}");
+        }
+        for (method, path) in PATHS.iter().flat_map(|path| [("GET", path), ("POST", path)]) {
+            assert_eq!(self.status(method, path, token, None), http, "{method} {path}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_right_token_gets_in() {
+    let running = Running::start(|options| options.secure = true).await;
+    let secure = &Secure { ca: std::fs::read(running.dir.path().join("ca.pem")).unwrap(), running };
+    let (mail, chat) = (secure.token("--access write --project mail"), secure.token("--access admin --project chat"));
+    let revoked = secure.token("--access admin --all-projects");
+    assert_eq!(secure.status("GET", "/admin/tokens", Some(&revoked), None), 200);
+    assert_eq!(secure.status("POST", "/admin/vouch", Some(&revoked), Some("https://example.com")), 403);
+    secure.running.command(&format!("token revoke {revoked} --via eu-east"));
+
+    for token in [None, Some("quorate_0"), Some(&revoked)] {
+        secure.refuses(token, Code::Unauthenticated, 401).await;
+    }
+    secure.refuses(Some(&chat), Code::PermissionDenied, 403).await;
+    assert_eq!(secure.status("GET", "/livez", None, None), 200);
+    nothing_is_served_in_the_clear(&secure.running.nodes[0]);
+    projects_share_nothing(&secure.client(0, "mail", Some(&mail)), &secure.client(1, "chat", Some(&chat))).await;
+    a_reader_cannot_write(secure).await;
+    a_revocation_needs_no_majority_and_reaches_everybody(secure, &mail).await;
+}
+
+fn nothing_is_served_in_the_clear(node: &NodeInfo) {
+    for address in [&node.endpoint, &node.peer] {
+        let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
+        socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
+        _ = socket.read_to_end(&mut answer);
+        assert!(answer.len() < 16, "more than a TLS alert");
+    }
+}
+
+async fn projects_share_nothing(mail: &Client, chat: &Client) {
+    mail.commit(None, &[add("a", 1), add("a/b", 1)]).await.unwrap();
+    assert_eq!(chat.get(None, "a").await.unwrap(), 0);
+    let cursor = mail.page("a", Bytes::new()).await.unwrap();
+    mail.page("a", cursor.clone()).await.unwrap();
+    assert_eq!(code(chat.page("a", cursor).await), Code::InvalidArgument);
+
+    let transaction = &mail.begin().await.unwrap();
+    assert_eq!(code(chat.get(Some(transaction), "a").await), Code::InvalidArgument);
+    assert_eq!(code(chat.commit(Some(transaction), &[]).await), Code::InvalidArgument);
+    assert_eq!(code(chat.rollback(transaction).await), Code::InvalidArgument);
+    mail.commit(Some(transaction), &[add("a", 1)]).await.unwrap();
+}
+
+async fn a_reader_cannot_write(secure: &Secure) {
+    let token = secure.token("--access read --all-projects");
+    let reader = secure.client(0, "mail", Some(&token));
+    let transaction = &reader.begin().await.unwrap();
+    assert_eq!(reader.get(Some(transaction), "a").await.unwrap(), 2);
+    assert_eq!(code(reader.commit(Some(transaction), &[add("a", 1)]).await), Code::PermissionDenied);
+    reader.commit(Some(transaction), &[]).await.unwrap();
+    assert_eq!(secure.status("GET", "/metrics", Some(&token), None), 200);
+    assert_eq!(secure.status("GET", "/admin/tokens", Some(&token), None), 403);
+}
+
+async fn a_revocation_needs_no_majority_and_reaches_everybody(secure: &Secure, token: &str) {
+    let Running { demo, nodes, .. } = &secure.running;
+    demo.inject(Fault::Dark { region: nodes[0].region }).await.unwrap();
+    secure.running.command(&format!("token revoke {token}"));
+    demo.inject(Fault::Kill { node: nodes[0].name.clone() }).await.unwrap();
+    demo.inject(Fault::Start { node: nodes[0].name.clone() }).await.unwrap();
+    demo.inject(Fault::Heal).await.unwrap();
+    for node in 0..nodes.len() {
+        let client = secure.client(node, "mail", Some(token));
+        let refused = async {
+            while code(client.begin().await) != Code::Unauthenticated {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(120), refused).await.expect("the revocation never arrived");
+    }
+}
+
+#[test]
+fn a_node_without_security_stays_on_loopback() {
+    let dir = tempfile::tempdir().unwrap();
+    let example = include_str!("../../../../docs/node.example.toml");
+    for port in ["client_listen", "peer_listen"] {
+        let exposed = example.replace(&format!("{port} = \"127.0.0.1"), &format!("{port} = \"0.0.0.0"));
+        assert_ne!(exposed, example);
+        let config = dir.path().join("node.toml");
+        std::fs::write(&config, exposed).unwrap();
+        let output = Command::new(BINARY).args(["node", "--config"]).arg(config).output().unwrap();
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--insecure"));
+    }
+}

@@ -1,0 +1,91 @@
+//! A commit applies at most once, and every answer about it is true, whichever node is asked.
+
+use quorate_lab::Fault;
+use tonic::Code;
+
+use crate::Running;
+use crate::calls::{Client, add, code};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_tell_the_truth_at_any_node() {
+    let running = Running::start(|_| {}).await;
+    let (home, other) = (&Client::plain(&running.nodes[0]), &Client::plain(&running.nodes[1]));
+    tokio::join!(
+        resends_change_nothing(home, other),
+        a_rolled_back_transaction_never_commits(home, other),
+        reads_see_one_state(home, other),
+        racing_ends_agree(home, other),
+        mistakes_leave_it_open(home),
+    );
+    the_log_decides_once_the_home_is_gone(&running, home, other).await;
+}
+
+async fn resends_change_nothing(home: &Client, other: &Client) {
+    let (transaction, mutations) = (&home.begin().await.unwrap(), [add("resent", 1), add("resent/?", 1)]);
+    let first = other.commit(Some(transaction), &mutations).await.unwrap();
+    assert!(first.mutation_results[1].key.is_some());
+    for node in [home, other] {
+        assert_eq!(node.commit(Some(transaction), &mutations).await.unwrap(), first);
+        assert_ne!(code(node.commit(Some(transaction), &[add("elsewhere", 5)]).await), Code::Aborted);
+        assert_eq!(code(node.rollback(transaction).await), Code::InvalidArgument);
+    }
+    assert_eq!(home.get(None, "resent").await.unwrap(), 1);
+    assert_eq!(home.get(None, "elsewhere").await.unwrap(), 0);
+}
+
+async fn a_rolled_back_transaction_never_commits(home: &Client, other: &Client) {
+    let transaction = &home.begin().await.unwrap();
+    other.rollback(transaction).await.unwrap();
+    home.rollback(transaction).await.unwrap();
+    assert_eq!(code(home.commit(Some(transaction), &[add("undone", 1)]).await), Code::InvalidArgument);
+    assert_eq!(home.get(None, "undone").await.unwrap(), 0);
+}
+
+async fn reads_see_one_state(home: &Client, other: &Client) {
+    let transaction = &home.begin().await.unwrap();
+    let (a, b) = tokio::join!(home.get(Some(transaction), "pair/a"), other.get(Some(transaction), "pair/b"));
+    assert_eq!((a.unwrap(), b.unwrap()), (0, 0));
+    other.commit(None, &[add("pair/b", 1), add("pair/c", 1)]).await.unwrap();
+    assert_eq!(home.get(Some(transaction), "pair/c").await.unwrap(), 0);
+    assert_eq!(code(home.commit(Some(transaction), &[add("pair/a", 1)]).await), Code::Aborted);
+    other.rollback(transaction).await.unwrap();
+}
+
+async fn racing_ends_agree(home: &Client, other: &Client) {
+    let mut committed = 0;
+    for (committer, canceller) in [(home, other), (other, home), (home, home)] {
+        let (transaction, mutations) = (&home.begin().await.unwrap(), [add("raced", 1)]);
+        let commit = || committer.commit(Some(transaction), &mutations);
+        let (first, second, rollback) = tokio::join!(commit(), commit(), canceller.rollback(transaction));
+        assert_eq!(first.is_ok(), second.is_ok());
+        assert_ne!(first.is_ok(), rollback.is_ok());
+        committed += i64::from(first.is_ok());
+    }
+    assert_eq!(home.get(None, "raced").await.unwrap(), committed);
+}
+
+async fn mistakes_leave_it_open(home: &Client) {
+    let transaction = &home.begin().await.unwrap();
+    home.get(Some(transaction), "here").await.unwrap();
+    assert_eq!(code(home.get(Some(transaction), "there").await), Code::Unimplemented);
+    assert_eq!(code(home.commit(Some(transaction), &[add("there", 1)]).await), Code::Unimplemented);
+    assert_eq!(code(home.commit(Some(&transaction.slice(1..)), &[add("here", 1)]).await), Code::InvalidArgument);
+    home.commit(Some(transaction), &[add("here", 1)]).await.unwrap();
+}
+
+async fn the_log_decides_once_the_home_is_gone(running: &Running, home: &Client, other: &Client) {
+    let (done, open, mutations) = (&home.begin().await.unwrap(), &home.begin().await.unwrap(), [add("orphan/?", 1)]);
+    let first = home.commit(Some(done), &mutations).await.unwrap();
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+
+    assert_eq!(code(other.rollback(done).await), Code::FailedPrecondition);
+    assert_eq!(other.commit(Some(done), &mutations).await.unwrap(), first);
+    assert_eq!(code(other.commit(Some(open), &[add("orphan", 1)]).await), Code::Aborted);
+    other.rollback(open).await.unwrap();
+
+    // The home was only cut off, and still holds the transaction open.
+    running.demo.inject(Fault::Heal).await.unwrap();
+    running.demo.ready(std::time::Duration::from_secs(60)).await.unwrap();
+    assert_eq!(code(home.commit(Some(open), &[add("orphan", 1)]).await), Code::Aborted);
+    assert_eq!(other.get(None, "orphan").await.unwrap(), 0);
+}
