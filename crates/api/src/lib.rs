@@ -1,8 +1,9 @@
 //! A node's client port: Cloud Datastore v1 over gRPC and HTTP, and the operator's endpoints.
 //!
-//! A call passes through `port` (sockets, limits, framing) to `datastore` (what each method means),
+//! A call passes through `port` (sockets, limits, framing) and `access` (tokens) to `datastore` (what each method means),
 //! which keeps open transactions in `transaction`. Every other path is one of `routes`.
 
+mod access;
 pub mod admin;
 mod console;
 mod datastore;
@@ -12,4 +13,5 @@ mod port;
 mod routes;
 mod transaction;
 
+pub use access::{Access, Grant, Hash, Security};
 pub use port::{PROTOBUF, RpcStatus, serve};

@@ -8,8 +8,11 @@ use axum::routing::get;
 use http::StatusCode;
 use quorate_node::Node;
 
-pub fn routes(node: Arc<Node>) -> Router {
+use crate::access::Keeper;
+
+pub fn routes(node: Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router {
     Router::new()
+        .merge(crate::admin::tokens::routes(keeper))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(ready))
         .route("/admin/cluster", get(crate::membership::progress).post(crate::membership::order))

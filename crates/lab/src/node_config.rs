@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use toml::{Table, Value, toml};
 
 use crate::layout::Layout;
+use crate::secrets::Secrets;
 use crate::{DemoOptions, NodeInfo, Region};
 
 /// What the caches of all the nodes may take together, once there are many of them.
@@ -17,10 +18,11 @@ const SHARED_CACHE_MIB: usize = 4096;
 pub struct Template {
     settings: Table,
     founders: Vec<NodeInfo>,
+    secrets: Option<Secrets>,
 }
 
 impl Template {
-    pub fn new(control: &Path, layout: &Layout, options: &DemoOptions) -> Result<Self> {
+    pub fn new(control: &Path, layout: &Layout, options: &DemoOptions, binary: &Path) -> Result<Self> {
         let saved = &layout.saved;
         let mut settings = toml! {
             indexes = (layout.indexes().display().to_string())
@@ -47,7 +49,12 @@ impl Template {
                 setting.split_once('=').with_context(|| format!("--set {setting} is not KEY=VALUE"))?;
             set(key.trim(), Some(value.trim().parse().unwrap_or_else(|_| value.trim().into())));
         }
-        Ok(Self { settings, founders: (0..saved.founders).map(|index| layout.node(index)).collect() })
+        let secrets = Secrets::open(&layout.dir, binary, &saved.cluster_id, options.secure)?;
+        Ok(Self {
+            settings,
+            secrets,
+            founders: (0..saved.founders).map(|index| layout.node(index)).collect(),
+        })
     }
 
     pub fn write(&self, node: &NodeInfo, wan_proxy: SocketAddr) -> Result<()> {
@@ -60,6 +67,9 @@ impl Template {
             peer_listen = (node.peer.as_str())
             wan_proxy = (wan_proxy.to_string())
         });
+        if let Some(secrets) = &self.secrets {
+            config.extend(secrets.issue(&node.name)?);
+        }
         if let Some(Value::Table(cluster)) = config.get_mut("cluster") {
             cluster.extend(self.membership(node));
         }

@@ -24,6 +24,10 @@ pub struct DemoOptions {
     /// Let read-write transactions read local state and rely on validation at commit
     #[arg(long)]
     pub optimistic_reads: bool,
+    /// TLS between nodes, and TLS and tokens for clients, who find what they need in DIR/certs/ca.pem and
+    /// DIR/root.token. It stays on for this DIR
+    #[arg(long)]
+    pub secure: bool,
     /// Composite indexes, in Datastore's index.yaml format [default: as last time, at first those
     /// of `quorate bench mail`]
     #[arg(long, value_name = "FILE")]

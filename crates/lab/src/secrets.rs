@@ -49,18 +49,38 @@ impl Secrets {
             if !wanted {
                 return Ok(None);
             }
-            let root: Root = serde_json::from_slice(&run(Command::new(binary).args(["token", "root", "--json"]))?)?;
+            let root: Root =
+                serde_json::from_slice(&run(Command::new(binary).args(["token", "root", "--json"]))?)?;
             fs::write(dir.join(HASH), root.root_token_hash)?;
-            writeln!(File::options().write(true).create_new(true).mode(0o600).open(dir.join(TOKEN))?, "{}", root.token)?;
+            writeln!(
+                File::options().write(true).create_new(true).mode(0o600).open(dir.join(TOKEN))?,
+                "{}",
+                root.token
+            )?;
         }
-        let root_token_hash = fs::read_to_string(dir.join(HASH)).context("cannot read the root token's hash")?;
-        Ok(Some(Secrets { binary: binary.into(), certs: dir.join(CERTS), cluster: cluster.into(), root_token_hash }))
+        let root_token_hash =
+            fs::read_to_string(dir.join(HASH)).context("cannot read the root token's hash")?;
+        Ok(Some(Secrets {
+            binary: binary.into(),
+            certs: dir.join(CERTS),
+            cluster: cluster.into(),
+            root_token_hash,
+        }))
     }
 
     /// Gives the node a new certificate, and returns the tables of its configuration that use it.
     pub fn issue(&self, node: &str) -> Result<Table> {
         let mut command = Command::new(&self.binary);
-        command.args(["cert", node, "--cluster", &self.cluster, "--host", "127.0.0.1", "--host", "localhost"]);
+        command.args([
+            "cert",
+            node,
+            "--cluster",
+            &self.cluster,
+            "--host",
+            "127.0.0.1",
+            "--host",
+            "localhost",
+        ]);
         run(command.arg("--dir").arg(&self.certs))?;
         let file = |name: &str, kind: &str| format!("{}/{name}.{kind}", self.certs.display());
         Ok(toml! {

@@ -43,12 +43,13 @@ impl Supervisor {
     pub fn launch(layout: Layout, options: DemoOptions, control: &Path) -> Result<Self> {
         sys::raise_file_limit();
         let count = layout.saved.regions.len();
+        let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
         let supervisor = Self {
             loads: RefCell::default(),
             nodes: RefCell::default(),
             wan: Wan::start(layout.saved.subnet).context("cannot start the WAN emulator")?,
-            binary: options.binary.clone().map_or_else(std::env::current_exe, Ok)?,
-            template: Template::new(control, &layout, &options)?,
+            template: Template::new(control, &layout, &options, &binary)?,
+            binary,
             options,
             announced: Cell::new(false),
             layout: RefCell::new(layout),

@@ -45,6 +45,7 @@ pub struct Config {
     #[serde(default = "shared_memory")]
     pub counter_dir: PathBuf,
     pub tls: Option<TlsFiles>,
+    pub clients: Option<ClientSecurity>,
     pub cluster: ClusterConfig,
 }
 
@@ -75,6 +76,14 @@ pub struct TlsFiles {
     pub ca: PathBuf,
     pub cert: PathBuf,
     pub key: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientSecurity {
+    pub cert: PathBuf,
+    pub key: PathBuf,
+    pub root_token_hash: String,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +118,8 @@ impl Config {
         let mut config: Config = toml::from_str(text).map_err(|error| error.to_string())?;
         config.check()?;
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
+        let tls =
+            tls.chain(config.clients.iter_mut().flat_map(|clients| [&mut clients.cert, &mut clients.key]));
         for path in
             [&mut config.data, &mut config.counter_dir].into_iter().chain(&mut config.indexes).chain(tls)
         {

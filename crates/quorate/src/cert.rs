@@ -20,6 +20,9 @@ pub struct Args {
     /// Where NODE.pem and NODE.key go. The authority there (ca.pem, ca.key) is made if it is missing
     #[arg(long, default_value = "certs")]
     dir: PathBuf,
+    /// A name or an address that clients dial, if the certificate is to serve them too. May be repeated
+    #[arg(long = "host", value_name = "HOST")]
+    hosts: Vec<String>,
     /// How long they are valid
     #[arg(long, default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
@@ -27,7 +30,7 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     for node in &args.nodes {
-        let files = quorate_node::issue_certificate(&args.dir, &args.cluster, node, args.days)
+        let files = quorate_node::issue_certificate(&args.dir, &args.cluster, node, &args.hosts, args.days)
             .with_context(|| format!("cannot make a certificate for {node}"))?;
         println!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key);
     }

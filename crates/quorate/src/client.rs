@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
-use quorate_lab::{DEFAULT_DIR, NodeInfo, NodeState};
+use quorate_lab::{Credentials, DEFAULT_DIR, NodeInfo, NodeState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::Agent;
@@ -55,9 +55,9 @@ impl Target {
         let endpoint = match &self.endpoint {
             Some(endpoint) => endpoint.clone(),
             None => {
-                if let Ok(root) = std::fs::read_to_string(self.dir.join("root.token")) {
-                    token.get_or_insert(root.trim().to_owned());
-                    ca.get_or_insert(self.dir.join("ca.pem"));
+                if let Some(demo) = Credentials::of_demo(&self.dir) {
+                    token.get_or_insert(demo.token);
+                    ca.get_or_insert(demo.ca);
                 }
                 self.demo_endpoint()?
             }

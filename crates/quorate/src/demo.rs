@@ -4,7 +4,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use quorate_lab::{Cluster, Demo, DemoOptions, NodeInfo, Region};
+use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, NodeInfo, Region};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Run five regions on this machine, behind an emulated WAN
@@ -67,10 +67,17 @@ fn welcome(nodes: &[NodeInfo], dir: &str) -> String {
         }
     };
     let (count, regions, first) = (nodes.len(), Region::ALL.map(line).concat(), &nodes[0].endpoint);
+    let connect = match Credentials::of_demo(dir.as_ref()) {
+        Some(secure) => format!(
+            "Connect   to {first} with TLS. Trust {}; the token is in {dir}/root.token\n\
+             Watch     https://{first}/ (the password is the token)",
+            secure.ca.display()
+        ),
+        None => format!("Connect   export DATASTORE_EMULATOR_HOST={first}\nWatch     http://{first}/"),
+    };
     format!(
         "\nQuorate is ready: {count} nodes, listed in {dir}/cluster.json\n\n{regions}\n\
-         Connect   export DATASTORE_EMULATOR_HOST={first}\n\
-         Watch     http://{first}/\n\
+         {connect}\n\
          Break     quorate fault --dir {dir} dark eu-west\n\
          Mend      quorate fault --dir {dir} heal\n\
          Stop      Ctrl-C. The data is kept.\n"

@@ -10,6 +10,7 @@ mod demo;
 mod fault;
 mod node;
 mod operator;
+mod token;
 
 use std::process::ExitCode;
 
@@ -47,6 +48,7 @@ enum Command {
     Status(operator::status::Args),
     Verify(operator::verify::Args),
     Vouch(operator::vouch::Args),
+    Token(token::Args),
     Completions(completions::Args),
 }
 
@@ -67,6 +69,7 @@ fn main() -> ExitCode {
         Command::Status(args) => operator::status::run(&args),
         Command::Verify(args) => operator::verify::run(&args),
         Command::Vouch(args) => operator::vouch::run(args),
+        Command::Token(args) => token::run(args),
         Command::Completions(args) => completions::run(&args),
     };
     match result {

@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
+use quorate_api::Security;
 use quorate_node::{Config, Node};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -24,6 +25,9 @@ pub struct Args {
     /// Create the cluster. Every founder needs this at its first start; later it is ignored.
     #[arg(long)]
     create: bool,
+    /// Listen beyond loopback even without TLS, tokens or a certificate for other nodes.
+    #[arg(long)]
+    insecure: bool,
     /// Log one JSON object per line.
     #[arg(long)]
     log_json: bool,
@@ -32,6 +36,7 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     start_logging(args.log_json);
+    let security = Security::of(&config, args.insecure)?;
     // A node that has lost one of its threads would look alive to the others, and do nothing.
     std::panic::set_hook(Box::new(|panic| {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping at once");
@@ -44,7 +49,7 @@ pub fn run(args: &Args) -> Result<()> {
         .enable_all()
         .build()
         .context("cannot start threads")?;
-    runtime.block_on(serve(config, args.create))?;
+    runtime.block_on(serve(config, security, args.create))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }
@@ -58,7 +63,7 @@ fn start_logging(json: bool) {
     if json { logger.json().init() } else { logger.init() }
 }
 
-async fn serve(config: Config, create: bool) -> Result<()> {
+async fn serve(config: Config, security: Security, create: bool) -> Result<()> {
     let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
     let node = Node::start(config, create).await.map_err(|error| anyhow!(error))?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -71,7 +76,7 @@ async fn serve(config: Config, create: bool) -> Result<()> {
         node.stop().await;
     };
     tokio::select! {
-        served = quorate_api::serve(node.clone(), listener, stopped) => Ok(served?),
+        served = quorate_api::serve(node.clone(), listener, security, stopped) => Ok(served?),
         () = node.needs_restart() => Err(restart()),
     }
 }

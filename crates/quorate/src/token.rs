@@ -78,7 +78,10 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
     let done = changed.token.inspect(|secret| println!("{secret}")).map_or("Revoked", |_| "Made");
     eprintln!("{done} token {} at {} nodes.", changed.id, changed.spread.stored_at);
     if !changed.spread.unconfirmed.is_empty() {
-        eprintln!("These will not know until they are in reach again: {}.", changed.spread.unconfirmed.join(", "));
+        eprintln!(
+            "These will not know until they are in reach again: {}.",
+            changed.spread.unconfirmed.join(", ")
+        );
     }
     Ok(())
 }

@@ -13,14 +13,26 @@ use tonic::Status;
 
 use super::{Access, Grant, Keeper};
 
+#[derive(Clone)]
 pub enum Guard {
     Tokens(Arc<Keeper>),
+    /// A connection without TLS to a node that takes tokens. It may only ask about health.
+    Unencrypted,
     /// No tokens, so only being on this machine stands between a web page and the data.
     Loopback,
     Insecure,
 }
 
 impl Guard {
+    /// The guard of connections that do not use TLS.
+    pub fn in_the_clear(&self) -> Guard {
+        if self.keeper().is_some() { Guard::Unencrypted } else { self.clone() }
+    }
+
+    pub fn keeper(&self) -> Option<Arc<Keeper>> {
+        if let Guard::Tokens(keeper) = self { Some(keeper.clone()) } else { None }
+    }
+
     /// What a gRPC call may do. `None` is anything: there are no tokens.
     pub fn for_grpc(&self, headers: &HeaderMap) -> Result<Option<Arc<Grant>>, Status> {
         self.identify(headers, false)
@@ -34,20 +46,24 @@ impl Guard {
 
     /// Any other request. A path needs the most unless it is named here, so a new one is never open by mistake.
     pub fn check_route(&self, head: &Parts) -> Result<(), Status> {
-        let access = match head.uri.path() {
-            "/livez" | "/readyz" => return Ok(()),
-            "/metrics" => Access::Read,
-            _ => Access::Admin,
-        };
+        let access = if head.uri.path() == "/metrics" { Access::Read } else { Access::Admin };
         self.refuse_other_sites(head)?;
         self.identify(&head.headers, true)?.map_or(Ok(()), |grant| grant.check(access, None))
     }
 
     fn identify(&self, headers: &HeaderMap, from_browser: bool) -> Result<Option<Arc<Grant>>, Status> {
-        let Guard::Tokens(keeper) = self else { return Ok(None) };
+        let keeper = match self {
+            Guard::Tokens(keeper) => keeper,
+            Guard::Unencrypted => {
+                return Err(Status::unauthenticated("this node needs TLS and a token. Nothing was done."));
+            }
+            Guard::Loopback | Guard::Insecure => return Ok(None),
+        };
         let offered = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let grant = match offered {
-            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => keeper.grant(secret.as_bytes()),
+            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
+                keeper.grant(secret.as_bytes())
+            }
             // A browser asks for a password, and sends it with all of the console's requests.
             Some((scheme, encoded)) if from_browser && scheme.eq_ignore_ascii_case("basic") => {
                 let pair = BASE64_STANDARD.decode(encoded).unwrap_or_default();
@@ -69,8 +85,10 @@ impl Guard {
         let named = || head.headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
         let host = head.uri.authority().cloned().or_else(named);
         let is_ours = |origin: Uri| origin.authority().is_some() && origin.authority() == host.as_ref();
-        let foreign_page =
-            head.headers.get(ORIGIN).is_some_and(|origin| !Uri::try_from(origin.as_bytes()).is_ok_and(is_ours));
+        let foreign_page = head
+            .headers
+            .get(ORIGIN)
+            .is_some_and(|origin| !Uri::try_from(origin.as_bytes()).is_ok_and(is_ours));
         let foreign_name = matches!(self, Guard::Loopback) && host.is_some_and(|host| !is_local(host.host()));
         if foreign_page || foreign_name {
             return Err(Status::permission_denied(

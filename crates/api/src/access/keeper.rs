@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use parking_lot::{Mutex, RwLock};
-use quorate_node::{Node, Service};
+use quorate_node::{Node, Role, Service};
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -63,10 +63,17 @@ impl Keeper {
     /// `root` is the token that the configuration names, with which the first others are made.
     pub async fn start(node: Arc<Node>, root: Hash) -> io::Result<Arc<Keeper>> {
         let mut tokens = match node.store().local(STORED_AS).map_err(io::Error::other)? {
-            Some(stored) => Message::tokens_in(&stored).ok_or(io::Error::other("cannot read the stored tokens"))?,
+            Some(stored) => {
+                Message::tokens_in(&stored).ok_or(io::Error::other("cannot read the stored tokens"))?
+            }
             None => Vec::new(),
         };
-        tokens.push(Token { hash: root, name: "root".into(), grant: Grant::EVERYTHING.into(), revoked: false });
+        tokens.push(Token {
+            hash: root,
+            name: "root".into(),
+            grant: Grant::EVERYTHING.into(),
+            revoked: false,
+        });
         let book = RwLock::new((Book::default(), Book::default().digest()));
         let keeper = Arc::new(Keeper { node, book, writing: Mutex::new(()) });
         keeper.store(tokens).await?;
@@ -92,10 +99,12 @@ impl Keeper {
     /// Stores a new or a revoked token here, and then wherever it can.
     pub async fn publish(self: &Arc<Self>, token: Token) -> io::Result<Spread> {
         self.store(vec![token.clone()]).await?;
-        let (members, question) = (self.node.members(), &Message::Tokens(vec![token]).encode());
+        let (members, question) = (self.members(), &Message::Tokens(vec![token]).encode());
         let count = members.len();
-        let asked = stream::iter(members).map(|(id, name)| async move { (self.ask(id, question).await, name) });
-        let silent = asked.buffered(NODES_AT_ONCE).filter_map(async |(answer, name)| answer.is_none().then_some(name));
+        let asked =
+            stream::iter(members).map(|(id, name)| async move { (self.ask(id, question).await, name) });
+        let silent =
+            asked.buffered(NODES_AT_ONCE).filter_map(async |(answer, name)| answer.is_none().then_some(name));
         let unconfirmed: Vec<String> = silent.collect().await;
         Ok(Spread { stored_at: count - unconfirmed.len(), unconfirmed })
     }
@@ -121,12 +130,21 @@ impl Keeper {
         tokio::task::spawn_blocking(write).await?
     }
 
+    fn members(&self) -> Vec<(NodeId, String)> {
+        let map = self.node.map();
+        map.members()
+            .filter(|member| member.role != Role::Dead)
+            .map(|member| (member.id, member.name.clone()))
+            .collect()
+    }
+
     /// The nodes 1, 2, 4, 8… places after this one: few, yet news crosses any cluster in as many steps.
     fn neighbours(&self) -> Vec<NodeId> {
-        let members = self.node.members();
+        let members = self.members();
         let place = members.iter().position(|(id, _)| *id == self.node.id()).unwrap_or(0);
         // 3 as well, so that in a cluster of five everybody is a neighbour.
-        let steps = successors(Some(1), |step| Some(step * 2)).take_while(|&step| step < members.len()).chain([3]);
+        let steps =
+            successors(Some(1), |step| Some(step * 2)).take_while(|&step| step < members.len()).chain([3]);
         steps.filter_map(|step| Some(members[(place + step).checked_rem(members.len())?].0)).collect()
     }
 }

@@ -2,8 +2,10 @@
 
 mod guard;
 mod keeper;
+mod security;
 mod token;
 
 pub use guard::Guard;
 pub use keeper::{Keeper, Spread};
+pub use security::Security;
 pub use token::{Access, Grant, Hash, Token};

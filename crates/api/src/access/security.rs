@@ -20,7 +20,8 @@ enum Protection {
 impl Security {
     /// Call it before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
     pub fn of(config: &Config, insecure: bool) -> io::Result<Security> {
-        let exposed = [config.client_listen, config.peer_listen].into_iter().find(|at| !at.ip().is_loopback());
+        let exposed =
+            [config.client_listen, config.peer_listen].into_iter().find(|at| !at.ip().is_loopback());
         let missing = [
             config.clients.is_none().then_some("a [clients] table (TLS and tokens for clients)"),
             config.tls.is_none().then_some("a [tls] table (its certificate for other nodes)"),
@@ -40,7 +41,9 @@ impl Security {
             Some(clients) => Protection::Tokens {
                 tls: tls::load(clients)?,
                 root: Hash::from_hex(&clients.root_token_hash).ok_or_else(|| {
-                    io::Error::other("`root_token_hash` must be the 64 hex digits that `quorate token root` prints")
+                    io::Error::other(
+                        "`root_token_hash` must be the 64 hex digits that `quorate token root` prints",
+                    )
                 })?,
             },
             None if insecure => Protection::Insecure,
@@ -50,7 +53,9 @@ impl Security {
 
     pub(crate) async fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
         Ok(match self.0 {
-            Protection::Tokens { tls, root } => (Guard::Tokens(Keeper::start(node.clone(), root).await?), Some(tls)),
+            Protection::Tokens { tls, root } => {
+                (Guard::Tokens(Keeper::start(node.clone(), root).await?), Some(tls))
+            }
             Protection::Loopback => (Guard::Loopback, None),
             Protection::Insecure => (Guard::Insecure, None),
         })

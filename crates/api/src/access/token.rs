@@ -41,7 +41,9 @@ impl Grant {
             return Ok(());
         }
         let what = project.map_or("all projects".into(), |project| format!("project {project}"));
-        Err(Status::permission_denied(format!("this needs a token with {access} access to {what}. Nothing was done.")))
+        Err(Status::permission_denied(format!(
+            "this needs a token with {access} access to {what}. Nothing was done."
+        )))
     }
 }
 
@@ -128,7 +130,8 @@ mod tests {
 
     #[test]
     fn a_revocation_wins_whichever_is_heard_first() {
-        let live = Token { hash: Hash::draw().1, name: "a".into(), grant: Grant::EVERYTHING.into(), revoked: false };
+        let live =
+            Token { hash: Hash::draw().1, name: "a".into(), grant: Grant::EVERYTHING.into(), revoked: false };
         let revoked = Token { revoked: true, ..live.clone() };
         let (mut first, mut second) = (Book::default(), Book::default());
         assert!(first.merge(vec![live.clone()]) && second.merge(vec![revoked.clone()]));

@@ -3,6 +3,7 @@
 mod group;
 mod index;
 mod status;
+pub(crate) mod tokens;
 mod verify;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
+pub use tokens::{ChangedToken, ListedToken, NewToken};
 pub use verify::{Finding, Verdict};
 
 /// A question that the disk need not work hard for.

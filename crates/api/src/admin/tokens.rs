@@ -59,7 +59,12 @@ fn required(State(keeper): Keeping) -> Result<Arc<Keeper>, (StatusCode, String)>
 }
 
 async fn list(keeping: Keeping) -> Answer<Vec<ListedToken>> {
-    let list = |Token { hash, name, grant, revoked }| ListedToken { id: hash.id(), name, grant: Grant::clone(&grant), revoked };
+    let list = |Token { hash, name, grant, revoked }| ListedToken {
+        id: hash.id(),
+        name,
+        grant: Grant::clone(&grant),
+        revoked,
+    };
     Ok(Json(required(keeping)?.tokens().into_iter().map(list).collect()))
 }
 

@@ -40,7 +40,8 @@ pub fn listen(datastore: &Arc<Datastore>) {
 
 async fn answer(datastore: Option<Arc<Datastore>>, question: &[u8], deadline: Instant) -> Option<Bytes> {
     let Question::V1(method, request) = postcard::from_bytes(question).ok()?;
-    Some(match datastore?.call(method, request, deadline).await {
+    // The node that the client reached has checked its token.
+    Some(match datastore?.call(method, request, None, deadline).await {
         Ok(reply) => encode(&Answer::Reply(reply.bytes())),
         Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
     })

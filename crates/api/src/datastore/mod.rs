@@ -17,6 +17,7 @@ use quorate_entity::{Scope, pb};
 use quorate_node::Node;
 use tonic::Status;
 
+use crate::access::Grant;
 use crate::metrics::Stopwatch;
 use crate::port::Message;
 use crate::transaction::{Handle, Table};
@@ -54,14 +55,16 @@ impl Datastore {
         pins.into_iter().for_each(|pin| self.node.unpin(pin));
     }
 
-    pub async fn call(&self, method: Method, bytes: Bytes, deadline: Instant) -> Result<Message, Status> {
+    /// With no `grant`, the caller may do anything.
+    pub async fn call(&self, method: Method, bytes: Bytes, grant: Option<&Grant>, deadline: Instant) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        watch.stop(self.admit(method, bytes, deadline).await)
+        watch.stop(self.admit(method, bytes, grant, deadline).await)
     }
 
-    async fn admit(&self, method: Method, bytes: Bytes, deadline: Instant) -> Result<Message, Status> {
+    async fn admit(&self, method: Method, bytes: Bytes, grant: Option<&Grant>, deadline: Instant) -> Result<Message, Status> {
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
+        grant.map_or(Ok(()), |grant| grant.check(request.needs(), Some(&project)))?;
         let database = [project.as_str(), database.as_str()];
         let call = Call {
             node: &self.node,

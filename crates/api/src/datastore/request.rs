@@ -10,6 +10,8 @@ use quorate_entity::pb::read_options::ConsistencyType;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
+use crate::access::Access;
+
 /// The number of `project_id`, in every request.
 pub const PROJECT_FIELD: u32 = 8;
 
@@ -83,6 +85,15 @@ impl Request {
             AllocateIds: AllocateIdsRequest,
             ReserveIds: ReserveIdsRequest
         )
+    }
+
+    /// What its token must allow. A commit of nothing is how a reader's transaction ends.
+    pub fn needs(&self) -> Access {
+        match self {
+            Request::Commit(request) if !request.mutations.is_empty() => Access::Write,
+            Request::AllocateIds(_) | Request::ReserveIds(_) => Access::Write,
+            _ => Access::Read,
+        }
     }
 
     /// The transaction that it belongs to, if an earlier call began one.

@@ -11,7 +11,7 @@ use tonic::Status;
 use super::connections::{Charge, Full};
 
 /// Datastore's limit, and room for gRPC's frame header.
-const MOST_BYTES: usize = (10 << 20) + super::grpc::HEADER;
+pub const MOST_BYTES: usize = (10 << 20) + super::grpc::HEADER;
 /// The longest pause within a body.
 const SILENCE: Duration = Duration::from_secs(10);
 
@@ -24,19 +24,20 @@ impl From<Full> for Status {
     }
 }
 
-fn too_large() -> Status {
-    Status::invalid_argument("the request is larger than 10 MiB. Nothing was written. Split it up.")
-}
-
 /// Reads a whole body. One that came in one piece, as nearly all do, is not copied.
-pub async fn collect(mut body: Incoming, charge: &mut Charge) -> Result<Bytes, Status> {
-    if body.size_hint().lower() > MOST_BYTES as u64 {
+pub async fn collect(mut body: Incoming, most: usize, charge: &mut Charge) -> Result<Bytes, Status> {
+    let too_large = || {
+        Status::invalid_argument(
+            "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
+        )
+    };
+    if body.size_hint().lower() > most as u64 {
         return Err(too_large());
     }
     let mut whole = BytesMut::new();
     while let Some(piece) = next_piece(&mut body).await? {
         charge.add(piece.len())?;
-        if whole.len() + piece.len() > MOST_BYTES {
+        if whole.len() + piece.len() > most {
             return Err(too_large());
         }
         if whole.is_empty() && body.is_end_stream() {

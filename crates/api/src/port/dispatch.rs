@@ -4,105 +4,111 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::Router;
+use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use http::{Request, Response};
+use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
+use http::{HeaderValue, Request, Response, Version};
 use http_body_util::Either;
 use hyper::body::Incoming;
 use prost::encoding::string;
 use quorate_node::Node;
-use tonic::Status;
+use tonic::{Code, Status};
 use tower_service::Service;
 
 use super::connections::{Charge, Connection};
 use super::{Message, body, grpc, health, rest};
+use crate::access::Guard;
 use crate::datastore::{Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
 const PATIENCE: Duration = Duration::from_secs(60);
 
+/// Answers the requests of one connection.
 pub struct Dispatcher {
-    node: Arc<Node>,
+    pub services: Arc<Services>,
+    pub connection: Arc<Connection>,
+    pub guard: Guard,
+}
+
+pub struct Services {
+    pub node: Arc<Node>,
     pub datastore: Arc<Datastore>,
-    routes: Router,
+    pub routes: Router,
 }
 
 impl Dispatcher {
-    pub fn new(node: Arc<Node>) -> Dispatcher {
-        Dispatcher {
-            datastore: Datastore::start(node.clone()),
-            routes: crate::routes::routes(node.clone()),
-            node,
-        }
-    }
-
-    pub async fn answer(
-        &self,
-        request: Request<Incoming>,
-        connection: Arc<Connection>,
-    ) -> Response<Either<grpc::Body, axum::body::Body>> {
-        if grpc::is_grpc(request.headers()) {
-            return grpc::respond(self.over_grpc(request, connection).await).map(Either::Left);
+    pub async fn answer(&self, request: Request<Incoming>) -> Response<Either<grpc::Body, Body>> {
+        if request.version() == Version::HTTP_2 && grpc::is_grpc(request.headers()) {
+            return grpc::respond(self.over_grpc(request).await).map(Either::Left);
         }
         // Boxed, so that a gRPC call's task is no larger than it needs to be.
-        Box::pin(self.over_http(request, connection)).await.map(Either::Right)
+        Box::pin(self.over_http(request)).await.map(Either::Right)
     }
 
-    async fn over_grpc(
-        &self,
-        request: Request<Incoming>,
-        connection: Arc<Connection>,
-    ) -> Result<Bytes, Status> {
-        let mut charge = connection.admit_call()?;
+    async fn over_grpc(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
+        let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
-            let request = grpc::unframe(body::collect(incoming, &mut charge).await?)?;
-            return Ok(body::charged(health::check(&self.node, request)?.into_framed(), charge));
+            let request = grpc::unframe(body::collect(incoming, health::MOST_BYTES, &mut charge).await?)?;
+            return Ok(body::charged(health::check(&self.services.node, request)?.into_framed(), charge));
         }
+        let grant = self.guard.for_grpc(&head.headers)?;
         let method = Method::named(head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default())?;
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
         drop(head);
-        let request = grpc::unframe(body::collect(incoming, &mut charge).await?)?;
-        deliver(method, self.datastore.call(method, request, deadline).await?, charge)
+        let request = grpc::unframe(body::collect(incoming, body::MOST_BYTES, &mut charge).await?)?;
+        deliver(
+            method,
+            self.services.datastore.call(method, request, grant.as_deref(), deadline).await?,
+            charge,
+        )
     }
 
-    async fn over_http(
-        &self,
-        request: Request<Incoming>,
-        connection: Arc<Connection>,
-    ) -> Response<axum::body::Body> {
+    async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
-            return rest::respond(self.over_rest(request, connection).await);
+            return rest::respond(self.over_rest(request).await);
         }
-        self.route(request, connection).await.unwrap_or_else(|status| {
-            (rest::http_status(status.code()), format!("{}\n", status.message())).into_response()
+        self.route(request).await.unwrap_or_else(|status| {
+            let mut refusal =
+                (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
+            // This makes a browser ask for the token, which it must not do without TLS.
+            if status.code() == Code::Unauthenticated && self.guard.keeper().is_some() {
+                refusal
+                    .headers_mut()
+                    .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Quorate\""));
+            }
+            refusal
         })
     }
 
-    async fn over_rest(
-        &self,
-        request: Request<Incoming>,
-        connection: Arc<Connection>,
-    ) -> Result<Bytes, Status> {
-        let mut charge = connection.admit_call()?;
+    async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
+        let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
+        let grant = self.guard.for_rest(&head)?;
         let (project, method) = rest::parse(&head)?;
-        let mut request = Vec::from(body::collect(incoming, &mut charge).await?);
+        let mut request = Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
-        deliver(method, self.datastore.call(method, request.into(), Instant::now() + PATIENCE).await?, charge)
+        let reply =
+            self.services.datastore.call(method, request.into(), grant.as_deref(), Instant::now() + PATIENCE);
+        deliver(method, reply.await?, charge)
     }
 
-    async fn route(
-        &self,
-        request: Request<Incoming>,
-        connection: Arc<Connection>,
-    ) -> Result<Response<axum::body::Body>, Status> {
-        let mut charge = connection.admit_call()?;
+    async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+        let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
-        let whole = axum::body::Body::from(body::collect(incoming, &mut charge).await?);
-        let Ok(response) = self.routes.clone().call(Request::from_parts(head, whole)).await;
+        let is_open = matches!(head.uri.path(), "/livez" | "/readyz");
+        if !is_open {
+            self.guard.check_route(&head)?;
+            charge.succeeded();
+        }
+        let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
+        let whole = Body::from(body::collect(incoming, most, &mut charge).await?);
+        let Ok(mut response) = self.services.routes.clone().call(Request::from_parts(head, whole)).await;
+        // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
+        response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
     }
 }

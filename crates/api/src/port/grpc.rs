@@ -80,10 +80,22 @@ pub struct Body {
 pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
     let mut response = match answer {
         Ok(framed) => Response::new(Body { framed: Some(framed), ended: false }),
-        Err(status) => status.into_http::<()>().map(|()| Body { framed: None, ended: true }),
+        Err(status) => shortened(status).into_http::<()>().map(|()| Body { framed: None, ended: true }),
     };
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
     response
+}
+
+/// The message travels in a header, and clients drop a reply whose headers pass 8 KiB. Both of its ends
+/// are kept, because what to do comes last.
+fn shortened(status: Status) -> Status {
+    const KEPT: usize = 1000;
+    let message = status.message();
+    if message.len() <= 2 * KEPT {
+        return status;
+    }
+    let (head, tail) = (message.floor_char_boundary(KEPT), message.floor_char_boundary(message.len() - KEPT));
+    Status::new(status.code(), format!("{}...{}", &message[..head], &message[tail..]))
 }
 
 impl http_body::Body for Body {

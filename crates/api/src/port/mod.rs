@@ -6,6 +6,7 @@ mod dispatch;
 mod grpc;
 mod health;
 mod rest;
+pub mod tls;
 
 use std::convert::Infallible;
 use std::io;
@@ -21,9 +22,13 @@ use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{interval, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 
-use connections::{Connection, Connections};
-use dispatch::Dispatcher;
+use crate::access::Security;
+use crate::datastore::Datastore;
+use crate::routes::routes;
+use connections::Connections;
+use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
 
@@ -35,6 +40,7 @@ const MOST_STREAMS: u32 = 1 << 16;
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// For an HTTP/1.1 request's head, and for answering an HTTP/2 ping.
 const SILENCE: Duration = Duration::from_secs(30);
+const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
 /// For the last replies to reach their sockets when the node stops.
 const LINGER: Duration = Duration::from_millis(100);
 
@@ -42,23 +48,33 @@ const LINGER: Duration = Duration::from_millis(100);
 pub async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
+    security: Security,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let dispatcher = Arc::new(Dispatcher::new(node));
+    let (guard, mut tls) = security.start(&node).await?;
+    let (datastore, routes) = (Datastore::start(node.clone()), routes(node.clone(), guard.keeper()));
+    let services = Arc::new(Services { node, datastore, routes });
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MOST_CONNECTIONS.min(files / 2) as usize);
     let mut shutdown = pin!(shutdown);
-    let mut second = interval(Duration::from_secs(1));
+    let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     loop {
         tokio::select! {
             () = &mut shutdown => break,
             _ = second.tick() => {
                 connections.sweep();
-                dispatcher.datastore.expire_transactions();
+                services.datastore.expire_transactions();
             }
+            _ = reload.tick() => match services.node.config().clients.as_ref().map(tls::load).transpose() {
+                Ok(fresh) => tls = fresh,
+                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
+            },
             accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => connections.spawn(|connection| greet(socket, connection, dispatcher.clone())),
+                Ok((socket, _)) => connections.spawn(|connection| {
+                    let dispatcher = Dispatcher { services: services.clone(), connection, guard: guard.clone() };
+                    greet(socket, tls.clone(), dispatcher)
+                }),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     sleep(Duration::from_millis(50)).await;
@@ -72,32 +88,42 @@ pub async fn serve(
     Ok(())
 }
 
-async fn greet(socket: TcpStream, connection: Arc<Connection>, dispatcher: Arc<Dispatcher>) {
-    if socket.set_nodelay(true).is_ok()
-        && let Ok(Ok(is_http2)) = timeout(HANDSHAKE, opens_as_http2(&socket)).await
-    {
-        converse(socket, is_http2, connection, dispatcher).await;
+/// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
+async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, mut dispatcher: Dispatcher) {
+    let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
+    match tls {
+        Some(tls) if opening[0] == tls::OPENING => {
+            if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
+                let is_http2 = socket.get_ref().1.alpn_protocol() == Some(tls::HTTP2);
+                Box::pin(converse(socket, is_http2, dispatcher)).await;
+            }
+        }
+        _ => {
+            dispatcher.guard = dispatcher.guard.in_the_clear();
+            // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
+            Box::pin(converse(socket, opening == *b"PR", dispatcher)).await;
+        }
     }
 }
 
-/// HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
-async fn opens_as_http2(socket: &TcpStream) -> io::Result<bool> {
+async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
+    socket.set_nodelay(true)?;
     let mut opening = [0; 2];
     while socket.peek(&mut opening).await? == 1 {
-        sleep(Duration::from_millis(100)).await;
+        sleep(Duration::from_millis(500)).await;
     }
-    Ok(opening == *b"PR")
+    Ok(opening)
 }
 
 async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     is_http2: bool,
-    connection: Arc<Connection>,
-    dispatcher: Arc<Dispatcher>,
+    dispatcher: Dispatcher,
 ) {
+    let dispatcher = Arc::new(dispatcher);
     let service = service_fn(move |request| {
-        let (dispatcher, connection) = (dispatcher.clone(), connection.clone());
-        async move { Ok::<_, Infallible>(dispatcher.answer(request, connection).await) }
+        let dispatcher = dispatcher.clone();
+        async move { Ok::<_, Infallible>(dispatcher.answer(request).await) }
     });
     let ended = if is_http2 {
         http2::Builder::new(TokioExecutor::new())

@@ -10,6 +10,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+/// The first byte of a TLS handshake.
+pub const OPENING: u8 = 0x16;
 pub const HTTP2: &[u8] = b"h2";
 
 pub fn load(files: &ClientSecurity) -> io::Result<TlsAcceptor> {
@@ -21,14 +23,18 @@ pub fn load(files: &ClientSecurity) -> io::Result<TlsAcceptor> {
 
 fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {
     let chain = CertificateDer::pem_file_iter(&files.cert)?.collect::<Result<_, _>>()?;
+    #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
     let mut provider = crypto::ring::default_provider();
     // The cheapest suite first: servers have AES in hardware.
-    provider.cipher_suites.sort_by_key(|suite| *suite != crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| *suite != crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
     let mut config = ServerConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(chain, PrivateKeyDer::from_pem_file(&files.key)?)?;
     config.ignore_client_order = true;
-    config.alpn_protocols = vec![HTTP2.into(), b"http/1.1".into()];
+    // gRPC offers only HTTP/2. Browsers and scrapers offer both, and must get the first.
+    config.alpn_protocols = vec![b"http/1.1".into(), HTTP2.into()];
     Ok(config)
 }

@@ -25,8 +25,14 @@ pub(super) fn node_subject(cluster: &str, node: &str) -> String {
 }
 
 /// Writes `NODE.pem` and `NODE.key` into `dir`, replacing earlier ones. They are signed by the
-/// authority in `ca.key` there, which is made if the folder has none.
-pub fn issue_certificate(dir: &Path, cluster: &str, node: &str, days: u16) -> io::Result<TlsFiles> {
+/// authority in `ca.key` there, which is made if the folder has none. `hosts` are what clients dial.
+pub fn issue_certificate(
+    dir: &Path,
+    cluster: &str,
+    node: &str,
+    hosts: &[String],
+    days: u16,
+) -> io::Result<TlsFiles> {
     check_name("the cluster's id", cluster)
         .and(check_name("a node's name", node))
         .map_err(io::Error::other)?;
@@ -36,7 +42,7 @@ pub fn issue_certificate(dir: &Path, cluster: &str, node: &str, days: u16) -> io
     fs::create_dir_all(dir)?;
     let issuer = authority(dir, cluster)?;
     let subjects = [node_subject(cluster, node), cluster_subject(cluster)];
-    let mut params = CertificateParams::new(subjects).map_err(io::Error::other)?;
+    let mut params = CertificateParams::new([&subjects, hosts].concat()).map_err(io::Error::other)?;
     params.distinguished_name.push(DnType::CommonName, node);
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];

@@ -1,10 +1,13 @@
 //! `quorate cluster init`
 
 use std::fs;
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use quorate_api::Hash;
 use quorate_node::{Config, Founder, issue_certificate};
 use toml::toml;
 
@@ -28,6 +31,10 @@ pub struct Args {
     /// No TLS between nodes: anybody who can reach a peer port can read and change all data
     #[arg(long)]
     no_tls: bool,
+    /// No TLS or tokens for clients, as when all nodes are on loopback: anybody who can reach a client
+    /// port can read and change all data
+    #[arg(long)]
+    open_clients: bool,
 }
 
 #[derive(Clone)]
@@ -36,6 +43,16 @@ struct Machine {
     host: String,
     peer_port: u16,
     client_port: u16,
+}
+
+impl Machine {
+    fn bare_host(&self) -> &str {
+        self.host.trim_matches(['[', ']'])
+    }
+
+    fn listen_ip(&self) -> IpAddr {
+        self.bare_host().parse().unwrap_or(IpAddr::from([0; 4]))
+    }
 }
 
 fn parse_machine(text: &str) -> Result<Machine> {
@@ -68,25 +85,34 @@ pub fn run(args: &Args) -> Result<()> {
         shards = (args.shards)
         founders = (toml::Value::try_from(&founders)?)
     };
+    let exposed = args.machines.iter().any(|machine| !machine.listen_ip().is_loopback());
+    let root = (exposed && !args.no_tls && !args.open_clients).then(Hash::draw);
     let files = founders.iter().zip(&args.machines).map(|(founder, machine)| {
-        let text = configure(args, founder, machine, cluster.clone()).to_string();
-        Config::parse(&text, out).map(|_| (&founder.name, text)).map_err(|problem| anyhow!(problem))
+        let text =
+            configure(args, founder, machine, cluster.clone(), root.as_ref().map(|root| root.1)).to_string();
+        Config::parse(&text, out).map(|_| (&founder.name, machine, text)).map_err(|problem| anyhow!(problem))
     });
     let files = files.collect::<Result<Vec<_>>>()?;
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
     println!("Cluster {id}. Start these together, each on its machine, with --create only this once:");
-    for (name, text) in files {
+    let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
+    for (name, machine, text) in files {
         let path = out.join(format!("{name}.toml"));
         fs::write(&path, text)?;
         if !args.no_tls {
-            issue_certificate(&out.join("certs"), &id, name, DEFAULT_DAYS)?;
+            issue_certificate(&out.join("certs"), &id, name, &[machine.bare_host().into()], DEFAULT_DAYS)?;
         }
-        println!("  quorate node --config {} --create", path.display());
+        println!("  quorate node --config {} --create{insecure}", path.display());
     }
     if !args.no_tls {
         println!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display());
+    }
+    if let Some((secret, _)) = root {
+        let path = out.join("root.token");
+        writeln!(fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?, "{secret}")?;
+        println!("Keep {} off them too: it may do anything, such as `quorate token create`.", path.display());
     }
     Ok(())
 }
@@ -108,9 +134,15 @@ fn name_founders(machines: &[Machine]) -> (Vec<String>, Vec<Founder>) {
     (regions, founders)
 }
 
-fn configure(args: &Args, founder: &Founder, machine: &Machine, cluster: toml::Table) -> toml::Table {
+fn configure(
+    args: &Args,
+    founder: &Founder,
+    machine: &Machine,
+    cluster: toml::Table,
+    root: Option<Hash>,
+) -> toml::Table {
     let name = founder.name.as_str();
-    let ip = machine.host.trim_matches(['[', ']']).parse().unwrap_or(IpAddr::from([0; 4]));
+    let ip = machine.listen_ip();
     let mut config = toml! {
         name = name
         region = (founder.region.as_str())
@@ -128,6 +160,14 @@ fn configure(args: &Args, founder: &Founder, machine: &Machine, cluster: toml::T
             ca = "certs/ca.pem"
             cert = (format!("certs/{name}.pem"))
             key = (format!("certs/{name}.key"))
+        });
+    }
+    if let Some(root) = root {
+        config.extend(toml! {
+            [clients]
+            cert = (format!("certs/{name}.pem"))
+            key = (format!("certs/{name}.key"))
+            root_token_hash = (root.to_hex())
         });
     }
     config

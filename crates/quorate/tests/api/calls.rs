@@ -29,9 +29,15 @@ pub fn add(path: &str, amount: i64) -> pb::Mutation {
     let amount = pb::Value { value_type: Some(ValueType::IntegerValue(amount)), ..Default::default() };
     let increment = pb::property_transform::TransformType::Increment(amount);
     pb::Mutation {
-        operation: Some(pb::mutation::Operation::Upsert(pb::Entity { key: Some(key(path)), ..Default::default() })),
+        operation: Some(pb::mutation::Operation::Upsert(pb::Entity {
+            key: Some(key(path)),
+            ..Default::default()
+        })),
         property_mask: Some(pb::PropertyMask::default()),
-        property_transforms: vec![pb::PropertyTransform { property: "n".into(), transform_type: Some(increment) }],
+        property_transforms: vec![pb::PropertyTransform {
+            property: "n".into(),
+            transform_type: Some(increment),
+        }],
         ..Default::default()
     }
 }
@@ -87,22 +93,33 @@ impl Client {
         let filter = pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
             property: Some(pb::PropertyReference { name: "__key__".into() }),
             op: pb::property_filter::Operator::HasAncestor.into(),
-            value: Some(pb::Value { value_type: Some(ValueType::KeyValue(key(ancestor))), ..Default::default() }),
+            value: Some(pb::Value {
+                value_type: Some(ValueType::KeyValue(key(ancestor))),
+                ..Default::default()
+            }),
         });
         let filter = Some(pb::Filter { filter_type: Some(filter) });
         let query = pb::Query { filter, start_cursor, limit: Some(1), ..Default::default() };
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let request = pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
+        let request =
+            pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
         Ok(self.stub().run_query(self.signed(request)).await?.into_inner().batch.unwrap().end_cursor)
     }
 
-    pub async fn commit(&self, transaction: Option<&Bytes>, mutations: &[pb::Mutation]) -> Result<pb::CommitResponse, Status> {
-        let mode = transaction.map_or(pb::commit_request::Mode::NonTransactional, |_| pb::commit_request::Mode::Transactional);
+    pub async fn commit(
+        &self,
+        transaction: Option<&Bytes>,
+        mutations: &[pb::Mutation],
+    ) -> Result<pb::CommitResponse, Status> {
+        let mode = transaction
+            .map_or(pb::commit_request::Mode::NonTransactional, |_| pb::commit_request::Mode::Transactional);
         let request = pb::CommitRequest {
             project_id: self.project.into(),
             mode: mode.into(),
             mutations: mutations.to_vec(),
-            transaction_selector: transaction.cloned().map(pb::commit_request::TransactionSelector::Transaction),
+            transaction_selector: transaction
+                .cloned()
+                .map(pb::commit_request::TransactionSelector::Transaction),
             ..Default::default()
         };
         Ok(self.stub().commit(self.signed(request)).await?.into_inner())

@@ -37,12 +37,15 @@ async fn bad_connections_harm_only_themselves() {
     let garbage: Vec<u8> = (0..100_000u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
 
     let stalled_body = [post(10 << 20), vec![0; 1 << 20]].concat();
-    let slow: Vec<TcpStream> =
-        [&b""[..], b"P", &HTTP2_PREFACE[..9], &stalled_body].repeat(150).iter().map(|opening| open(endpoint, opening)).collect();
+    let slow: Vec<TcpStream> = [&b""[..], b"P", &HTTP2_PREFACE[..9], &stalled_body]
+        .repeat(150)
+        .iter()
+        .map(|opening| open(endpoint, opening))
+        .collect();
     for opening in [&b""[..], HTTP2_PREFACE, b"GET / HTTP/1.1\r\nX: ", &post(garbage.len())] {
         assert!(!last_words(open(endpoint, &[opening, &garbage].concat())).contains("200 OK"));
     }
-    assert!(last_words(open(endpoint, &post(11 << 20))).contains("larger than 10 MiB"));
+    assert!(last_words(open(endpoint, &post(11 << 20))).contains("10 MiB"));
     let oversized = Bytes::from(vec![0; 11 << 20]);
     assert_eq!(code(client.rollback(&oversized).await), Code::InvalidArgument);
 

@@ -22,7 +22,8 @@ struct Running {
 impl Running {
     async fn start(adjust: impl FnOnce(&mut DemoOptions)) -> Running {
         let dir = tempfile::tempdir().unwrap();
-        let mut options = DemoOptions { binary: Some(BINARY.into()), shards: Some(8), ..DemoOptions::new(dir.path()) };
+        let mut options =
+            DemoOptions { binary: Some(BINARY.into()), shards: Some(8), ..DemoOptions::new(dir.path()) };
         adjust(&mut options);
         let demo = Demo::start(options).await.unwrap();
         Running { nodes: demo.nodes().await.unwrap(), demo, dir }

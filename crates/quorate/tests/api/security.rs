@@ -1,6 +1,5 @@
 //! With security on, every way in needs the right token.
 
-use std::io::{Read, Write};
 use std::process::Command;
 use std::time::Duration;
 
@@ -31,10 +30,16 @@ impl Secure {
     fn status(&self, method: &str, path: &str, token: Option<&str>, origin: Option<&str>) -> u16 {
         let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&self.ca).unwrap()]);
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
-        let agent: ureq::Agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+        let agent: ureq::Agent =
+            config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
         let uri = format!("https://{}{path}", self.running.nodes[0].endpoint);
-        let request = ureq::http::Request::builder().method(method).uri(uri).header("content-type", quorate_api::PROTOBUF);
-        let request = token.iter().fold(request, |request, token| request.header("authorization", format!("Bearer {token}")));
+        let request = ureq::http::Request::builder()
+            .method(method)
+            .uri(uri)
+            .header("content-type", quorate_api::PROTOBUF);
+        let request = token
+            .iter()
+            .fold(request, |request, token| request.header("authorization", format!("Bearer {token}")));
         let request = origin.iter().fold(request, |request, origin| request.header("origin", *origin));
         agent.run(request.body(()).unwrap()).unwrap().status().as_u16()
     }
@@ -51,9 +56,14 @@ impl Secure {
         assert_eq!(code(client.page("a", Bytes::new()).await), grpc);
         assert_eq!(code(client.commit(None, &[add("a", 1)]).await), grpc);
         assert_eq!(code(client.rollback(&Bytes::new()).await), grpc);
-        let methods = "lookup runQuery runAggregationQuery beginTransaction commit rollback allocateIds reserveIds";
+        let methods =
+            "lookup runQuery runAggregationQuery beginTransaction commit rollback allocateIds reserveIds";
         for method in methods.split(' ') {
-            assert_eq!(self.status("POST", &format!("/v1/projects/mail:{method}"), token, None), http, "{method}");
+            assert_eq!(
+                self.status("POST", &format!("/v1/projects/mail:{method}"), token, None),
+                http,
+                "{method}"
+            );
         }
         for (method, path) in PATHS.iter().flat_map(|path| [("GET", path), ("POST", path)]) {
             assert_eq!(self.status(method, path, token, None), http, "{method} {path}");
@@ -64,8 +74,9 @@ impl Secure {
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_right_token_gets_in() {
     let running = Running::start(|options| options.secure = true).await;
-    let secure = &Secure { ca: std::fs::read(running.dir.path().join("ca.pem")).unwrap(), running };
-    let (mail, chat) = (secure.token("--access write --project mail"), secure.token("--access admin --project chat"));
+    let secure = &Secure { ca: std::fs::read(running.dir.path().join("certs/ca.pem")).unwrap(), running };
+    let (mail, chat) =
+        (secure.token("--access write --project mail"), secure.token("--access admin --project chat"));
     let revoked = secure.token("--access admin --all-projects");
     assert_eq!(secure.status("GET", "/admin/tokens", Some(&revoked), None), 200);
     assert_eq!(secure.status("POST", "/admin/vouch", Some(&revoked), Some("https://example.com")), 403);
@@ -76,18 +87,18 @@ async fn only_the_right_token_gets_in() {
     }
     secure.refuses(Some(&chat), Code::PermissionDenied, 403).await;
     assert_eq!(secure.status("GET", "/livez", None, None), 200);
-    nothing_is_served_in_the_clear(&secure.running.nodes[0]);
-    projects_share_nothing(&secure.client(0, "mail", Some(&mail)), &secure.client(1, "chat", Some(&chat))).await;
+    nothing_is_served_in_the_clear(&secure.running.nodes[0], &mail).await;
+    projects_share_nothing(&secure.client(0, "mail", Some(&mail)), &secure.client(1, "chat", Some(&chat)))
+        .await;
     a_reader_cannot_write(secure).await;
     a_revocation_needs_no_majority_and_reaches_everybody(secure, &mail).await;
 }
 
-fn nothing_is_served_in_the_clear(node: &NodeInfo) {
+async fn nothing_is_served_in_the_clear(node: &NodeInfo, token: &str) {
+    let client = Client::to(&format!("http://{}", node.endpoint).parse().unwrap(), "mail", Some(token));
+    assert_eq!(code(client.begin().await), Code::Unauthenticated);
     for address in [&node.endpoint, &node.peer] {
-        let (mut socket, mut answer) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
-        socket.write_all(b"GET /metrics HTTP/1.1\r\n\r\n").unwrap();
-        _ = socket.read_to_end(&mut answer);
-        assert!(answer.len() < 16, "more than a TLS alert");
+        assert!(quorate_lab::get(address, "/metrics").await.is_err());
     }
 }
 

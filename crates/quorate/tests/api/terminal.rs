@@ -12,9 +12,16 @@ async fn what_is_put_can_be_listed_read_and_deleted() {
     running.command("put User/ada/Message/2 folder=spam size=30");
     let allocated = json(r#"put User/ada/Message {"folder":"inbox","size":20} --json"#)["key"].clone();
 
-    let largest = json("query User/ada Message --where folder=inbox --order -size --limit 1 --json --via eu-east");
-    assert_eq!((&largest["key"], &largest["properties"]), (&allocated, &json!({"folder": "inbox", "size": 20})));
-    assert_eq!(running.command("get User/ada/Message/1"), "User/ada/Message/1\n  folder  \"inbox\"\n  size    10");
+    let largest =
+        json("query User/ada Message --where folder=inbox --order -size --limit 1 --json --via eu-east");
+    assert_eq!(
+        (&largest["key"], &largest["properties"]),
+        (&allocated, &json!({"folder": "inbox", "size": 20}))
+    );
+    assert_eq!(
+        running.command("get User/ada/Message/1"),
+        "User/ada/Message/1\n  folder  \"inbox\"\n  size    10"
+    );
     running.command("delete User/ada/Message/1");
     assert!(!running.try_command("get User/ada/Message/1").status.success());
 }

@@ -69,12 +69,16 @@ async fn mistakes_leave_it_open(home: &Client) {
     home.get(Some(transaction), "here").await.unwrap();
     assert_eq!(code(home.get(Some(transaction), "there").await), Code::Unimplemented);
     assert_eq!(code(home.commit(Some(transaction), &[add("there", 1)]).await), Code::Unimplemented);
-    assert_eq!(code(home.commit(Some(&transaction.slice(1..)), &[add("here", 1)]).await), Code::InvalidArgument);
+    assert_eq!(
+        code(home.commit(Some(&transaction.slice(1..)), &[add("here", 1)]).await),
+        Code::InvalidArgument
+    );
     home.commit(Some(transaction), &[add("here", 1)]).await.unwrap();
 }
 
 async fn the_log_decides_once_the_home_is_gone(running: &Running, home: &Client, other: &Client) {
-    let (done, open, mutations) = (&home.begin().await.unwrap(), &home.begin().await.unwrap(), [add("orphan/?", 1)]);
+    let (done, open, mutations) =
+        (&home.begin().await.unwrap(), &home.begin().await.unwrap(), [add("orphan/?", 1)]);
     let first = home.commit(Some(done), &mutations).await.unwrap();
     running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
 
