@@ -34,7 +34,12 @@ impl Site {
             addresses = found.nodes().await?.into_iter().map(|node| (node.region, node.endpoint)).collect();
             (cluster, threads) = (Some(found), cores.div_ceil(6));
         }
-        let credentials = Credentials::load(options.ca.as_deref(), options.token.as_deref())?;
+        let own = cluster.as_ref().and_then(|demo| quorate_lab::Credentials::of_demo(demo.dir()));
+        let (ca, token) = own.map(|own| (own.ca, own.token)).unzip();
+        let credentials = Credentials::load(
+            options.ca.clone().or(ca).as_deref(),
+            options.token.clone().or(token).as_deref(),
+        )?;
         let mut routes = Routes::default();
         for (region, address) in addresses {
             routes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));

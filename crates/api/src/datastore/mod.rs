@@ -56,12 +56,24 @@ impl Datastore {
     }
 
     /// With no `grant`, the caller may do anything.
-    pub async fn call(&self, method: Method, bytes: Bytes, grant: Option<&Grant>, deadline: Instant) -> Result<Message, Status> {
+    pub async fn call(
+        &self,
+        method: Method,
+        bytes: Bytes,
+        grant: Option<&Grant>,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
         watch.stop(self.admit(method, bytes, grant, deadline).await)
     }
 
-    async fn admit(&self, method: Method, bytes: Bytes, grant: Option<&Grant>, deadline: Instant) -> Result<Message, Status> {
+    async fn admit(
+        &self,
+        method: Method,
+        bytes: Bytes,
+        grant: Option<&Grant>,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
         grant.map_or(Ok(()), |grant| grant.check(request.needs(), Some(&project)))?;

@@ -5,7 +5,6 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use http_body::Body;
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use tonic::Status;
 
 use super::connections::{Charge, Full};
@@ -14,6 +13,11 @@ use super::connections::{Charge, Full};
 pub const MOST_BYTES: usize = (10 << 20) + super::grpc::HEADER;
 /// The longest pause within a body.
 const SILENCE: Duration = Duration::from_secs(10);
+
+/// A request's body, over either version of HTTP.
+pub trait Source: Body<Data = Bytes> + Unpin {}
+
+impl<B: Body<Data = Bytes> + Unpin> Source for B {}
 
 impl From<Full> for Status {
     fn from(Full: Full) -> Status {
@@ -25,7 +29,7 @@ impl From<Full> for Status {
 }
 
 /// Reads a whole body. One that came in one piece, as nearly all do, is not copied.
-pub async fn collect(mut body: Incoming, most: usize, charge: &mut Charge) -> Result<Bytes, Status> {
+pub async fn collect(mut body: impl Source, most: usize, charge: &mut Charge) -> Result<Bytes, Status> {
     let too_large = || {
         Status::invalid_argument(
             "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
@@ -48,7 +52,7 @@ pub async fn collect(mut body: Incoming, most: usize, charge: &mut Charge) -> Re
     Ok(whole.freeze())
 }
 
-async fn next_piece(body: &mut Incoming) -> Result<Option<Bytes>, Status> {
+async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
     let broken = || Status::cancelled("the request stopped arriving. Nothing was written. Send it again.");
     match tokio::time::timeout(SILENCE, body.frame()).await.map_err(|_| broken())? {
         Some(frame) => Ok(frame.map_err(|_| broken())?.into_data().ok()),

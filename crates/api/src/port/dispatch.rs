@@ -8,14 +8,14 @@ use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
 use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
-use http::{HeaderValue, Request, Response, Version};
-use http_body_util::Either;
+use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
 use prost::encoding::string;
 use quorate_node::Node;
 use tonic::{Code, Status};
 use tower_service::Service;
 
+use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::{Message, body, grpc, health, rest};
 use crate::access::Guard;
@@ -39,15 +39,7 @@ pub struct Services {
 }
 
 impl Dispatcher {
-    pub async fn answer(&self, request: Request<Incoming>) -> Response<Either<grpc::Body, Body>> {
-        if request.version() == Version::HTTP_2 && grpc::is_grpc(request.headers()) {
-            return grpc::respond(self.over_grpc(request).await).map(Either::Left);
-        }
-        // Boxed, so that a gRPC call's task is no larger than it needs to be.
-        Box::pin(self.over_http(request)).await.map(Either::Right)
-    }
-
-    async fn over_grpc(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
+    pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
         let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
@@ -66,7 +58,7 @@ impl Dispatcher {
         )
     }
 
-    async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
+    pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
             return rest::respond(self.over_rest(request).await);
         }

@@ -1,23 +1,16 @@
 //! gRPC's framing. Every Datastore call is one message each way, so this is all of it that we need,
 //! and replies reach the socket as the bytes that storage gave us (journal/client-port.md).
 
-use std::convert::Infallible;
-use std::pin::Pin;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
+use h2::server::SendResponse;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue, Response};
-use http_body::Frame;
 use tonic::Status;
 
 /// Before each message: whether it is compressed, and its length.
 pub const HEADER: usize = 5;
-
-pub fn is_grpc(headers: &HeaderMap) -> bool {
-    headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
-}
 
 /// How long the client says that it will wait.
 pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
@@ -71,19 +64,18 @@ impl Message {
     }
 }
 
-/// One framed message and the trailers that say "OK", or nothing at all after a refusal.
-pub struct Body {
-    framed: Option<Bytes>,
-    ended: bool,
-}
-
-pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
-    let mut response = match answer {
-        Ok(framed) => Response::new(Body { framed: Some(framed), ended: false }),
-        Err(status) => shortened(status).into_http::<()>().map(|()| Body { framed: None, ended: true }),
+pub fn respond(answer: Result<Bytes, Status>, mut stream: SendResponse<Bytes>) -> Result<(), h2::Error> {
+    let framed = match answer {
+        Ok(framed) => framed,
+        Err(status) => return stream.send_response(shortened(status).into_http(), true).map(drop),
     };
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-    response
+    let mut head = Response::new(());
+    head.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
+    let mut trailers = HeaderMap::with_capacity(1);
+    trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
+    let mut stream = stream.send_response(head, false)?;
+    stream.send_data(framed, false)?;
+    stream.send_trailers(trailers)
 }
 
 /// The message travels in a header, and clients drop a reply whose headers pass 8 KiB. Both of its ends
@@ -96,30 +88,6 @@ fn shortened(status: Status) -> Status {
     }
     let (head, tail) = (message.floor_char_boundary(KEPT), message.floor_char_boundary(message.len() - KEPT));
     Status::new(status.code(), format!("{}...{}", &message[..head], &message[tail..]))
-}
-
-impl http_body::Body for Body {
-    type Data = Bytes;
-    type Error = Infallible;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        _: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        if let Some(framed) = self.framed.take() {
-            return Poll::Ready(Some(Ok(Frame::data(framed))));
-        }
-        if std::mem::replace(&mut self.ended, true) {
-            return Poll::Ready(None);
-        }
-        let mut trailers = HeaderMap::with_capacity(1);
-        trailers.insert(Status::GRPC_STATUS, HeaderValue::from_static("0"));
-        Poll::Ready(Some(Ok(Frame::trailers(trailers))))
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.ended
-    }
 }
 
 #[cfg(test)]

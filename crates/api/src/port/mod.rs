@@ -5,8 +5,10 @@ mod connections;
 mod dispatch;
 mod grpc;
 mod health;
+mod http2;
 mod rest;
 pub mod tls;
+mod trial;
 
 use std::convert::Infallible;
 use std::io;
@@ -14,10 +16,12 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::server::conn::{http1, http2};
+use futures_util::FutureExt;
+use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_node::Node;
+use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -34,11 +38,9 @@ pub use rest::{PROTOBUF, RpcStatus};
 
 const MOST_CONNECTIONS: u64 = 8192;
 const MOST_HEADER_BYTES: usize = 16 << 10;
-/// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
-const MOST_STREAMS: u32 = 1 << 16;
 /// For saying which protocol it speaks.
 const HANDSHAKE: Duration = Duration::from_secs(10);
-/// For an HTTP/1.1 request's head, and for answering an HTTP/2 ping.
+/// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
 const SILENCE: Duration = Duration::from_secs(30);
 const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
 /// For the last replies to reach their sockets when the node stops.
@@ -108,6 +110,8 @@ async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, mut dispatcher: Disp
 
 async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
     socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, SILENCE)?;
     let mut opening = [0; 2];
     while socket.peek(&mut opening).await? == 1 {
         sleep(Duration::from_millis(500)).await;
@@ -121,30 +125,22 @@ async fn converse(
     dispatcher: Dispatcher,
 ) {
     let dispatcher = Arc::new(dispatcher);
-    let service = service_fn(move |request| {
-        let dispatcher = dispatcher.clone();
-        async move { Ok::<_, Infallible>(dispatcher.answer(request).await) }
-    });
-    let ended = if is_http2 {
-        http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .auto_date_header(false)
-            .keep_alive_interval(SILENCE)
-            .keep_alive_timeout(SILENCE)
-            .max_concurrent_streams(MOST_STREAMS)
-            .max_header_list_size(MOST_HEADER_BYTES as u32)
-            .initial_connection_window_size(4 << 20)
-            .serve_connection(TokioIo::new(socket), service)
-            .await
+    let trial = std::env::var("QUORATE_TRIAL").unwrap_or_default();
+    if is_http2 && (trial == "hyper" || trial == "tonic") {
+        return trial::converse(socket, dispatcher, trial == "tonic").await;
+    }
+    let broken = if is_http2 {
+        http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
     } else {
-        http1::Builder::new()
+        let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
+        let conversation = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE)
             .max_buf_size(2 * MOST_HEADER_BYTES)
-            .serve_connection(TokioIo::new(socket), service)
-            .await
+            .serve_connection(TokioIo::new(socket), service);
+        conversation.await.err().map(|error| error.to_string())
     };
-    if let Err(error) = ended {
-        tracing::debug!(%error, "a client's connection broke");
+    if let Some(error) = broken {
+        tracing::debug!(error, "a client's connection broke");
     }
 }

@@ -1,0 +1,85 @@
+//! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
+//! is answered without a hand-over, and the answers to calls that came together leave in one write.
+//! journal/client-port.md compares this with a task for each call, hyper and tonic.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use h2::RecvStream;
+use h2::server::SendResponse;
+use http::Request;
+use http_body::{Body, Frame};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+
+use super::dispatch::Dispatcher;
+use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
+
+/// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
+const MOST_STREAMS: u32 = 1 << 16;
+const STREAM_WINDOW: u32 = 1 << 20;
+const CONNECTION_WINDOW: u32 = 4 << 20;
+
+pub async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    dispatcher: std::sync::Arc<Dispatcher>,
+) -> Result<(), h2::Error> {
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(MOST_STREAMS)
+        .max_header_list_size(MOST_HEADER_BYTES as u32)
+        .initial_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .handshake(socket);
+    let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
+    let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
+    let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");
+    poll_fn(|cx| {
+        loop {
+            // This also writes out the answers so far.
+            while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
+                let Some((request, respond)) = accepted else { return Poll::Ready(Ok(())) };
+                if spawn {
+                    let dispatcher = dispatcher.clone();
+                    tokio::spawn(async move { call(&dispatcher, request, respond).await });
+                } else {
+                    calls.push(call(&dispatcher, request, respond));
+                }
+            }
+            let waiting = calls.len();
+            while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+            if calls.len() == waiting {
+                return Poll::Pending;
+            }
+        }
+    })
+    .await
+}
+
+async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
+    // It fails only if the client has given up on the call.
+    _ = grpc::respond(dispatcher.over_grpc(request.map(Incoming)).await, respond);
+}
+
+struct Incoming(RecvStream);
+
+impl Body for Incoming {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(piece) = ready!(self.0.poll_data(cx)?) else { return Poll::Ready(None) };
+        self.0.flow_control().release_capacity(piece.len())?;
+        Poll::Ready(Some(Ok(Frame::data(piece))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+}
