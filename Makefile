@@ -3,7 +3,7 @@
 # Everything uses the release profile, so that RocksDB is compiled once. The simulator is kept
 # apart from the rest: it turns on the protocol's planted bugs, which no binary of ours may have.
 
-.PHONY: build demo test lint test-rust test-sim test-clients checker check test-check
+.PHONY: build demo test lint test-rust test-sim test-console test-clients checker check test-check
 # The steps share one target folder, and some start clusters of their own.
 .NOTPARALLEL:
 
@@ -14,7 +14,7 @@ build: ## target/release/quorate
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo $(DEMO)
 
-test: setup-test lint test-rust test-sim test-check test-clients ## all that CI runs
+test: setup-test lint test-rust test-sim test-check test-console test-clients ## all that CI runs
 
 .PHONY: setup-test
 setup-test:
@@ -39,6 +39,10 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 test-check: build checker
 	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
 	target/release/quorate-check --length 45s --storm 10s --rate 400
+
+test-console: build
+	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts
+	node --test --test-reporter spec tests/console/console.test.js
 
 test-clients: build
 	tests/clients/run

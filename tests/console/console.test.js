@@ -10,6 +10,7 @@ import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -85,6 +86,8 @@ test("a region goes dark, and its own console works without a majority", async (
 });
 
 test("it comes back, and catches up", async () => {
+  // After a short cut the links would just resume, with nothing to catch up on.
+  await sleep(5000);
   await press("Network", "Heal");
   await see(region("eu-west"), /[\d,]+ stale/);
   await screenshot("catching-up");

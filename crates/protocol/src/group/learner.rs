@@ -46,14 +46,14 @@ struct Tally {
     /// For each seat that has voted: when its grant to each seat runs out.
     votes: [Option<[Instant; SEATS]>; SEATS],
     /// It has had a majority, and waited for a reader.
-    has_waited: bool,
+    waiting_since: Option<Instant>,
 }
 
 impl Instance {
     fn tally(&mut self, ballot: Ballot) -> &mut Tally {
         let index = self.tallies.iter().position(|tally| tally.ballot == ballot).unwrap_or_else(|| {
             self.tallies.reserve_exact(1);
-            self.tallies.push(Tally { ballot, entry: None, votes: [None; SEATS], has_waited: false });
+            self.tallies.push(Tally { ballot, entry: None, votes: [None; SEATS], waiting_since: None });
             self.tallies.len() - 1
         });
         &mut self.tallies[index]
@@ -210,10 +210,13 @@ impl Group {
                 readers.without(cx.seat()).iter().filter(|seat| tally.votes[seat.index()].is_none());
             if !absent.clone().all(|reader| tally.has_outlasted(reader, cx.now())) && !Rule::WaitOut.is_off()
             {
-                tally.has_waited = true;
+                tally.waiting_since.get_or_insert(cx.now());
                 return None;
             }
-            if tally.has_waited && absent.clone().next().is_some() {
+            // A short wait is no fault of the reader's: while grants resume one by one, a fourth vote can
+            // end it before a distant reader's arrives. To punish that would start the penalty anew, for ever.
+            let is_long = |since| cx.now().since(since) >= cx.env.settings.lease / 2;
+            if tally.waiting_since.is_some_and(is_long) && absent.clone().next().is_some() {
                 cx.env.count(Event::WaitOut);
                 // Only the leader's wait is a client's wait.
                 while let Some(reader) = absent.next().filter(|_| tally.ballot.seat == cx.seat()) {
@@ -227,7 +230,13 @@ impl Group {
     /// The readers that hold up the next slot and whose votes are unlikely to get here, and its ballot.
     pub(super) fn silent_readers(&self, cx: &Cx) -> Option<(Ballot, Seats)> {
         let Head { applied, readers } = self.learner.released;
-        let tally = self.learner.slots.get(&applied.next())?.tallies.iter().find(|tally| tally.has_waited)?;
+        let tally = self
+            .learner
+            .slots
+            .get(&applied.next())?
+            .tallies
+            .iter()
+            .find(|tally| tally.waiting_since.is_some())?;
         let is_silent = |&seat: &Seat| tally.votes[seat.index()].is_none() && cx.healthy_peer(seat).is_none();
         let silent: Seats = readers.without(cx.seat()).iter().filter(is_silent).collect();
         (silent != Seats::NONE).then_some((tally.ballot, silent))
