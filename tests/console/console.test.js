@@ -3,15 +3,16 @@
 // SCREENSHOTS=DIR also saves a picture of each step; docs/console.png is one of them.
 
 import assert from "node:assert/strict";
-import { execSync, spawn } from "node:child_process";
+import { execFile, execSync, spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
 import { chromium } from "playwright-core";
 
 const binary = fileURLToPath(new URL("../../target/release/quorate", import.meta.url));
@@ -20,8 +21,7 @@ const surprises = [];
 let demo, browser, page, nodes;
 
 before(async () => {
-  // The small budget makes a catch-up long enough to be seen.
-  demo = spawn(binary, ["demo", "--dir", dir, "--port", "0", "--catch-up-budget", "2"], { stdio: ["ignore", "pipe", "inherit"] });
+  demo = spawn(binary, ["demo", "--dir", dir, "--port", "0", "--catch-up-budget", "8"], { stdio: ["ignore", "pipe", "inherit"] });
   await once(demo.stdout, "readable");
   nodes = JSON.parse(readFileSync(join(dir, "cluster.json"))).nodes;
   browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
@@ -44,6 +44,7 @@ async function open(node) {
   return page;
 }
 
+const put = (...words) => promisify(execFile)(binary, ["put", "--dir", dir, ...words]);
 const press = (group, name) => page.locator(`fieldset[name="${group}"]`).getByRole("button", { name }).click();
 const see = (selector, hasText, on = page) => on.locator(selector, { hasText }).first().waitFor({ state: "attached" });
 const region = (name) => `[data-region="${name}"]`;
@@ -86,8 +87,9 @@ test("a region goes dark, and its own console works without a majority", async (
 });
 
 test("it comes back, and catches up", async () => {
-  // After a short cut the links would just resume, with nothing to catch up on.
-  await sleep(5000);
+  // Eight seconds' worth of the catch-up budget, so that the progress can be seen.
+  const large = (_, index) => put(`Missed/${index + 1}`, `text=x${randomBytes(60_000).toString("base64")}`);
+  await Promise.all(Array.from({ length: 100 }, large));
   await press("Network", "Heal");
   await see(region("eu-west"), /[\d,]+ stale/);
   await screenshot("catching-up");
@@ -100,7 +102,7 @@ test("it comes back, and catches up", async () => {
 });
 
 test("a group is found by its key, which is never taken for markup", async () => {
-  execSync(`"${binary}" put --dir "${dir}" 'User/<i>ada' unread=1`);
+  await put("User/<i>ada", "unread=1");
   await page.getByLabel("Root key").fill("User/<i>ada");
   await page.getByRole("button", { name: "Show log" }).click();
   await see("#log b", "User/<i>ada");

@@ -15,9 +15,11 @@ export class Model {
   #intervals = new Map();
   /** By region: the most stale groups since it last had none. */
   #backlog = new Map();
+  #lastPoll = null;
 
   digest(status, now) {
     const regions = status.regions.map((region) => this.#region(region, status, now));
+    this.#lastPoll = now;
     for (const region of regions) {
       const trips = regions.map((other) => roundTrip(region, other.name)).filter((ms) => ms != null);
       region.floor = trips.sort((a, b) => a - b)[1];
@@ -63,11 +65,11 @@ export class Model {
     };
   }
 
-  /** What a node has done since it last answered. Nothing is known across a restart or a silence. */
+  /** What a node has done since the last poll. Nothing is known across a restart or a silence. */
   #step({ name, status: { calls } }, now) {
     const before = this.#counters.get(name);
     this.#counters.set(name, { ...calls, at: now });
-    if (!before || now - before.at > HISTORY_MS / 2) return null;
+    if (!before || before.at !== this.#lastPoll) return null;
     const since = (kind) => calls[kind].map((total, index) => total - before[kind][index]);
     const step = { reads: since("reads"), commits: since("commits"), failed: calls.failed - before.failed };
     const restarted = [...step.reads, ...step.commits, step.failed].some((change) => change < 0);

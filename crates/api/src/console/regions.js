@@ -103,7 +103,7 @@ function timeline(points) {
 }
 
 function catchUp({ stale, backlog, fetched, secondsLeft }) {
-  if (stale === 0) return ["up to date", fetched > 0 && el("div", { class: "quiet" }, `${(fetched / 1e6).toFixed(1)} MB fetched`)];
+  if (stale === 0) return ["up to date", fetched > 1e5 && el("div", { class: "quiet" }, `${(fetched / 1e6).toFixed(1)} MB fetched`)];
   return [
     el("div", { class: "warn" }, `${count(stale)} stale`, secondsLeft > 0 && `, ${count(Math.ceil(secondsLeft))} s left`),
     el("progress", { max: backlog, value: backlog - stale }),
