@@ -42,6 +42,8 @@ pub fn run(args: &Args) -> Result<()> {
         tracing::error!(%panic, backtrace = %std::backtrace::Backtrace::force_capture(), "stopping at once");
         std::process::abort();
     }));
+    // A file that reaches its size limit is a full disk to wait out, not a reason to die.
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.runtime_threads())
         .max_blocking_threads(BLOCKING_THREADS)

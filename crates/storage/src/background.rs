@@ -15,7 +15,7 @@ use crate::transfer::Transfers;
 use crate::{Result, write};
 
 const ROUND: Duration = Duration::from_secs(1);
-const ROUNDS_PER_TRIM: u64 = 30;
+const ROUNDS_PER_TRIM: u64 = 10;
 
 /// What the store shares with its threads.
 pub struct Parts {
@@ -91,7 +91,7 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
     let mut round = 0;
     move |parts| {
         if round % ROUNDS_PER_TRIM == 0 && parts.log.bytes() > 0 {
-            parts.log.trim_to(Log::allowance(parts.engine.sizes().live));
+            parts.log.trim_to(Log::allowance(parts.engine.sizes()));
         }
         round += 1;
         parts.transfers.age(&parts.engine)?;

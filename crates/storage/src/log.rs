@@ -10,11 +10,11 @@ use quorate_protocol::{Entry, GroupId, Slot};
 use rocksdb::{DB, Direction, IteratorMode, ReadOptions, WriteBatch, WriteOptions};
 
 use crate::layout::{self, GROUP_LEN};
-use crate::{Result, folder};
+use crate::{Result, Sizes, folder};
 
 /// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
 pub const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
-const LEAST_BYTES: u64 = 64 << 20;
+const LEAST_BYTES: u64 = 32 << 20;
 
 pub(crate) struct Log(DB);
 
@@ -62,9 +62,10 @@ impl Log {
         self.0.property_int_value("rocksdb.live-sst-files-size").ok().flatten().unwrap_or(0)
     }
 
-    /// What it may take beside `live` bytes of rows, if the whole folder is to stay under twice those.
-    pub fn allowance(live: u64) -> u64 {
-        (live / 2).max(LEAST_BYTES)
+    /// The whole folder is to stay under twice the live data, and the log takes what is left of
+    /// that. The margin is for the write-ahead log, and for garbage that the estimate takes for live.
+    pub fn allowance(sizes: Sizes) -> u64 {
+        (sizes.live / 10 * 17).saturating_sub(sizes.tables).max(LEAST_BYTES)
     }
 
     /// Drops the oldest tables, now and from now on, while they are too many or too old.

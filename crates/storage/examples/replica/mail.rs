@@ -1,6 +1,7 @@
 //! Transactions and reads with the shapes and sizes of the `mail` workload.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::mutation::Operation;
@@ -11,6 +12,9 @@ use quorate_protocol::{Entry, GroupId, Slot, TxnId};
 pub const INDEX: &str =
     "indexes: [{kind: Message, ancestor: yes, properties: [{name: folder}, {name: time, direction: desc}]}]";
 const MESSAGE_BYTES: usize = 400;
+
+/// Whether text is all random, instead of half.
+pub static INCOMPRESSIBLE: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Default)]
 pub struct Mailbox {
@@ -128,10 +132,10 @@ fn value(value: ValueType, exclude_from_indexes: bool) -> pb::Value {
     pb::Value { value_type: Some(value), exclude_from_indexes, meaning: 0 }
 }
 
-/// An entity with these indexed properties, and `padding` bytes that compress to half.
+/// An entity with these indexed properties, and `padding` bytes of text.
 fn upsert<const N: usize>(key: pb::Key, indexed: [(&str, ValueType); N], padding: usize) -> Operation {
     let mut text = vec![0; padding];
-    fastrand::fill(&mut text[..padding / 2]);
+    fastrand::fill(&mut text[..if INCOMPRESSIBLE.load(Relaxed) { padding } else { padding / 2 }]);
     let text = ("text".to_owned(), value(ValueType::BlobValue(text.into()), true));
     let properties = indexed.into_iter().map(|(name, it)| (name.to_owned(), value(it, false))).chain([text]);
     Operation::Upsert(pb::Entity { key: Some(key), properties: properties.collect() })

@@ -53,6 +53,9 @@ struct Args {
     /// How much faster than the real clock the transactions' stamps run, so that outcomes expire.
     #[arg(long, default_value_t = 1)]
     hasten: u64,
+    /// Store random bytes, instead of text that compresses to half.
+    #[arg(long)]
+    incompressible: bool,
     #[arg(long, default_value_t = 256)]
     cache_mib: usize,
 }
@@ -81,6 +84,7 @@ type Bunch = Vec<(GroupId, Vote)>;
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    mail::INCOMPRESSIBLE.store(args.incompressible, std::sync::atomic::Ordering::Relaxed);
     fs::create_dir(&args.dir).context("the folder must not exist yet")?;
     let options = Options { shards: 256, cache_bytes: args.cache_mib << 20 };
     let (store, _) = Store::open(&args.dir, &options)?;
