@@ -43,7 +43,7 @@ pub fn run(args: &Args) -> Result<()> {
         std::process::abort();
     }));
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
-    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default())?;
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.runtime_threads())
         .max_blocking_threads(BLOCKING_THREADS)

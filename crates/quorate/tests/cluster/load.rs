@@ -69,6 +69,15 @@ impl Load {
         .await;
     }
 
+    /// Checks, for a while, that no write which begins from now on succeeds.
+    pub async fn no_writes(&self) {
+        self.tallies.iter().for_each(|tally| tally.lock().unwrap().epoch += 1);
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        for tally in self.tallies.iter().map(|tally| tally.lock().unwrap()) {
+            assert!(tally.succeeded.iter().all(|[write, _]| *write < tally.epoch), "a write had no majority");
+        }
+    }
+
     /// Checks that each of these regions holds every write acknowledged so far, each whole and once.
     pub async fn audit(&self, rig: &Rig, regions: &[Region]) {
         let mut audits = JoinSet::new();

@@ -8,4 +8,6 @@ mod demo;
 mod leases;
 mod load;
 mod majority;
+mod operator;
+mod recovery;
 mod rig;

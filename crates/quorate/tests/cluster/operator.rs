@@ -1,0 +1,112 @@
+//! `quorate status`, `verify`, `log` and `index`, under load.
+
+use std::process::{Command, Output};
+
+use quorate_api::admin::{ClusterStatus, GroupLog, NodeStatus, Verdict};
+use quorate_lab::Region::{EuEast, EuWest};
+use quorate_lab::{Fault, Region};
+use quorate_protocol::{Disk, GroupId};
+use quorate_storage::{Options, Store};
+
+use crate::load::Load;
+use crate::rig::{BINARY, Rig, eventually};
+
+pub const SHARDS: u16 = 8;
+
+impl Rig {
+    pub async fn with_few_shards() -> Rig {
+        Rig::start_with(|options| options.shards = Some(SHARDS.into())).await
+    }
+
+    fn try_command(&self, line: &str) -> Output {
+        let mut command = Command::new(BINARY);
+        command.args(line.split(' ')).arg("--dir").arg(self.demo.dir());
+        tokio::task::block_in_place(|| command.output()).unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    pub fn command(&self, line: &str) -> String {
+        let output = self.try_command(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// What a region's node says of itself.
+    pub fn status(&self, region: Region) -> Option<NodeStatus> {
+        let output = self.try_command(&format!("status --json --via {region}"));
+        let mut cluster: ClusterStatus = serde_json::from_slice(&output.stdout).ok()?;
+        cluster.regions.remove(region.index()).nodes.remove(0).status
+    }
+
+    /// Whether `verify` passes. A replica may be absent or behind, but none may ever differ.
+    pub fn verifies(&self) -> bool {
+        let output = self.try_command("verify --json");
+        let Ok(verdict) = serde_json::from_slice::<Verdict>(&output.stdout) else { return false };
+        assert_eq!(verdict.different, 0, "{verdict:#?}");
+        assert!(verdict.same >= 10 || !output.status.success(), "{verdict:#?}");
+        output.status.success()
+    }
+}
+
+/// The row is changed through the store, so every checksum on the disk stays valid.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verify_names_a_planted_difference_and_a_replica_that_it_could_not_ask() {
+    let rig = Rig::with_few_shards().await;
+    let mut load = Load::start(&rig).await;
+    rig.command("put User/ada motto=original");
+    let log: GroupLog = serde_json::from_str(&rig.command("log User/ada --json")).unwrap();
+    assert_eq!(log.replicas.len(), 5);
+
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    let output = rig.try_command("verify");
+    assert!(
+        !output.status.success()
+            && String::from_utf8_lossy(&output.stdout).contains("eu-west-1 was left out")
+    );
+    rig.mend().await;
+    // Applied entries become durable with the next vote.
+    eventually("verify passes", async || rig.verifies()).await;
+    load.progress_in(&Region::ALL).await;
+
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    let group = GroupId(u128::from_str_radix(&log.group, 16).unwrap().to_be_bytes());
+    let (store, _) =
+        Store::open(&rig.node(EuWest).data, &Options { shards: SHARDS, cache_bytes: 0 }).unwrap();
+    let mut page = store.export(group, None).unwrap().unwrap();
+    let mut rows = page.rows.to_vec();
+    let motto = rows.windows(8).position(|bytes| bytes == b"original").unwrap();
+    rows[motto] = b'O';
+    page.rows = rows.into();
+    store.install(group, &page).unwrap();
+    store.write(&[]).unwrap();
+    drop(store);
+    rig.mend().await;
+
+    eventually("verify names the group", async || {
+        let output = rig.try_command("verify");
+        assert!(!output.status.success());
+        let parts = ["DIFFERS", &log.group, "User/ada", "the rows differ", "against eu-west-1"];
+        String::from_utf8_lossy(&output.stdout)
+            .lines()
+            .any(|line| parts.iter().all(|part| line.contains(part)))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_index_is_built_everywhere_and_dropped() {
+    let rig = Rig::with_few_shards().await;
+    let load = Load::start(&rig).await;
+    let file = rig.demo.dir().join("tallies.yaml");
+    let yaml = "indexes: [{kind: Tally, ancestor: yes, properties: [{name: count}]}]";
+    std::fs::write(&file, yaml).unwrap();
+    rig.command(&format!("index apply {} --wait", file.display()));
+    let built = |status: NodeStatus| status.indexes.get("Tally(count)") == Some(&1.0);
+    eventually("it is built in eu-east", async || rig.status(EuEast).is_some_and(built)).await;
+    assert!(rig.command("index list --yaml --via eu-east").contains("Tally"));
+    eventually("verify passes", async || rig.verifies()).await;
+
+    assert!(!rig.try_command("index drop Tally(size)").status.success());
+    assert!(!rig.command("index drop Tally(count)").contains("Tally"));
+    load.finish(&rig).await;
+}

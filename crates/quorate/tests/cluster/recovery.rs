@@ -1,0 +1,201 @@
+//! Lost, old, damaged and full disks, under load. After each, nothing acknowledged is missing, no
+//! answer was wrong, and `quorate verify` finds the five replicas the same.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use quorate_api::admin::NodeStatus;
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::task::{JoinSet, block_in_place};
+
+use crate::client::{key, pb, write};
+use crate::load::Load;
+use crate::rig::{Rig, eventually};
+
+const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
+const EUROPE: [Region; 2] = [EuWest, EuEast];
+
+/// Beside the load's busy groups there are idle ones, of which one takes several pages to transfer.
+async fn under_load() -> (Rig, Load) {
+    let rig = Rig::with_few_shards().await;
+    let client = rig.client(UsEast);
+    let mut preload = JoinSet::new();
+    for (group, part, size) in
+        (1..=5).map(|part| (1, part, 500_000)).chain((2..=100).map(|group| (group, 1, 2000)))
+    {
+        let bytes = pb::value::ValueType::BlobValue(rand::random_iter::<u8>().take(size).collect());
+        let body = pb::Value { value_type: Some(bytes), exclude_from_indexes: true, meaning: 0 };
+        let key = Some(key(&[("Idle", group), ("Part", part)]));
+        let (client, put) =
+            (client.clone(), write(pb::Entity { key, properties: [("body".into(), body)].into() }));
+        preload.spawn(async move { while client.commit(None, vec![put.clone()]).await.is_err() {} });
+    }
+    tokio::time::timeout(crate::rig::PATIENCE, preload.join_all()).await.unwrap();
+    let load = Load::start(&rig).await;
+    (rig, load)
+}
+
+async fn ends_whole(rig: &Rig, load: Load) {
+    rig.mend().await;
+    eventually("verify passes", async || rig.verifies()).await;
+    load.finish(rig).await;
+}
+
+async fn to_nodes(rig: &Rig, regions: &[Region], fault: fn(String) -> Fault) {
+    for &region in regions {
+        rig.inject(fault(rig.name(region))).await;
+    }
+}
+
+async fn kill(rig: &Rig, region: Region) {
+    to_nodes(rig, &[region], |node| Fault::Kill { node }).await;
+}
+
+async fn darken(rig: &Rig, regions: &[Region]) {
+    for &region in regions {
+        rig.inject(Fault::Dark { region }).await;
+    }
+}
+
+/// Starts us-east, which must not take part in any write, and must say what it waits for.
+async fn comes_back_and_waits(rig: &Rig, load: &Load) {
+    to_nodes(rig, &[UsEast], |node| Fault::Start { node }).await;
+    let waits = |status: NodeStatus| status.good_seats == 0 && !status.waiting_for.is_empty();
+    eventually("it says what it waits for", async || rig.status(UsEast).is_some_and(waits)).await;
+    load.no_writes().await;
+}
+
+fn run(program: &str, flags: &str, paths: &[&Path]) {
+    let status = block_in_place(|| Command::new(program).args(flags.split(' ')).args(paths).status());
+    assert!(status.unwrap().success(), "{program} {flags} {paths:?} failed");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_regions_are_wiped_and_then_two_others() {
+    let (rig, mut load) = under_load().await;
+    for (wiped, rest) in [(EUROPE, AMERICA), ([UsEast, UsCentral], [UsWest, EuWest, EuEast])] {
+        to_nodes(&rig, &wiped, |node| Fault::Wipe { node }).await;
+        load.progress_in(&rest).await;
+        rig.mend().await;
+    }
+    ends_whole(&rig, load).await;
+}
+
+/// The second time, us-east forgets writes that only America saw. If it then made a majority with
+/// Europe, those writes would vanish.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_returns_with_an_older_folder_with_and_without_its_witnesses() {
+    let (rig, mut load) = under_load().await;
+    let (data, copy) = (&rig.node(UsEast).data, &rig.demo.dir().join("copy"));
+    let go_back = async || {
+        kill(&rig, UsEast).await;
+        fs::remove_dir_all(data).unwrap();
+        run("cp", "-a", &[copy, data]);
+    };
+    to_nodes(&rig, &[UsEast], |node| Fault::Pause { node }).await;
+    run("cp", "-a", &[data, copy]);
+    to_nodes(&rig, &[UsEast], |node| Fault::Resume { node }).await;
+    load.progress_in(&Region::ALL).await;
+    go_back().await;
+    rig.mend().await;
+
+    darken(&rig, &EUROPE).await;
+    load.progress_in(&AMERICA).await;
+    go_back().await;
+    let witnesses = [UsCentral, UsWest];
+    to_nodes(&rig, &witnesses, |node| Fault::Pause { node }).await;
+    rig.inject(Fault::Heal).await;
+    darken(&rig, &witnesses).await;
+    to_nodes(&rig, &witnesses, |node| Fault::Resume { node }).await;
+    comes_back_and_waits(&rig, &load).await;
+    ends_whole(&rig, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rebooted_node_with_too_few_peers_waits_until_an_operator_vouches_for_it() {
+    let (rig, mut load) = under_load().await;
+    darken(&rig, &EUROPE).await;
+    kill(&rig, UsEast).await;
+    let config = quorate_node::Config::load(&rig.node(UsEast).config).unwrap();
+    for file in fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains(&config.name) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    comes_back_and_waits(&rig, &load).await;
+
+    assert!(rig.command(&format!("vouch {}", config.name)).contains("back in good standing"));
+    load.progress_in(&AMERICA).await;
+    ends_whole(&rig, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bytes_are_flipped_in_a_log_and_in_tables() {
+    let (rig, load) = under_load().await;
+    for (region, extension) in [(UsCentral, "log"), (UsWest, "sst"), (EuWest, "blob")] {
+        kill(&rig, region).await;
+        if extension != "log" {
+            // A restart moves what the log holds into tables.
+            rig.mend().await;
+            kill(&rig, region).await;
+        }
+        let data = &rig.node(region).data;
+        let files = fs::read_dir(data.join("state")).unwrap().map(|file| file.unwrap().path());
+        for file in files.filter(|file| file.extension() == Some(extension.as_ref())) {
+            let mut bytes = fs::read(&file).unwrap();
+            bytes.iter_mut().skip(100).step_by(20_000).for_each(|byte| *byte ^= 4);
+            fs::write(file, bytes).unwrap();
+        }
+        to_nodes(&rig, &[region], |node| Fault::Start { node }).await;
+        eventually("the damage is found", async || {
+            rig.verifies();
+            data.join("damaged").exists()
+        })
+        .await;
+        rig.mend().await;
+    }
+    ends_whole(&rig, load).await;
+}
+
+/// us-east can save nothing. The others carry on, and once a majority would need it, writes stop.
+async fn outlasts_a_full_disk(rig: &Rig, mut load: Load, make_room: impl FnOnce()) {
+    load.progress_in(&Region::ALL[1..]).await;
+    let unready = async || quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await.is_err();
+    eventually("it finds its disk full", unready).await;
+    darken(rig, &EUROPE).await;
+    load.no_writes().await;
+    make_room();
+    load.progress_in(&AMERICA).await;
+    assert!(!rig.node(UsEast).data.join("damaged").exists(), "a full disk was taken for a damaged one");
+    ends_whole(rig, load).await;
+}
+
+/// A limit on the size of the process's files stands in for a full disk, because it needs no root.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_file_can_grow() {
+    let (rig, load) = under_load().await;
+    let pid = Pid::from_raw(rig.node(UsEast).pid.unwrap() as i32);
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).map(drop).unwrap();
+    limit(Some(0));
+    outlasts_a_full_disk(&rig, load, || limit(None)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "mounts a file system: run it under `unshare --map-root-user --mount`"]
+async fn a_disk_fills() {
+    let (rig, mut load) = under_load().await;
+    let data = &rig.node(UsEast).data;
+    to_nodes(&rig, &[UsEast], |node| Fault::Wipe { node }).await;
+    run("mount", "-t tmpfs -o size=200m tmpfs", &[data]);
+    rig.mend().await;
+    load.progress_in(&Region::ALL).await;
+
+    let mut ballast = fs::File::create(data.join("ballast")).unwrap();
+    let full = block_in_place(|| std::io::copy(&mut std::io::repeat(0), &mut ballast)).unwrap_err();
+    assert_eq!(full.kind(), std::io::ErrorKind::StorageFull);
+    outlasts_a_full_disk(&rig, load, || ballast.set_len(0).unwrap()).await;
+    run("umount", "--lazy", &[data]);
+}
