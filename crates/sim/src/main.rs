@@ -36,6 +36,9 @@ enum Command {
         /// Stop after this many have failed.
         #[arg(long, default_value_t = 20)]
         failures: usize,
+        /// In place of random runs, play the scripts under this folder with chance added.
+        #[arg(long)]
+        shake: Option<PathBuf>,
     },
     /// Run one seed, and print everything that happens.
     Trace {
@@ -63,9 +66,10 @@ fn main() -> ExitCode {
     let Args { command, without, threads } = Args::parse();
     rules::switch_off(without);
     let passed = match command {
-        Command::Seeds { count, first, failures } => {
-            seeds(&Sweep { seeds: first..first + count, threads, without, most_failures: failures })
-        }
+        Command::Seeds { count, first, failures, shake } => seeds(
+            &Sweep { seeds: first..first + count, threads, without, most_failures: failures },
+            shake.as_deref(),
+        ),
         Command::Trace { seed, shrink } => {
             trace(if shrink { Plan::draw(seed).shrink() } else { Plan::draw(seed) })
         }
@@ -78,8 +82,11 @@ fn main() -> ExitCode {
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn seeds(sweep: &Sweep) -> bool {
-    let findings = sweep.run();
+fn seeds(sweep: &Sweep, shake: Option<&Path>) -> bool {
+    let findings = shake.map_or_else(|| Ok(sweep.random_runs()), |folder| sweep.shaken_scripts(folder));
+    let Ok(findings) = findings.inspect_err(|error| println!("cannot read the scripts: {error}")) else {
+        return false;
+    };
     println!("{:>9} {:>12}  path", "runs", "times");
     findings.paths.iter().for_each(|(path, (runs, times))| println!("{runs:9} {times:12}  {path}"));
     findings.failures.iter().for_each(|(seed, failure)| println!("seed {seed}: {failure}"));

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Mutex;
-use std::thread;
+use std::{fs, io, thread};
 
 use quorate_protocol::rules::{self, Rule};
 
-use crate::random::Plan;
+use crate::random::{Outcome, Plan};
+use crate::script::Shaken;
 
 #[derive(Clone, Debug)]
 pub struct Sweep {
@@ -28,7 +30,28 @@ pub struct Findings {
 }
 
 impl Sweep {
-    pub fn run(&self) -> Findings {
+    pub fn random_runs(&self) -> Findings {
+        self.run(|seed| Plan::draw(seed).run(false))
+    }
+
+    /// Each seed shakes one of the scripts in that folder's folders.
+    pub fn shaken_scripts(&self, folder: &Path) -> io::Result<Findings> {
+        let mut scripts = Vec::new();
+        for inner in fs::read_dir(folder)? {
+            for script in fs::read_dir(inner?.path())? {
+                let path = script?.path();
+                scripts.push((fs::read_to_string(&path)?, path));
+            }
+        }
+        scripts.sort();
+        Ok(self.run(|seed| {
+            let (text, path) = &scripts[seed as usize % scripts.len()];
+            let failure = Shaken::play(text, seed).map(|failure| format!("{failure}, in {}", path.display()));
+            Outcome { failure, ..Outcome::default() }
+        }))
+    }
+
+    fn run(&self, run: impl Fn(u64) -> Outcome + Sync) -> Findings {
         let shared = Mutex::new((self.seeds.clone(), Findings::default()));
         let lock = || shared.lock().expect("runs catch their own panics");
         let next_seed = || {
@@ -38,7 +61,7 @@ impl Sweep {
         let work = || {
             rules::switch_off(self.without);
             while let Some(seed) = next_seed() {
-                let outcome = Plan::draw(seed).run(false);
+                let outcome = run(seed);
                 let findings = &mut lock().1;
                 findings.runs += 1;
                 findings.failures.extend(outcome.failure.map(|failure| (seed, failure)));

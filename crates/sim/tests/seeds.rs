@@ -8,11 +8,18 @@ use quorate_sim::sweep::Sweep;
 #[test]
 fn ten_thousand_seeds_pass_and_take_every_path() {
     let threads = thread::available_parallelism().map_or(2, usize::from).min(8);
-    let findings = Sweep { seeds: 0..10_000, threads, without: None, most_failures: 5 }.run();
+    let findings = Sweep { seeds: 0..10_000, threads, without: None, most_failures: 5 }.random_runs();
     assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
     for (path, (runs, _)) in findings.paths {
         assert!(runs >= 10, "only {runs} runs took the path {path}");
     }
+}
+
+#[test]
+fn scripts_keep_the_promises_when_they_are_shaken() {
+    let sweep = Sweep { seeds: 0..2000, threads: 2, without: None, most_failures: 5 };
+    let findings = sweep.shaken_scripts("tests/scripts".as_ref()).unwrap();
+    assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
 }
 
 #[test]

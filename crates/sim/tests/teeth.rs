@@ -72,7 +72,8 @@ fn random_runs_find_broken_rules_too() {
         CopyVotes,
         TableFirst,
     ] {
-        let findings = Sweep { seeds: 0..3000, threads: 2, without: Some(rule), most_failures: 1 }.run();
+        let findings =
+            Sweep { seeds: 0..3000, threads: 2, without: Some(rule), most_failures: 1 }.random_runs();
         assert!(!findings.failures.is_empty(), "no seed fails without {rule:?}");
     }
 }

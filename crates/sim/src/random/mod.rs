@@ -1,9 +1,9 @@
 //! One random run: users and faults, then healing, all drawn from a seed.
 
-mod draw;
+pub(crate) mod draw;
 mod episode;
 mod heal;
-mod plan;
+pub(crate) mod plan;
 mod users;
 
 use std::collections::BTreeMap;

@@ -39,7 +39,7 @@ impl Plan {
     }
 }
 
-fn settings(random: &mut Rng) -> Settings {
+pub(crate) fn settings(random: &mut Rng) -> Settings {
     use ReaderPolicy::{Adaptive, All, None};
     let usual = Settings::default();
     let (lease, ping_every) =

@@ -50,6 +50,7 @@ impl World {
 
     pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         assert!(from.seat() != to.seat(), "link: {from} sent to its own region");
+        self.check_saved(from, &message);
         let cue = Cue::of_sending(&message);
         self.cues.extend(cue.map(|cue| (cue, from, None)));
         if cue == Some(Cue::Surveys) {

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 
-use quorate_protocol::{Batch, GroupId, Job, Record, Stamp};
+use quorate_protocol::{
+    Ballot, Batch, GroupId, GroupMessage, Items, Job, Message, Record, ShardMessage, Slot, Stamp, Vote,
+};
 
 use super::{Cue, Local, World};
 use crate::disk::{Change, Lent};
@@ -58,6 +60,29 @@ impl World {
             }
         }
         self.schedule(node, 20, Local::Writer(Stage::RaiseCounter(batch.stamp)));
+    }
+
+    /// A crash must not take back a vote or a promise that anybody has been told of.
+    pub(super) fn check_saved(&self, node: Node, message: &Message) {
+        let durable = &self.machines[node.index()].drive.durable;
+        let has_vote = |group: &GroupId, slot: Slot, ballot: Ballot| {
+            let vote = durable.groups.get(group).and_then(|group| group.votes.get(&slot));
+            slot <= durable.applied(*group) || vote.is_some_and(|vote| vote.ballot >= ballot)
+        };
+        let has_votes =
+            |group, votes: &[Vote]| votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot));
+        let is_saved = match message {
+            Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
+            Message::Group(group, GroupMessage::Promise { ballot, applied, votes }) => {
+                let promise = durable.groups.get(group).map(|group| group.pledge.promise);
+                promise >= Some(*ballot) && durable.applied(*group) >= *applied && has_votes(group, votes)
+            }
+            Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(items), .. }) => {
+                items.iter().all(|(group, stored)| has_votes(group, &stored.votes))
+            }
+            _ => true,
+        };
+        assert!(is_saved, "durability: {node} has sent what it has not saved: {message:?}");
     }
 
     fn sync_one(&mut self, node: Node) {

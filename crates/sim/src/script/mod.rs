@@ -3,6 +3,8 @@
 //! A script's commands are those below, and every [`Fault`]. Time passes only where a command says
 //! so. Answers are printed when they come; with the tag `[timed]`, so is how long they took.
 
+mod shake;
+
 use std::error::Error;
 use std::fmt::Write as _;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use std::{mem, panic};
 use goldenscript::Context;
 use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing};
 
+pub use self::shake::Shaken;
 use crate::names::{self, Node, Nodes, letters};
 use crate::rows::{Keys, Rows, Write};
 use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, World};
@@ -71,6 +74,7 @@ pub struct Script {
 struct Stage {
     world: World,
     group: GroupId,
+    limit: Micros,
     unanswered: usize,
     /// `Load` numbers its values from here.
     next_value: u32,
@@ -92,7 +96,7 @@ impl goldenscript::Runner for Script {
 
     fn run(&mut self, command: &Command, context: &Context) -> Result<String, Box<dyn Error>> {
         if let Command::Cluster(options) = command {
-            self.stage = Some(Stage::new(setup(options)?));
+            self.stage = Some(Stage::new(setup(options, None)?, LIMIT, true));
             return Ok(String::new());
         }
         let stage = self.stage.as_mut().ok_or("a script begins with `cluster`")?;
@@ -116,8 +120,8 @@ impl goldenscript::Runner for Script {
     }
 }
 
-fn setup(options: &[(String, String)]) -> Result<Setup, Box<dyn Error>> {
-    let mut settings = Settings { shards: 1, ..Settings::default() };
+fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
+    let mut settings = Settings { shards: 1, ..base.unwrap_or_default() };
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.readers = ReaderPolicy::All,
@@ -145,10 +149,16 @@ fn setup(options: &[(String, String)]) -> Result<Setup, Box<dyn Error>> {
 }
 
 impl Stage {
-    fn new(setup: Setup) -> Stage {
-        let world = World::new(setup, true);
-        let mut stage =
-            Stage { world, group: names::group(0), unanswered: 0, next_value: 1000, replies: Vec::new() };
+    fn new(setup: Setup, limit: Micros, trace: bool) -> Stage {
+        let world = World::new(setup, trace);
+        let mut stage = Stage {
+            world,
+            group: names::group(0),
+            limit,
+            unanswered: 0,
+            next_value: 1000,
+            replies: Vec::new(),
+        };
         stage.pass(2 * SECOND);
         stage
     }
@@ -199,11 +209,14 @@ impl Stage {
         Ok(String::new())
     }
 
-    fn request(&mut self, node: Node, ask: Ask, waits: bool) -> Result<(), Box<dyn Error>> {
-        let request = Request { node, group: self.group, ask };
-        let before = self.replies.len();
+    fn ask(&mut self, node: Node, ask: Ask) {
         self.unanswered += 1;
-        self.world.request(request);
+        self.world.request(Request { node, group: self.group, ask });
+    }
+
+    fn request(&mut self, node: Node, ask: Ask, waits: bool) -> Result<(), Box<dyn Error>> {
+        let (request, before) = (Request { node, group: self.group, ask }, self.replies.len());
+        self.ask(node, ask);
         self.wait(|stage| !waits || stage.replies[before..].iter().any(|(reply, _)| reply.request == request))
     }
 
@@ -240,11 +253,11 @@ impl Stage {
     }
 
     fn wait(&mut self, is_over: impl Fn(&Stage) -> bool) -> Result<(), Box<dyn Error>> {
-        let until = self.world.now() + LIMIT;
+        let until = self.world.now() + self.limit;
         self.take_replies();
         while !is_over(self) {
             self.world.cues.clear();
-            self.world.step(until).then_some(()).ok_or("it did not happen within a minute")?;
+            self.world.step(until).then_some(()).ok_or("it did not happen")?;
             self.take_replies();
         }
         Ok(())
