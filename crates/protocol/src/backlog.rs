@@ -1,6 +1,7 @@
 //! Paces catch-up in the background, so that a region that returns does not flood the WAN.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use crate::context::Env;
 use crate::job::REPLY_BYTES;
@@ -10,6 +11,8 @@ const WANTS_PER_FETCH: usize = 256;
 const FETCHES_PER_PEER: usize = 16;
 /// An unused budget is saved up for no longer than this.
 const BURST_MICROS: u64 = 50_000;
+/// A peer that answers no fetch for this long has a stuck bulk lane, however well its stream flows.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Backlog {
@@ -26,6 +29,9 @@ pub(crate) struct Backlog {
 struct Source {
     wants: VecDeque<Want>,
     in_flight: usize,
+    /// When it last replied, or had nothing to reply to.
+    replied: Instant,
+    given_up: Option<Instant>,
 }
 
 impl Backlog {
@@ -48,15 +54,31 @@ impl Backlog {
         self.sources.values().any(|source| !source.wants.is_empty())
     }
 
-    pub fn on_supply(&mut self, peer: NodeId, bytes: usize, background: bool) {
+    pub fn on_supply(&mut self, now: Instant, peer: NodeId, bytes: usize, background: bool) {
         self.fetched_bytes += bytes as u64;
         if let Some(source) = self.sources.get_mut(&peer).filter(|source| background && source.in_flight > 0)
         {
             source.in_flight -= 1;
+            source.replied = now;
             self.allowance += REPLY_BYTES as i64;
         }
         // What clients make us fetch cannot wait, but it leaves that much less for the rest.
         self.allowance = (self.allowance - bytes as i64).max(-((FETCHES_PER_PEER * REPLY_BYTES) as i64));
+    }
+
+    /// Script: catch_up/a_stuck_transfer_goes_to_another_peer
+    pub fn give_up_on_mute_peers(&mut self, now: Instant) {
+        for source in self.sources.values_mut() {
+            if source.in_flight > 0 && now.since(source.replied) > GIVE_UP_AFTER {
+                self.allowance += (source.in_flight * REPLY_BYTES) as i64;
+                *source = Source { given_up: Some(now), ..Source::default() };
+            }
+        }
+    }
+
+    /// Whether what was wanted of that peer at that time is no longer waited for.
+    pub fn has_given_up(&self, peer: NodeId, wanted: Instant) -> bool {
+        self.sources.get(&peer).is_some_and(|source| source.given_up >= Some(wanted))
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
@@ -81,6 +103,9 @@ impl Env {
             }
             while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.wants.is_empty() {
                 let wants = source.wants.drain(..source.wants.len().min(WANTS_PER_FETCH)).collect();
+                if source.in_flight == 0 {
+                    source.replied = self.now;
+                }
                 source.in_flight += 1;
                 backlog.allowance -= REPLY_BYTES as i64;
                 self.out.messages.push((peer, Lane::Bulk, Message::Fetch { wants, background: true }));

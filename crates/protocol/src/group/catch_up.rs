@@ -107,10 +107,11 @@ impl Group {
         }
     }
 
-    /// A fetch in the background has no time limit, since the budget may hold it back for long.
+    /// A fetch in the background has no time limit of its own, since the budget may hold it back for long.
     fn is_answer_coming(&mut self, cx: &Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
-        if !cx.env.links.is_up_since(asked.peer, asked.at) || !cx.env.is_reachable(asked.peer) {
+        let is_lost = asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at);
+        if is_lost || !cx.env.links.is_up_since(asked.peer, asked.at) || !cx.env.is_reachable(asked.peer) {
             self.catch_up.transfer = None;
         } else if asked.background {
             return background;

@@ -141,7 +141,7 @@ impl Host {
             }
             Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
             Message::Supply { goods, background } => {
-                self.env.backlog.on_supply(peer, size_of_all(&goods), background);
+                self.env.backlog.on_supply(now, peer, size_of_all(&goods), background);
                 for (group, goods) in goods {
                     if self.groups.is_busy(group) {
                         self.enter(group, Input::Goods(peer, goods));
@@ -246,6 +246,7 @@ impl Host {
             self.env.changes_left = CHANGES_PER_SECOND;
             self.save_cursors();
             self.age_cache();
+            self.env.backlog.give_up_on_mute_peers(now);
             self.env.writer.flush(now);
         }
         self.finish();

@@ -195,7 +195,7 @@ impl Replica {
         // An attempt that this node has forgotten may have drawn the higher incarnation. Nobody else will come.
         let is_named = newer.contains(env.me.seat) && self.holder(env.me.seat) == Some(env.me);
         if is_named && self.standing == Standing::Superseded {
-            return self.revive(env, Mandate::Resume);
+            return self.revive(env, Mandate::Resume, !is_settled);
         }
         self.save(env);
         if !Rule::TableFirst.is_off() || newer.contains(env.me.seat) {

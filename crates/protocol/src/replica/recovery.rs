@@ -123,7 +123,7 @@ impl Replica {
         let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
-            (None, Standing::Superseded) if mandate != Mandate::Resume => self.revive(env, mandate),
+            (None, Standing::Superseded) if mandate != Mandate::Resume => self.revive(env, mandate, true),
             _ => {}
         }
         if has_new_hints && self.recovery.is_some() {
@@ -131,11 +131,11 @@ impl Replica {
         }
     }
 
-    /// Takes a superseded seat into recovery. Its disk has missed all that its successor voted for.
-    pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate) {
+    /// Takes a superseded seat into recovery. `blank`: another node has had it, and may have voted.
+    pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate, blank: bool) {
         self.life = env.random.draw();
         self.recovery = Some(Recovery::new(env, mandate));
-        self.stand(env, Standing::Recovering { blank: true });
+        self.stand(env, Standing::Recovering { blank });
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
