@@ -185,12 +185,6 @@ impl World {
                     self.took_seat(*shard, node, holder.incarnation);
                 }
             }
-            Record::Pledge(group, pledge)
-                if pledge.leading && Some(&pledge.promise) > self.oracle.leaders.get(group) =>
-            {
-                self.oracle.leaders.insert(*group, pledge.promise);
-                self.check_promised(*group);
-            }
             Record::Forget(shard) => {
                 let placement = self.placement(*shard, node.seat());
                 placement.intact &= placement.tenant != node;
@@ -222,7 +216,7 @@ impl World {
         }
     }
 
-    fn check_promised(&self, group: GroupId) {
+    pub(super) fn check_promised(&self, group: GroupId) {
         let ballot = self.oracle.leaders[&group];
         self.check_majority(group, ballot, |disk| {
             disk.groups.get(&group).is_some_and(|held| held.pledge.promise >= ballot)

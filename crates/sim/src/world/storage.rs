@@ -15,7 +15,7 @@ pub enum Stage {
     Take,
     Write(Box<Batch>),
     Sync(Box<Batch>),
-    RaiseCounter(Stamp),
+    RaiseCounter(Box<Batch>),
     Tell(Stamp),
 }
 
@@ -39,11 +39,12 @@ impl World {
                 while self.machine(node).drive.durable.stamp != batch.stamp {
                     self.sync_one(node);
                 }
-                return self.raise_counter_soon(node, &batch);
+                (20, Stage::RaiseCounter(batch))
             }
-            Stage::RaiseCounter(stamp) => {
-                self.machine(node).counter = Some(stamp);
-                (20, Stage::Tell(stamp))
+            Stage::RaiseCounter(batch) => {
+                self.machine(node).counter = Some(batch.stamp);
+                batch.records.iter().for_each(|record| self.hold_to(node, record));
+                (20, Stage::Tell(batch.stamp))
             }
             Stage::Tell(stamp) => {
                 self.process(node).writing = false;
@@ -53,13 +54,18 @@ impl World {
         self.schedule(node, usual, Local::Writer(next));
     }
 
-    fn raise_counter_soon(&mut self, node: Node, batch: &Batch) {
-        for record in &batch.records {
-            if let Record::Vote(group, vote) = record {
-                self.oracle.voted(node, *group, vote);
+    /// Once the counter covers a record, the node may act on it, and no older disk may pass for fresh.
+    fn hold_to(&mut self, node: Node, record: &Record) {
+        match record {
+            Record::Vote(group, vote) => self.oracle.voted(node, *group, vote),
+            Record::Pledge(group, pledge)
+                if pledge.leading && Some(&pledge.promise) > self.oracle.leaders.get(group) =>
+            {
+                self.oracle.leaders.insert(*group, pledge.promise);
+                self.check_promised(*group);
             }
+            _ => {}
         }
-        self.schedule(node, 20, Local::Writer(Stage::RaiseCounter(batch.stamp)));
     }
 
     /// A crash must not take back a vote or a promise that anybody has been told of.
