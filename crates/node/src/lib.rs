@@ -1,7 +1,7 @@
 //! One node: it drives the protocol with real clocks, disks and sockets, and routes requests.
 //!
 //! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
-//! and served there (`seat`) by the protocol (`driver`), which talks to the other regions over
+//! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which talks to the other regions over
 //! links (`net`). `cluster` decides who holds what.
 
 mod admission;
@@ -13,12 +13,14 @@ mod driver;
 mod net;
 mod node;
 mod notices;
+mod pacer;
 mod pins;
 mod questions;
 mod request;
 mod route;
 mod seat;
 mod start;
+mod throttle;
 
 pub use admission::Permit;
 pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};

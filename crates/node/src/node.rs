@@ -21,6 +21,7 @@ use crate::cluster::{Directory, Witness};
 use crate::driver::Driver;
 use crate::net::calls::Calls;
 use crate::net::links::Links;
+use crate::pacer::Pacer;
 use crate::pins::Pins;
 use crate::questions::Question;
 use crate::request::Miss;
@@ -44,6 +45,9 @@ pub struct Node {
     pub(crate) calls: Arc<Calls>,
     pub(crate) witness: Arc<Witness>,
     pub(crate) pins: Pins,
+    pub(crate) pacer: Pacer,
+    /// Commits at this node's own seats, each of which may be in all its links' queues.
+    pub(crate) committing: Arc<Gate>,
     /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
     /// fill up with requests that wait for each other.
     pub(crate) clients: Arc<Gate>,

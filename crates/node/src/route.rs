@@ -71,6 +71,8 @@ impl Node {
             }
             let mut wait = HEDGE_AFTER;
             match untried.pop() {
+                // When nodes are slow because they are busy, rivals only make them slower.
+                Some(node) if self.pacer.is_engaged() && !search.running.is_empty() => untried.push(node),
                 Some(node) if search.asked.contains(&node) => continue,
                 Some(node) => search.add(node, attempt(node, give_up)),
                 None => (untried, wait) = (self.candidates(shard), PAUSE_BETWEEN_ROUNDS),

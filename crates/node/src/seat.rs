@@ -8,6 +8,7 @@ use quorate_entity::{Read, Reply, Rows, Visit};
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
 use quorate_storage::{Error, Reach, Store, View};
 
+use crate::pacer::COMMIT_COST;
 use crate::request::Miss;
 use crate::{Consistency, Node, Pin, Pinning};
 
@@ -26,6 +27,9 @@ impl Node {
         if let Pinning::Reuse(pin) = pinning {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
             return Ok((self.evaluate(group, Ok(view), read).await?.0, Some(pin)));
+        }
+        if !self.pacer.reads.pass(1).await {
+            return Err(Miss::Overloaded);
         }
         let shard = self.shard_of(group);
         let tenure = self.driver.tenure(shard);
@@ -56,6 +60,10 @@ impl Node {
     }
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn) -> Result<Bytes, Miss> {
+        let _room = self.committing.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
+        if !self.pacer.commits.pass(COMMIT_COST + txn.body.len() as u64).await {
+            return Err(Miss::Overloaded);
+        }
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => Ok(outcome),
             refusal => Err(refusal.into()),

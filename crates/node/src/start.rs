@@ -17,6 +17,8 @@ use crate::net::links::Links;
 use crate::{ClusterMap, Config, Node, disk};
 
 const OWNER: &str = "owner";
+/// Half of what a link may queue.
+const MOST_BYTES_COMMITTING: usize = 64 << 20;
 const HOUSEKEEPING_EVERY: Duration = Duration::from_millis(500);
 
 pub type StartError = Box<dyn std::error::Error + Send + Sync>;
@@ -60,6 +62,8 @@ impl Node {
         let driver = Driver::new(host, store.clone(), config.cluster.shards);
         driver.start(counter, config.runtime_threads())?;
         let node = Node::assemble(config, id, store, driver, &transport, Directory::new(map), witness);
+        let (pacing, runtime) = (node.clone(), tokio::runtime::Handle::current());
+        std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace(&runtime))?;
         node.spawn_tasks(transport, listener);
         Ok(node)
     }
@@ -82,6 +86,8 @@ impl Node {
             clients: gate(config.max_requests),
             forwarded: gate(config.max_requests),
             stalled: gate(config.max_requests.div_ceil(4)),
+            committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
+            pacer: Default::default(),
             pins: Default::default(),
             distances: Default::default(),
             handlers: Default::default(),

@@ -64,7 +64,11 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        watch.stop(self.admit(method, bytes, grant, deadline).await)
+        let answer = watch.stop(self.admit(method, bytes, grant, deadline).await);
+        if answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable) {
+            self.node.pace_refusal(deadline).await;
+        }
+        answer
     }
 
     async fn admit(

@@ -12,11 +12,14 @@ mod warm;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 pub use counter::Counter;
 use parking_lot::{Condvar, Mutex};
 use pool::Pool;
-use quorate_protocol::{Answer, Done, Host, Instant, Job, Lane, Message, NodeId, Seats, Shard, Ticket};
+use quorate_protocol::{
+    Answer, Done, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, SEATS, Seats, Shard, Ticket,
+};
 use quorate_storage::Store;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
@@ -24,6 +27,7 @@ use warm::Warm;
 
 use crate::clock;
 use crate::net::session::Session;
+use crate::throttle::StandingDelay;
 
 pub struct Driver {
     core: Mutex<Core>,
@@ -32,6 +36,7 @@ pub struct Driver {
     alarm_moved: Notify,
     foreground: Pool<Job>,
     background: Pool<Job>,
+    sync_delay: StandingDelay,
     /// How often each shard has been released.
     releases: Vec<AtomicU32>,
     halted: AtomicBool,
@@ -81,6 +86,7 @@ impl Driver {
             alarm_moved: Notify::new(),
             foreground: Pool::new(8),
             background: Pool::new(0),
+            sync_delay: StandingDelay::default(),
             releases: (0..shards).map(|_| AtomicU32::new(0)).collect(),
             halted: false.into(),
             failure: watch::Sender::new(None),
@@ -153,6 +159,27 @@ impl Driver {
     /// does not show a shard that has been deleted.
     pub fn tenure(&self, shard: Shard) -> u32 {
         self.releases[usize::from(shard.0)].load(SeqCst)
+    }
+
+    /// The shortest wait for a job thread since the last call.
+    pub fn job_delay(&self) -> Option<Duration> {
+        self.foreground.delay.take()
+    }
+
+    /// The shortest write to the disk since the last call.
+    pub fn sync_delay(&self) -> Option<Duration> {
+        self.sync_delay.take()
+    }
+
+    /// Bytes that wait to be sent, to the region that completes the least congested majority.
+    pub fn majority_backlog(&self) -> usize {
+        let mut backlogs = [None; SEATS];
+        for session in self.core.lock().sessions.values() {
+            let backlog = &mut backlogs[session.peer.seat.index()];
+            *backlog = Some(session.stream.backlog()).max(*backlog);
+        }
+        backlogs.sort_unstable();
+        backlogs.into_iter().flatten().nth(MAJORITY - 2).unwrap_or(0)
     }
 
     /// Takes this node's seats out of service for the rest of this process's life. It goes on

@@ -2,12 +2,16 @@
 //! and that one calls for help only if much is left.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::throttle::StandingDelay;
+
 /// The protocol bounds the queue: it has a few jobs out for each group that is in use.
 pub struct Pool<T> {
-    queue: Mutex<VecDeque<T>>,
+    queue: Mutex<VecDeque<(Instant, T)>>,
+    pub delay: StandingDelay,
     arrived: Condvar,
     /// How many items may wait behind a thread without another being woken.
     slack: usize,
@@ -15,12 +19,13 @@ pub struct Pool<T> {
 
 impl<T> Pool<T> {
     pub fn new(slack: usize) -> Pool<T> {
-        Pool { queue: Mutex::default(), arrived: Condvar::new(), slack }
+        Pool { queue: Mutex::default(), delay: StandingDelay::default(), arrived: Condvar::new(), slack }
     }
 
     pub fn add(&self, items: Vec<T>) {
         if !items.is_empty() {
-            self.queue.lock().extend(items);
+            let now = Instant::now();
+            self.queue.lock().extend(items.into_iter().map(|item| (now, item)));
             self.arrived.notify_one();
         }
     }
@@ -29,12 +34,13 @@ impl<T> Pool<T> {
     pub fn take(&self) -> T {
         let mut queue = self.queue.lock();
         loop {
-            if let Some(item) = queue.pop_front() {
+            if let Some((added, item)) = queue.pop_front() {
                 let crowded = queue.len() > self.slack;
                 drop(queue);
                 if crowded {
                     self.arrived.notify_one();
                 }
+                self.delay.observe(added.elapsed());
                 return item;
             }
             self.arrived.wait(&mut queue);

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::Builder;
+use std::time::Instant;
 
 use quorate_protocol::Batch;
 use tokio::runtime::Handle;
@@ -38,7 +39,11 @@ impl Driver {
         loop {
             let batch = self.next_batch();
             let stamp = batch.stamp;
-            let written = syncs.observe_closure_duration(|| self.store.write(&[batch]));
+            let began = Instant::now();
+            let written = self.store.write(&[batch]);
+            let took = began.elapsed();
+            syncs.observe(took.as_secs_f64());
+            self.sync_delay.observe(took);
             match written.and_then(|()| Ok(counter.raise(stamp)?)) {
                 Ok(()) => self.act(|host, now| host.synced(now, stamp.seq)),
                 Err(error) => self.halt(error),

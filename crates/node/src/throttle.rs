@@ -1,0 +1,180 @@
+//! Letting work in no faster than it gets done.
+//!
+//! An overloaded node answers pings late, so it loses its leases and its groups, and every request
+//! then costs more: it would not recover by itself. So queues are kept short, by a limit on the
+//! rate of new work that falls while they stand, and rises while they do not. Normally there is none.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// A hiccup should delay requests, not fail them.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
+/// How much unused allowance is kept, in seconds of the rate.
+const BURST: f64 = 0.02;
+
+/// The shortest wait in some queue lately. A burst leaves it low; only a queue that never empties
+/// raises it.
+pub struct StandingDelay(AtomicU64);
+
+impl Default for StandingDelay {
+    fn default() -> StandingDelay {
+        StandingDelay(u64::MAX.into())
+    }
+}
+
+impl StandingDelay {
+    pub fn observe(&self, wait: Duration) {
+        self.0.fetch_min(wait.as_micros() as u64, Relaxed);
+    }
+
+    /// `None` if nothing has left the queue since the last call.
+    pub fn take(&self) -> Option<Duration> {
+        Some(self.0.swap(u64::MAX, Relaxed)).filter(|&wait| wait < u64::MAX).map(Duration::from_micros)
+    }
+}
+
+pub struct Throttle {
+    /// Shedding cannot cure a delay that has another cause, so this much a second always passes.
+    least_rate: f64,
+    is_engaged: AtomicBool,
+    /// Since the last adjustment.
+    spent: AtomicU64,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    rate: f64,
+    /// What has passed each second, smoothed.
+    throughput: f64,
+    allowance: f64,
+    was_strained: bool,
+    /// Bounded by the requests that the node admits at all.
+    waiting: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    since: Instant,
+    cost: u64,
+    go: oneshot::Sender<()>,
+}
+
+impl Throttle {
+    pub fn new(least_rate: f64) -> Throttle {
+        Throttle { least_rate, is_engaged: false.into(), spent: 0.into(), state: Mutex::default() }
+    }
+
+    pub fn is_engaged(&self) -> bool {
+        self.is_engaged.load(Relaxed)
+    }
+
+    /// Whether it is worth watching closely.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() || self.throughput() > self.least_rate
+    }
+
+    /// What passes in a second, or the least rate if that is more.
+    pub fn throughput(&self) -> f64 {
+        self.state.lock().throughput.max(self.least_rate)
+    }
+
+    /// Returns whether the work may go ahead.
+    pub async fn pass(&self, cost: u64) -> bool {
+        let passed = match self.queue(cost) {
+            Some(turn) => turn.await.is_ok(),
+            None => true,
+        };
+        self.spent.fetch_add(if passed { cost } else { 0 }, Relaxed);
+        passed
+    }
+
+    fn queue(&self, cost: u64) -> Option<oneshot::Receiver<()>> {
+        let mut state = self.is_engaged().then(|| self.state.lock())?;
+        if state.allowance > 0.0 {
+            state.allowance -= cost as f64;
+            return None;
+        }
+        let (go, turn) = oneshot::channel();
+        state.waiting.push_back(Waiter { since: Instant::now(), cost, go });
+        Some(turn)
+    }
+
+    /// The newest go first, so that what is served at all is served quickly.
+    pub fn release(&self, now: Instant, elapsed: Duration) {
+        let mut state = self.state.lock();
+        state.allowance = (state.allowance + state.rate * elapsed.as_secs_f64()).min(state.rate * BURST);
+        while (state.allowance > 0.0 || !self.is_engaged())
+            && let Some(waiter) = state.waiting.pop_back()
+        {
+            if waiter.go.send(()).is_ok() {
+                state.allowance -= waiter.cost as f64;
+            }
+        }
+        while state.waiting.pop_front_if(|waiter| now > waiter.since + LONGEST_WAIT).is_some() {}
+    }
+
+    /// `strain` is the standing delay as a multiple of what is tolerated, if it is known.
+    pub fn adjust(&self, strain: Option<f64>, elapsed: Duration) {
+        let mut state = self.state.lock();
+        let passed = self.spent.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+        state.throughput += (passed - state.throughput) / 4.0;
+        let Some(strain) = strain else { return };
+        let was_strained = std::mem::replace(&mut state.was_strained, strain > 1.0);
+        if strain > 1.0 && was_strained {
+            let from = if self.is_engaged.swap(true, Relaxed) { state.rate } else { f64::MAX };
+            let cut = if strain > 4.0 { 0.8 } else { 0.93 };
+            state.rate = (from.min(state.throughput) * cut).max(self.least_rate);
+        } else if strain <= 1.0 && self.is_engaged() {
+            state.rate *= if strain < 0.1 { 1.08 } else { 1.02 };
+            if state.waiting.is_empty() && state.rate > 3.0 * state.throughput {
+                self.is_engaged.store(false, Relaxed);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(50);
+
+    fn strained() -> Throttle {
+        let throttle = Throttle::new(10.0);
+        (0..2).for_each(|_| throttle.adjust(Some(9.0), STEP));
+        throttle
+    }
+
+    #[test]
+    fn one_long_delay_is_no_overload() {
+        let throttle = Throttle::new(10.0);
+        [Some(900.0), None, Some(0.5), Some(900.0)]
+            .into_iter()
+            .for_each(|strain| throttle.adjust(strain, STEP));
+        assert_eq!(throttle.pass(1).now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn the_newest_is_served_and_the_oldest_refused() {
+        let throttle = strained();
+        let (mut older, mut newer) = (Box::pin(throttle.pass(5)), Box::pin(throttle.pass(5)));
+        assert_eq!(((&mut older).now_or_never(), (&mut newer).now_or_never()), (None, None));
+        throttle.release(Instant::now() + 2 * LONGEST_WAIT, STEP);
+        assert_eq!((older.now_or_never(), newer.now_or_never()), (Some(false), Some(true)));
+    }
+
+    #[test]
+    fn the_limit_goes_once_the_queues_are_short() {
+        let throttle = strained();
+        assert!(throttle.is_engaged());
+        throttle.adjust(Some(0.0), STEP);
+        assert!(!throttle.is_engaged());
+    }
+}
