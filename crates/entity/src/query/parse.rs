@@ -129,16 +129,14 @@ fn columns(
     let implied = distinct.iter().copied().chain(ranged).chain(projected.iter().map(String::as_str));
     sorts.extend(implied.chain([KEY_PROPERTY]).map(Sort::ascending));
 
-    // With several clauses, a filtered array could give one projected result several places.
+    // Each clause may sort a filtered array by another value, so a projection treats it as projected.
     let varies =
         |property: &str| clauses.len() > 1 && clauses.iter().flatten().any(|on| on.property == property);
     let mut columns: Vec<Column> = Vec::new();
     for sort in sorts {
         if columns.iter().all(|column| column.sort.property != sort.property) {
-            let spread = match distinct.len() {
-                0 => is_projected(&sort.property) || (!projected.is_empty() && varies(&sort.property)),
-                count => is_projected(&sort.property) && columns.len() < count,
-            };
+            let shown = is_projected(&sort.property) || (!projected.is_empty() && varies(&sort.property));
+            let spread = shown && (distinct.is_empty() || columns.len() < distinct.len());
             columns.push(Column { sort, spread });
         }
     }

@@ -50,3 +50,37 @@ impl<R: Rows> Rows for Overlay<'_, R> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryRows;
+    use crate::rows::go_on;
+
+    fn first(rows: &impl Rows, reverse: bool, most: usize) -> Vec<(u8, u8)> {
+        let mut seen = Vec::new();
+        let scanned = rows.scan(&[1][..]..&[7][..], reverse, &mut |key, value| {
+            seen.push((key[0], value[0]));
+            go_on(seen.len() < most)
+        });
+        assert!(scanned.is_ok());
+        seen
+    }
+
+    #[test]
+    fn a_scan_shows_what_writing_the_changes_would() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        for _ in 0..2000 {
+            let mut changes = |mark: u8| -> Changes {
+                (0..6).map(|_| (vec![rng.u8(..8)], rng.bool().then(|| vec![mark].into()))).collect()
+            };
+            let mut base = MemoryRows::default();
+            base.write(changes(0));
+            let overlay = Overlay { base: &base, changes: changes(1) };
+            let mut written = base.clone();
+            written.write(overlay.changes.clone());
+            let (reverse, most) = (rng.bool(), rng.usize(1..7));
+            assert_eq!(first(&overlay, reverse, most), first(&written, reverse, most));
+        }
+    }
+}

@@ -117,9 +117,9 @@ impl World {
         let sum = i64::try_from(values.iter().filter_map(whole).sum::<i128>()).ok().filter(|_| exact);
         for replica in &self.replicas {
             let totals = replica.aggregate(aggregation(query.clone(), "a"));
-            assert_eq!(totals[0], int(found.len() as i64), "{query:#?}");
+            assert_eq!(totals[0], int(found.len() as i64), "{query:?}");
             match sum {
-                Some(sum) => assert_eq!(totals[1], int(sum), "{query:#?}"),
+                Some(sum) => assert_eq!(totals[1], int(sum), "{query:?}"),
                 None => assert!(matches!(totals[1].value_type, Some(ValueType::DoubleValue(_)))),
             }
         }
@@ -152,8 +152,8 @@ impl World {
             ..self.replicas[0].batch(query)
         };
         let changed = prost::Message::encode_to_vec(&before) != prost::Message::encode_to_vec(&after);
-        assert!(aborted || !changed, "a change got through: {query:#?}");
-        assert!(overlaps || !aborted, "aborted for nothing: {query:#?}");
+        assert!(aborted || !changed, "a change got through: {query:?}");
+        assert!(overlaps || !aborted, "aborted for nothing: {query:?}");
         aborted
     }
 }
@@ -168,11 +168,11 @@ fn assert_same(query: &pb::Query, results: &[pb::EntityResult], expected: &[pb::
     let keys = |entities: &[&pb::Entity]| {
         entities.iter().map(|one| describe(one.key.as_ref().unwrap())).collect::<Vec<_>>()
     };
-    assert_eq!(keys(&found), keys(&expected.iter().collect::<Vec<_>>()), "{query:#?}");
+    assert_eq!(keys(&found), keys(&expected.iter().collect::<Vec<_>>()), "{query:?}");
     for (found, expected) in found.iter().zip(expected) {
         assert!(
             naive::same(found, expected, !query.projection.is_empty()),
-            "{found:?} is not {expected:?}: {query:#?}"
+            "{found:?} is not {expected:?}: {query:?}"
         );
     }
 }

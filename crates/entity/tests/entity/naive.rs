@@ -196,12 +196,11 @@ pub fn evaluate<'a>(
 
     let is_distinct = |name: &str| query.distinct_on.iter().any(|on| on.name == name);
     let varies = |name: &str| cases.iter().flatten().any(|test| test.0 == name) && differ(&cases);
-    keep_first(&mut rows, &order, |name| match query.distinct_on.is_empty() {
-        _ if name == "__key__" => true,
-        _ if per_entity => false,
-        true => projected.contains(&name) || (!projected.is_empty() && varies(name)),
-        false => projected.contains(&name) && is_distinct(name),
-    });
+    let multiplies = |name: &str| {
+        (projected.contains(&name) || (!projected.is_empty() && varies(name)))
+            && (query.distinct_on.is_empty() || is_distinct(name))
+    };
+    keep_first(&mut rows, &order, |name| name == "__key__" || (!per_entity && multiplies(name)));
     if !query.distinct_on.is_empty() {
         keep_first(&mut rows, &order, is_distinct);
     }
