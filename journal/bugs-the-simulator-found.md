@@ -1,0 +1,97 @@
+# Bugs that the simulator found
+
+Each was fixed in the protocol. Seeds are those of the simulator as it was then, and no longer replay;
+the script beside each bug is its record. See `docs/testing.md` for what is simulated.
+
+None of them gave a stale read, lost a write or broke agreement. One gave a false refusal. The rest
+left something stuck for ever, and nearly all of those were found by the last phase of a run, which
+repairs everything and demands that every seat comes back and all work ends. The first 500 seeds had
+54 failures, all in that phase.
+
+## In the protocol
+
+**1. A node superseded by its own forgotten incarnation stayed out for ever.** An attempt at recovery
+told one peer of its incarnation, and then the disk was lost. The next attempt did not ask that peer,
+drew a lower one, and finished. When the peer's table spread, the node stopped, and only a mandate
+against *another* node could have started it again. Now a superseded seat whose table names the node
+itself recovers again. `recovery/a_forgotten_incarnation_is_not_the_end`
+
+The first fix marked such a disk as blank, which it is not. With two real replacements under way that
+made three, and recovery refused for ever (1 seed in 20,000).
+
+**2. The replacement of a replacement never got the seat.** The map said "replace a2", but a2 had died
+before it fenced anybody, so the table still named a. A mandate now displaces whoever the table names
+at the time of the call. `recovery/a_replacement_can_be_replaced`
+
+Bugs 1 and 2 together were 24 of the first 500 seeds.
+
+**3. Two nodes fenced each other for ever** (trap 17, which mandates were meant to end). When the map
+went from a to a2 and back, each held a mandate against the other. A mandate is now used up by the
+incarnation that it draws. `traps/17_nobody_waits_for_ever`
+
+**4. A node whose disk hung on reads looked healthy, and stopped a good majority.** Health watched only
+the writer, and a node that cannot load a group never gets as far as writing. It went on answering
+pings, so it stayed leader, and stayed the nearest source for catch-up. Its own clients were never
+answered either. A node now counts its jobs; when none has come back for 700 ms, it stops answering pings
+and sends waiting clients elsewhere. `health/a_hung_disk_is_a_dark_node`
+
+**5. A fetch to a silent peer held the catch-up budget,** since each is charged for a full reply in
+advance. The charge is now returned when the peer falls silent. Seen in the same seeds as bug 4.
+
+**6. A transaction was refused, and then applied** (seed 4140; 1 in 5,000). A node gave up on a
+transaction that it had forwarded, the client sent it again, and the leader's "shed" for the old copy was
+taken for the answer to the new one, which the leader had accepted. Forwards now carry a serial.
+`basics/a_late_refusal_is_not_for_a_later_copy`
+
+**7. A cut from a reader to the leader cost every write 330 ms** (trap 16, found by writing its script).
+The leader never waited the reader out: after 300 ms it fetched the slot from a peer that had the
+reader's vote, and so never shunned it. Now a seat with clients asks its peers at once when the missing
+reader is unhealthy, and a leader that does so shuns the reader. In the script, the first write takes
+250 ms and later ones 70 ms. `traps/16_reader_that_the_leader_cannot_hear`
+
+**8. A stalled group was never taken over if clients were less patient than 2.8 s.** The clock for "this
+group gets nowhere" stops when the last client gives up. It now runs out at half the patience at most.
+`health/a_leader_that_gets_nowhere_is_replaced`
+
+**9. A state transfer waited for ever on a stuck bulk connection,** while the stream beside it kept the
+peer looking fine, and the group's clients were sent elsewhere all that time. A peer that answers no
+fetch for 10 s is now given up on. `catch_up/a_stuck_transfer_goes_to_another_peer`
+
+**10. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
+
+## What the protocol cannot do by itself
+
+Runs that failed for these reasons showed what the shard map has to guarantee.
+
+- "A move needs the other four seats in good standing" keeps no two moves apart: all pass the test, and
+  then all fence. Three at once stop the shard for good, though nothing is lost. The map allows one
+  at a time, by a transaction. `traps/12_five_moves_at_once`
+- A move from a node that has died must become a replacement. Otherwise it waits for two rebooted
+  seats, which wait for it.
+
+## One that it missed
+
+An inventory could show a vote that was written but not yet synced. A recovering peer would copy it, a
+crash would take it back, and its leader could then propose another entry under the same ballot. It was
+found by reading, after about 100,000 seeds had passed without it: it needs a survey and a crash inside one
+sync. The simulator now checks every vote, promise and inventory against the sender's durable disk as it
+is sent, which needs no crash at all.
+
+## Mistakes in the simulator
+
+Each was a failure that, traced to its root, broke no promise. These are all the changes that made a
+check accept something that it had refused.
+
+- It lost a third disk, in three ways: by moving several seats in one instant, by not counting an
+  abandoned replacement that was still running, and by not counting a seat that one had fenced.
+- It waited for an incarnation that only a wiped disk had ever known.
+- With background catch-up turned off, it demanded no stale groups although a summary had arrived after
+  their last use. It now starts its last phase again if anybody asks for a summary during it.
+- It gave recovery 30 s, and a transfer of some 180 pages, one round trip each and done several times,
+  needed just that. The limit is now 30 s and half a second for each page that exists.
+- It held a leader to a vote that was synced but never sent, after a crash before the freshness counter
+  was raised and a return to a copy of the disk that matched the counter. A vote now counts once the
+  counter covers it.
+
+And one made it too kind: a node learned at once that its peer had crashed, even across a cut, and so
+dropped its grants. That hid the case that `RestartAssumesGrants` is for.
