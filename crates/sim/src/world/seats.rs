@@ -140,11 +140,14 @@ impl World {
             for shard in self.shards() {
                 let standing = self.process(node).host.standing(shard);
                 let nodes = self.ids(shard);
-                let &mut Placement { mapped, tenant, .. } = self.placement(shard, node.seat());
+                let mapped = self.node_for(shard, node.seat());
                 if mapped == node && standing != Some(Standing::Good) {
                     let mandate = self.mandate(shard, node.seat());
                     self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
-                } else if mapped != node && tenant == mapped && standing.is_some() && self.random.u8(..8) == 0
+                } else if mapped != node
+                    && standing.is_some()
+                    && self.is_settled(shard, node.seat())
+                    && self.random.u8(..8) == 0
                 {
                     self.call(node, |host, now| host.release(now, shard));
                 }
