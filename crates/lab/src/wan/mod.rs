@@ -3,6 +3,7 @@
 
 mod conditions;
 mod flight;
+mod intake;
 mod relay;
 mod socks;
 mod timer;
@@ -133,5 +134,7 @@ async fn accept(listener: TcpListener, from: Region, network: Arc<Network>, work
     }
 }
 
+#[cfg(test)]
+mod measure;
 #[cfg(test)]
 mod tests;

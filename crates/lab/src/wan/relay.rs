@@ -7,8 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use bytes::{BufMut, BytesMut};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 
@@ -16,7 +15,7 @@ use super::conditions::Path;
 use super::flight::{Flight, LARGEST_BURST};
 use super::socks::{self, Answer};
 use super::timer::{Alarm, Timer};
-use super::{Network, socket};
+use super::{Network, intake, socket};
 use crate::Region;
 
 const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
@@ -106,11 +105,11 @@ impl Direction<'_> {
         }
     }
 
-    async fn carry(self, mut sender: ReadHalf<'_>, mut receiver: WriteHalf<'_>) -> io::Result<()> {
+    async fn carry(self, sender: ReadHalf<'_>, mut receiver: WriteHalf<'_>) -> io::Result<()> {
         let links = [&self.network.uplinks[self.from.index()], &self.network.downlinks[self.to.index()]];
         let mut flight = Flight::new(links, fastrand::Rng::new());
         let mut alarm = Alarm::new(self.timer);
-        let mut buffer = BytesMut::new();
+        intake::ask_for_timestamps(sender.as_ref());
         let mut sender_closed = false;
         loop {
             let now = Instant::now();
@@ -128,17 +127,14 @@ impl Direction<'_> {
             };
             let room = if sender_closed { Err(None) } else { flight.room(now, &self.path()) };
             let arrival = flight.next_arrival().filter(|_| !receiver_full);
-            if buffer.capacity() < LARGEST_BURST / 16 {
-                buffer.reserve(LARGEST_BURST);
-            }
-            let mut space = (&mut buffer).limit(room.unwrap_or(0));
             tokio::select! {
                 biased;
-                read = sender.read_buf(&mut space), if room.is_ok() => {
-                    let read = read.unwrap_or(0);
-                    sender_closed = read == 0;
-                    flight.send(Instant::now(), &self.path(), buffer.split().freeze());
-                    if read > LARGEST_BURST / 4 {
+                (bytes, sent) = intake::read(sender.as_ref(), room.unwrap_or(0)), if room.is_ok() => {
+                    let length = bytes.len();
+                    sender_closed = length == 0;
+                    // Bytes that waited for room did not set out before there was some.
+                    flight.send(sent.max(now), &self.path(), bytes);
+                    if length > LARGEST_BURST / 4 {
                         // Bulk must not keep this worker from the small messages of others.
                         tokio::task::yield_now().await;
                     }

@@ -12,13 +12,13 @@ use crate::Region::{UsCentral, UsEast};
 /// Several round trips between the two regions.
 const SILENCE: Duration = Duration::from_millis(200);
 
-struct Rig {
-    wan: Wan,
-    listener: TcpListener,
+pub struct Rig {
+    pub wan: Wan,
+    pub listener: TcpListener,
 }
 
 impl Rig {
-    async fn new() -> Self {
+    pub async fn new() -> Self {
         let subnet = Subnet::random();
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind((subnet.address(UsCentral), 0).into()).unwrap();
@@ -27,7 +27,7 @@ impl Rig {
     }
 
     /// Returns the socket and the proxy's answer.
-    async fn dial(&self, target: SocketAddr) -> (TcpStream, u8) {
+    pub async fn dial(&self, target: SocketAddr) -> (TcpStream, u8) {
         let SocketAddr::V4(target) = target else { unreachable!() };
         let mut client = TcpStream::connect(self.wan.proxy(UsEast)).await.unwrap();
         client.set_nodelay(true).unwrap();
@@ -39,7 +39,7 @@ impl Rig {
     }
 
     /// A socket in us-east, and its other end in us-central.
-    async fn connect(&self) -> (TcpStream, TcpStream) {
+    pub async fn connect(&self) -> (TcpStream, TcpStream) {
         let (client, answer) = self.dial(self.listener.local_addr().unwrap()).await;
         assert_eq!(answer, 0);
         let (server, _) = self.listener.accept().await.unwrap();
@@ -124,53 +124,4 @@ async fn only_open_ports_of_the_regions_can_be_reached() {
     assert_eq!(rig.dial((rig.listener.local_addr().unwrap().ip(), 1).into()).await.1, 5);
     let outside = TcpListener::bind("127.0.0.1:0").await.unwrap();
     assert_eq!(rig.dial(outside.local_addr().unwrap()).await.1, 2);
-}
-
-/// The figures in `docs/emulator.md`: `cargo test --release -p quorate-lab -- --ignored --nocapture`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[ignore = "a measurement, not a test"]
-async fn measure() {
-    for (connections, bytes, per_ms) in [(0, 0, 0), (100, 200, 1), (8, 16_000, 1), (2000, 200, 0)] {
-        crate::sys::raise_file_limit();
-        let rig = Rig::new().await;
-        let mut load = tokio::task::JoinSet::new();
-        let target = rig.listener.local_addr().unwrap();
-        let rig = Arc::new(rig);
-        let dials = (0..connections).map(|_| rig.clone()).map(|rig| async move { rig.dial(target).await.0 });
-        for mut client in dials.collect::<tokio::task::JoinSet<_>>().join_all().await {
-            let (mut server, _) = rig.listener.accept().await.unwrap();
-            load.spawn(async move { drop(tokio::io::copy(&mut server, &mut tokio::io::sink()).await) });
-            load.spawn(async move {
-                let mut ticks = tokio::time::interval(Duration::from_millis(if per_ms > 0 { 1 } else { 50 }));
-                while client.write_all(&vec![0; bytes]).await.is_ok() {
-                    ticks.tick().await;
-                }
-            });
-        }
-        let (mut client, mut server) = rig.connect().await;
-        let (start, before, cpu) = (Instant::now(), rig.wan.traffic().total(), emulator_cpu());
-        let mut late = Vec::new();
-        for _ in 0..200 {
-            late.push(round_trip(&mut client, &mut server).await - UsEast.round_trip(UsCentral));
-        }
-        late.sort();
-        let seconds = start.elapsed().as_secs_f64();
-        let rate = (rig.wan.traffic().total() - before) as f64 / seconds;
-        println!(
-            "{connections} connections, {:.0} messages/s, {:.0} Mbit/s: {:.2} cores; round trip late by {:?} (p50), {:?} (p99)",
-            rate / bytes.max(1) as f64,
-            rate / 125e3,
-            (emulator_cpu() - cpu) / seconds,
-            late[100],
-            late[197]
-        );
-    }
-}
-
-fn emulator_cpu() -> f64 {
-    let read = |thread: &std::fs::DirEntry, file| std::fs::read_to_string(thread.path().join(file)).unwrap();
-    let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
-    let ours = threads.filter(|thread| read(thread, "comm").trim() == "quorate-wan");
-    ours.map(|thread| read(&thread, "schedstat").split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9)
-        .sum()
 }
