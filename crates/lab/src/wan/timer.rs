@@ -18,8 +18,6 @@ use crate::sys;
 
 /// Deadlines are rounded up to this, so that a busy worker wakes once for several of them.
 const TICK_NANOS: u64 = 50_000;
-/// A core wakes slowly from a long sleep and quickly from a short one, so a long one ends this early.
-const WARM_UP_NANOS: u64 = 200_000;
 
 /// One kernel timer, shared by all the connections of a worker.
 pub struct Timer {
@@ -64,10 +62,8 @@ impl Timer {
     }
 
     fn ring_at(&self, tick: u64) {
-        let left = tick.saturating_sub(self.nanos(Instant::now()));
         // A wait of zero would disarm the timer.
-        let wait =
-            Duration::from_nanos(if left > 2 * WARM_UP_NANOS { left - WARM_UP_NANOS } else { left.max(1) });
+        let wait = Duration::from_nanos(tick.saturating_sub(self.nanos(Instant::now())).max(1));
         let armed = self.kernel.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty());
         armed.expect("an open timer takes any positive wait");
     }
