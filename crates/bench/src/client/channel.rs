@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::{Buf, Bytes};
 use h2::client::SendRequest;
-use http::{HeaderMap, HeaderValue, Request, Uri, header};
+use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -84,13 +84,17 @@ impl Endpoint {
         Ok(Endpoint { address: address.to_owned(), uris, credentials })
     }
 
-    fn request(&self, method: Method) -> Request<()> {
+    fn request(&self, method: Method, deadline: Instant) -> Request<()> {
         let mut request = Request::new(());
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = self.uris[method as usize].clone();
         let headers = request.headers_mut();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
         headers.insert(header::TE, HeaderValue::from_static("trailers"));
+        // In tenths of a second, so that the header repeats and compresses.
+        let tenths = deadline.saturating_duration_since(Instant::now()).as_millis() / 100;
+        let timeout = HeaderValue::try_from(format!("{}00m", tenths.max(1))).expect("digits are valid");
+        headers.insert(HeaderName::from_static("grpc-timeout"), timeout);
         if let Some(authorization) = &self.credentials.authorization {
             headers.insert(header::AUTHORIZATION, authorization.clone());
         }
@@ -124,9 +128,14 @@ impl Channel {
         self.failed_at.get().is_some_and(|at| at.elapsed() < SHUNNED)
     }
 
-    pub async fn call(self: &Rc<Self>, method: Method, frame: Bytes) -> Result<Bytes, Status> {
+    pub async fn call(
+        self: &Rc<Self>,
+        method: Method,
+        frame: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, Status> {
         let sender = self.sender().await?;
-        let exchanged = exchange(sender, self.endpoint.request(method), frame).await;
+        let exchanged = exchange(sender, self.endpoint.request(method, deadline), frame).await;
         exchanged.map_err(|error| self.unavailable(error))?
     }
 

@@ -16,6 +16,7 @@ use super::request::{PROJECT, Query};
 use super::{Client, Row, pb};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
+const GRACE: Duration = Duration::from_millis(500);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Which state a read sees.
@@ -196,7 +197,9 @@ impl<'a> Session<'a> {
         let channel = self.client.channel(region, self.position);
         let channel =
             channel.ok_or_else(|| Status::failed_precondition(format!("no endpoint in {region}")))?;
-        let answer = timeout_at(self.deadline.into(), channel.call(method, request)).await;
+        let call = channel.call(method, request, self.deadline);
+        // The node's own refusal at the deadline says more, and spares a reset, so give it time to come.
+        let answer = timeout_at((self.deadline + GRACE).into(), call).await;
         answer.unwrap_or_else(|_| Err(Status::deadline_exceeded("no answer by the operation's deadline")))
     }
 
