@@ -8,11 +8,13 @@ use crate::Report;
 use crate::load::{Clock, Measure, Phase, Schedule};
 use crate::mail::{Mail, MailOptions};
 use crate::options::{SiteOptions, seconds};
+use crate::report::PhaseReport;
 use crate::site::Site;
 
 /// The cluster gets this long to adapt to a fault. It is reported apart from the rest.
 const ONSET_SECONDS: u32 = 2;
 const ADAPTED: &str = "from 2 s";
+const MENDED: &str = "mended";
 
 /// Run `mail` while each region in turn is cut off from the others
 #[derive(Debug, clap::Args)]
@@ -102,7 +104,7 @@ impl Turn {
             Phase { interlude: true, ..phase("just before", 1) },
             ailing("onset", 0, ONSET_SECONDS),
             ailing(ADAPTED, ONSET_SECONDS, seconds),
-            phase("mended", rest).starting_with(self.cure.clone()),
+            Phase { faulty: None, ..phase(MENDED, rest) }.starting_with(self.cure.clone()),
         ]
     }
 }
@@ -176,20 +178,20 @@ impl Turns {
 }
 
 fn add_the_worst(report: &mut Report) {
-    let totals =
-        |measures: [Measure; 2]| report.phases.iter().flat_map(move |phase| measures.map(|m| phase.total(m)));
-    let slowest = |measures| totals(measures).map(|total| total.max_ms).fold(0.0, f64::max);
-    let adapted = report.phases.iter().filter(|phase| phase.name.ends_with(ADAPTED));
+    let (mended, ailing): (Vec<_>, Vec<_>) = report.phases.iter().partition(|p| p.name.ends_with(MENDED));
+    let (all, bystanders) =
+        ([Measure::Write, Measure::Read], [Measure::WriteBystander, Measure::ReadBystander]);
+    let totals = |phases: &[&PhaseReport], measures: [Measure; 2]| {
+        Vec::from_iter(phases.iter().flat_map(|phase| measures.map(|measure| phase.total(measure))))
+    };
+    let slowest = |phases, measures| totals(phases, measures).iter().map(|t| t.max_ms).fold(0.0, f64::max);
+    let adapted = ailing.iter().filter(|phase| phase.name.ends_with(ADAPTED));
     let excess = adapted.map(|phase| phase.total(Measure::ModifySettledExcess).p99_ms).fold(0.0, f64::max);
-    let all = [Measure::Write, Measure::Read];
-    let figures = [
-        ("failed_in_other_regions", totals(all).map(|total| total.failed as f64).sum()),
-        ("slowest_in_other_regions_ms", slowest(all)),
-        (
-            "slowest_of_users_with_no_device_there_ms",
-            slowest([Measure::WriteBystander, Measure::ReadBystander]),
-        ),
-        ("worst_home_write_p99_over_floor_from_2_s_ms", excess),
-    ];
-    figures.into_iter().for_each(|(name, value)| report.figures.add(name, value));
+    let figures = &mut report.figures;
+    figures
+        .add("failed_in_other_regions", totals(&ailing, all).iter().map(|total| total.failed as f64).sum());
+    figures.add("slowest_in_other_regions_ms", slowest(&ailing, all));
+    figures.add("slowest_of_users_with_no_device_there_ms", slowest(&ailing, bystanders));
+    figures.add("worst_home_write_p99_over_floor_from_2_s_ms", excess);
+    figures.add("slowest_anywhere_once_mended_ms", slowest(&mended, all));
 }
