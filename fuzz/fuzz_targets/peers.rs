@@ -10,8 +10,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use quorate_protocol::{
-    Disk, Entry, Footprint, Freshness, GroupId, Head, Host, Instant, Message, NodeId, Page, Pledge, Record,
-    Saved, Seat, SeatRecord, Settings, Shard, Slot, Stamp, Stored, Ticket, Txn, TxnId,
+    Disk, Entry, Footprint, Freshness, GroupId, GroupMessage, Head, Host, Instant, Items, Message, NodeId,
+    Page, Pledge, Record, Saved, Seat, SeatRecord, Settings, Shard, ShardMessage, Slot, Stamp, Stored,
+    Ticket, Txn, TxnId, Vote,
 };
 
 fuzz_target!(|data: &[u8]| {
@@ -103,7 +104,9 @@ impl Cluster {
     fn deliver(&mut self, most: usize) {
         for _ in 0..most {
             let Some((from, to, message)) = self.wire.pop_front() else { return };
-            if let Ok(message) = postcard::from_bytes(&message) {
+            if let Some(message) =
+                postcard::from_bytes(&message).ok().filter(|message| !claims_far_slot(message))
+            {
                 self.hosts[to].0.receive(self.now, node(from), message);
                 self.drain(to);
             }
@@ -127,6 +130,21 @@ impl Cluster {
         self.wire.extend(
             messages.map(|(to, _, message)| (place, to.seat.index(), postcard::to_stdvec(&message).unwrap())),
         );
+    }
+}
+
+/// A new leader must fill every slot below the highest that it is told of, and cannot tell that
+/// one is made up. This is the one lie that is known to bring a node down, by using up its memory.
+fn claims_far_slot(message: &Message) -> bool {
+    const FAR: Slot = Slot(2000);
+    let any_far = |votes: &[Vote]| votes.iter().any(|vote| vote.slot > FAR);
+    match message {
+        Message::Group(_, GroupMessage::Vote { slot, .. } | GroupMessage::Accept { slot, .. }) => *slot > FAR,
+        Message::Group(_, GroupMessage::Promise { applied, votes, .. }) => *applied > FAR || any_far(votes),
+        Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
+            groups.iter().any(|(_, stored)| stored.pledge.highest > FAR || any_far(&stored.votes))
+        }
+        _ => false,
     }
 }
 

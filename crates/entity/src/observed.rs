@@ -30,6 +30,9 @@ pub struct Observed {
     /// Versions, by row.
     entities: BTreeMap<Vec<u8>, u64>,
     queries: Vec<(Query, Tally)>,
+    /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
+    #[serde(skip)]
+    merged: Option<usize>,
 }
 
 /// Enough to tell that a query has the same results: whatever is written later is newer than all of
@@ -75,10 +78,12 @@ impl Observed {
 
     /// Adds a later read of the same transaction. Fails if it has read too much.
     pub fn merge(&mut self, later: Observed) -> Result<(), Invalid> {
+        let size = self.size() + later.size();
         require!(
-            self.size() + later.size() <= MOST_BYTES,
+            size <= MOST_BYTES,
             "the transaction has read too many keys and ranges to be checked: split it, or make it read-only"
         );
+        self.merged = Some(size);
         self.since = self.since.into_iter().chain(later.since).min();
         for (row, version) in later.entities {
             let seen = self.entities.entry(row).or_insert(version);
@@ -92,7 +97,7 @@ impl Observed {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        postcard::experimental::serialized_size(self).unwrap_or(usize::MAX / 2)
+        self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MOST_BYTES)
     }
 
     /// Says what has changed, if anything has. The group's last change was in slot `written`.
