@@ -125,7 +125,8 @@ impl Links {
     }
 
     pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
-        let Some(link) = self.all.get_mut(&peer) else { return };
+        // No ping of ours is from the future. To believe in one would stretch the lease without end.
+        let Some(link) = self.all.get_mut(&peer).filter(|_| pong.ping.sent <= now) else { return };
         // Falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
@@ -230,5 +231,22 @@ impl Env {
             }
         }
         self.links.all.retain(|_, link| link.since.is_some() || !link.lease.can_be_forgotten(now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pong_to_a_ping_from_the_future_is_ignored() {
+        let (peer, now) = (NodeId { seat: Seat::ALL[1], number: 1 }, Instant(1000));
+        for (sent, believed) in [(now, true), (Instant(1 << 42), false)] {
+            let mut links = Links::default();
+            links.up(now, peer);
+            let ping = Ping { round: 1, sent, resigned: false };
+            links.on_pong(now, peer, Pong { ping, position: Seq(0), grant_ms: 500, view: View::default() });
+            assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);
+        }
     }
 }
