@@ -6,13 +6,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::Region;
 
+const NODE: &str = "A name from cluster.json, such as us-east-1";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand)]
 #[serde(tag = "fault", rename_all = "kebab-case")]
 pub enum Fault {
     /// Cut a region off from all the others, silently
     Dark { region: Region },
     /// Add MS to every round trip between a region and the others (0 undoes it)
-    Slow { region: Region, ms: u32 },
+    Slow {
+        region: Region,
+        /// Milliseconds, half of them in each direction
+        ms: u32,
+    },
     /// Cut the link between two regions, silently
     Cut {
         a: Region,
@@ -23,23 +29,48 @@ pub enum Fault {
         one_way: bool,
     },
     /// Lose this share of the packets between all regions, each way (0 undoes it)
-    Loss { percent: f64 },
-    /// Cap what a region sends to the others, and what it receives, at MBIT Mbit/s each
-    Bandwidth { region: Region, mbit: f64 },
+    Loss {
+        /// From 0 to 100, such as 0.5. docs/emulator.md says how loss is modelled
+        percent: f64,
+    },
+    /// Cap what a region sends to the others, and what it receives
+    Bandwidth {
+        region: Region,
+        /// Mbit/s in each direction, for all its nodes together
+        mbit: f64,
+    },
     /// End every network fault. Nodes stay as they are
     Heal,
     /// Kill a node with SIGKILL
-    Kill { node: String },
+    Kill {
+        #[arg(help = NODE)]
+        node: String,
+    },
     /// Freeze a node with SIGSTOP
-    Pause { node: String },
+    Pause {
+        #[arg(help = NODE)]
+        node: String,
+    },
     /// Stall a node's disk: its next fsync hangs, while the rest of it runs on
-    Stall { node: String },
+    Stall {
+        #[arg(help = NODE)]
+        node: String,
+    },
     /// Wake a paused node, or its stalled disk
-    Resume { node: String },
+    Resume {
+        #[arg(help = NODE)]
+        node: String,
+    },
     /// Start a node that is down. Returns once it listens, which may be before it is ready
-    Start { node: String },
+    Start {
+        #[arg(help = NODE)]
+        node: String,
+    },
     /// Kill a node and empty its data folder
-    Wipe { node: String },
+    Wipe {
+        #[arg(help = NODE)]
+        node: String,
+    },
 }
 
 /// Says what holds once the fault has taken effect.

@@ -18,7 +18,7 @@ pub struct DemoOptions {
     /// Nodes in each of the five regions. Fixed when DIR is created [default: 1]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=200))]
     pub nodes_per_region: Option<u16>,
-    /// Which regions may answer a group's current reads without a WAN message
+    /// Which regions may answer a group's current reads without a WAN message [default: adaptive]
     #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]
     pub readers: Option<String>,
     /// Let read-write transactions read local state and rely on validation at commit
@@ -32,7 +32,7 @@ pub struct DemoOptions {
     /// of `quorate bench mail`]
     #[arg(long, value_name = "FILE")]
     pub indexes: Option<PathBuf>,
-    /// The number of shards. Fixed when DIR is created
+    /// The number of shards. Fixed when DIR is created [default: 256, or 10 for each node of a region]
     #[arg(long, value_name = "N")]
     pub shards: Option<u32>,
     /// WAN bandwidth that a node may use to catch up, in Mbit/s

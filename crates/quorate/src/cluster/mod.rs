@@ -54,11 +54,13 @@ enum Action {
     },
     /// Move all shards off nodes, which can then be switched off
     Drain {
+        /// Names from `quorate cluster list`
         #[arg(required = true)]
         nodes: Vec<String>,
     },
     /// Write a dead node off, and rebuild its shards from the other regions
     Replace {
+        /// A name from `quorate cluster list`
         node: String,
         /// A node of the same region that has joined [default: spread them over the region]
         #[arg(long, value_name = "NODE")]

@@ -33,6 +33,7 @@ pub struct Args {
 enum Action {
     /// Declare the indexes of an index.yaml, beside those that are there
     Apply {
+        /// In Datastore's index.yaml format
         file: PathBuf,
         /// Return only when every node that answers has built them
         #[arg(long)]
