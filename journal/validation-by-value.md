@@ -35,3 +35,11 @@ grows to 51,200 events: 30.7 µs of CPU alone in its slot, 14.6 with 16 to a slo
 A write to an entity in the range aborts a keys-only query or a count even if the answer is the same.
 And a transaction that counts a million entities makes five replicas count them again, while the group's
 other writes wait. It cannot be refused there, because how long it takes depends on the replica's indexes.
+
+## Work that a small commit can cause
+
+Whatever a transaction costs, it costs every replica, and again after a restart. Reading `apply` with that
+in mind found three ways for a 10 MiB request to cost gigabytes, none of them seen in a run. Deletes kept the
+old entities in memory until the end: large ones are now read again if an index needs them. Masks and transforms
+rewrite whole entities: a commit may now rewrite 64 MiB, and is refused beyond that, alike on every replica. Arrays
+multiply in an index: a group now gives up an index in which one entity would take over 32 times its size.

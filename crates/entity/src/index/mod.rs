@@ -8,7 +8,7 @@ mod row;
 mod upkeep;
 
 pub use catalog::Catalog;
-pub use row::{Row, revise};
+pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
 pub use upkeep::upkeep;
 

@@ -8,8 +8,9 @@ use crate::{Changes, Corrupt, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
 const MOST_COVERED_BYTES: usize = 1000;
-/// Arrays multiply: an entity has a row for each combination of its values.
-const MOST_ROWS: usize = 2000;
+/// Arrays multiply: an entity has a row for each combination of its values. Their keys may take
+/// this many times its own size, which keeps the cost of a write in proportion to the request.
+const MOST_GROWTH: usize = 32;
 
 /// The value of an index row.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -38,6 +39,18 @@ impl<'a> Row<'a> {
     }
 }
 
+/// Whether a write of the entity in `row` concerns any index.
+pub fn follows(indexes: &[Held], row: &[u8]) -> bool {
+    indexes.iter().any(|held| held.follows(row))
+}
+
+impl Held {
+    fn follows(&self, row: &[u8]) -> bool {
+        matches!(self.state, State::Building { .. } | State::Ready)
+            && row.starts_with(&layout::kind_prefix(&self.index.kind))
+    }
+}
+
 /// Brings the indexes in step with a write of the entity in `row`.
 pub fn revise(
     indexes: &mut [Held],
@@ -46,17 +59,13 @@ pub fn revise(
     after: Option<&[u8]>,
     changes: &mut Changes,
 ) -> Result<(), Corrupt> {
-    let (kind, path) = layout::split_entity_row(row)?;
-    for held in indexes {
-        if matches!(held.state, State::Building { .. } | State::Ready)
-            && kind == layout::kind_prefix(&held.index.kind)
-        {
-            if let Some(before) = before {
-                changes.extend(keys(held, path, before)?.into_iter().flatten().map(|key| (key, None)));
-            }
-            if let Some(after) = after {
-                add(held, path, after, changes)?;
-            }
+    let (_, path) = layout::split_entity_row(row)?;
+    for held in indexes.iter_mut().filter(|held| held.follows(row)) {
+        if let Some(before) = before {
+            changes.extend(keys(held, path, before)?.into_iter().flatten().map(|key| (key, None)));
+        }
+        if let Some(after) = after {
+            add(held, path, after, changes)?;
         }
     }
     Ok(())
@@ -87,7 +96,9 @@ fn keys(held: &Held, path: &[u8], entity: &[u8]) -> Result<Option<Vec<Vec<u8>>>,
     keys[0].extend_from_slice(lineage);
     for sort in by_values {
         let values = stored.ordered(&sort.property)?;
-        if keys.len() * values.len() > MOST_ROWS {
+        let bytes = |parts: &[Vec<u8>]| parts.iter().map(Vec::len).sum::<usize>();
+        let grown = (bytes(&keys) + keys.len() * path.len()) * values.len() + keys.len() * bytes(&values);
+        if grown > MOST_GROWTH * entity.len() {
             return Ok(None);
         }
         if values.len() != 1 {

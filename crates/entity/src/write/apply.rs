@@ -100,8 +100,11 @@ impl<R: Rows> Group<'_, R> {
         }
         self.head.version = draft.version;
         for (row, revision) in draft.revisions {
-            let (before, after) = (revision.before.as_deref(), revision.after.as_deref());
-            index::revise(&mut self.head.indexes, row, before, after, &mut self.rows.changes)?;
+            if index::follows(&self.head.indexes, row) {
+                let before = revision.before.map_or_else(|| self.rows.get(row), Ok)?;
+                let (before, after) = (before.as_deref(), revision.after.as_deref());
+                index::revise(&mut self.head.indexes, row, before, after, &mut self.rows.changes)?;
+            }
             self.rows.changes.insert(row.to_vec(), revision.after);
             self.head.written = self.slot;
         }

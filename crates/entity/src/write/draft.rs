@@ -8,13 +8,20 @@ use prost::Message;
 use super::Outcome;
 use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
+use super::transform::Transform;
 use crate::head::Head;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, pb, value};
+use crate::{Corrupt, Invalid, Rows, value};
+
+/// A commit may delete any number of large entities, so what they held is not kept in memory.
+const MOST_KEPT_BYTES: usize = 4096;
+/// A small mutation with a mask or a transform rewrites a whole entity, on every replica.
+const MOST_EDITED_BYTES: usize = 64 << 20;
 
 /// An entity's row before and after a transaction.
 pub struct Revision {
-    pub before: Option<Bytes>,
+    /// `None` if it has to be read again.
+    pub before: Option<Option<Bytes>>,
     pub after: Option<Bytes>,
 }
 
@@ -22,12 +29,13 @@ pub struct Draft<'a> {
     /// What the transaction's writes will have.
     pub version: u64,
     now: u64,
+    edited: usize,
     pub revisions: BTreeMap<&'a [u8], Revision>,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(head: &Head, now: u64) -> Draft<'a> {
-        Draft { version: now.max(head.version.saturating_add(1)), now, revisions: BTreeMap::new() }
+        Draft { version: now.max(head.version.saturating_add(1)), now, edited: 0, revisions: BTreeMap::new() }
     }
 
     /// The inner error is the outcome of the whole transaction.
@@ -43,7 +51,8 @@ impl<'a> Draft<'a> {
         };
         let current = row.as_deref().map(Stored::parse).transpose()?;
         let created = current.map(Stored::created).transpose()?.unwrap_or(self.version);
-        let age = |version| self.version.saturating_sub(version);
+        let version = self.version;
+        let age = |earlier| version.saturating_sub(earlier);
 
         if let Some(precondition) =
             change.precondition.filter(|&precondition| !holds(precondition, current, head))
@@ -63,22 +72,35 @@ impl<'a> Draft<'a> {
             _ if change.mask.is_none() && change.transforms.is_empty() => {
                 Some(Stored::encode(&change.entity, self.version, created))
             }
-            _ => match value::encode_within_limits(&self.edit(change, current, &mut effect)?) {
+            _ => match self.edit(change, current, &mut effect)? {
                 Ok(entity) => Some(Stored::encode(&entity, self.version, created)),
                 Err(invalid) => return Ok(Err(Outcome::Invalid(invalid))),
             },
         };
         effect.ages = after.as_ref().map(|_| (age(created), 0));
-        self.revisions.entry(&change.row).or_insert(Revision { before: row, after: None }).after = after;
+        let before = row.as_ref().is_none_or(|row| row.len() <= MOST_KEPT_BYTES).then_some(row);
+        self.revisions.entry(&change.row).or_insert(Revision { before, after: None }).after = after;
         Ok(Ok(effect))
     }
 
+    /// Returns the encoded entity that a mask and transforms make.
     fn edit(
-        &self,
+        &mut self,
         change: &Change,
         current: Option<Stored>,
         effect: &mut Effect,
-    ) -> Result<pb::Entity, Corrupt> {
+    ) -> Result<Result<Vec<u8>, Invalid>, Corrupt> {
+        let arrays = change.transforms.iter().filter_map(Transform::array_bytes);
+        let size = current.map_or(0, |current| current.entity.len())
+            + change.entity.len()
+            + arrays.clone().sum::<usize>();
+        self.edited += size * arrays.count().max(1);
+        if self.edited > MOST_EDITED_BYTES {
+            let most = MOST_EDITED_BYTES >> 20;
+            let why =
+                format!("the commit's masks and transforms would rewrite more than {most} MiB: split it");
+            return Ok(Err(Invalid::Argument(why)));
+        }
         let mut entity = stored::decode(&change.entity)?;
         if let Some(mask) = &change.mask {
             let given =
@@ -89,7 +111,7 @@ impl<'a> Draft<'a> {
         for transform in &change.transforms {
             effect.transformed.push(transform.apply(&mut entity, self.now)?.encode_to_vec().into());
         }
-        Ok(entity)
+        Ok(value::encode_within_limits(&entity))
     }
 }
 

@@ -56,6 +56,11 @@ impl Transform {
         })
     }
 
+    /// The size of its elements, if it goes through a whole array.
+    pub fn array_bytes(&self) -> Option<usize> {
+        matches!(self.action, Action::Append | Action::Remove).then_some(self.operand.len())
+    }
+
     /// Returns the transform's result.
     pub fn apply(&self, entity: &mut pb::Entity, now: u64) -> Result<pb::Value, Corrupt> {
         let operand = pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))?;

@@ -62,8 +62,8 @@ pub fn entity(rng: &mut Rng) -> pb::Entity {
         1 => ("e", inner(rng)),
         _ => ("e", array([inner(rng), inner(rng)])),
     };
-    // Sizes on both sides of what an index row, and a selection, keep a copy of.
-    let padding = ("padding", filler(pick(rng, &[0, 0, 0, 1200, 2500])));
+    // Sizes on both sides of what an index row, a selection and a draft keep a copy of.
+    let padding = ("padding", filler(pick(rng, &[0, 0, 0, 1200, 5000])));
     let mut properties =
         vec![("a", stored_value(rng)), ("b", stored_value(rng)), ("c", stored_value(rng)), nested, padding];
     properties.retain(|_| rng.u8(..10) > 0);

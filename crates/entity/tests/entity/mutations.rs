@@ -155,6 +155,17 @@ fn mutations_of_one_entity_apply_in_order() {
 }
 
 #[test]
+fn a_small_commit_cannot_make_the_replicas_rewrite_gigabytes() {
+    let mut replica = Replica::default();
+    replica.write([upsert(ADA, &[("body", filler(1_000_000))])]);
+    replica.write(vec![increment(ADA, "n"); 60]);
+    assert!(matches!(
+        replica.commit(Observed::default(), vec![increment(ADA, "n"); 10_000]),
+        Outcome::Invalid(_)
+    ));
+}
+
+#[test]
 fn a_transform_cannot_grow_an_entity_past_the_limit() {
     let mut replica = Replica::default();
     replica.write([upsert(ADA, &[("body", filler(1_000_000))])]);
