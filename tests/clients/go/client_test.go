@@ -4,8 +4,11 @@ package clients
 import (
 	"context"
 	"crypto/rand"
+	"io"
+	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"cloud.google.com/go/datastore"
@@ -99,33 +102,56 @@ func TestPagedQuery(t *testing.T) {
 	}
 }
 
-// dropAnswer lets one commit through once *armed is set, and reports code in place of its answer.
-func dropAnswer(armed *bool, code codes.Code) option.ClientOption {
+// lossy is a connection that breaks when the first answer arrives after armed is set.
+type lossy struct {
+	net.Conn
+	armed *atomic.Bool
+}
+
+func (c lossy) Read(into []byte) (int, error) {
+	const pingAndWindowUpdate = 17 + 13
+	n, err := c.Conn.Read(into)
+	if n > pingAndWindowUpdate && c.armed.Swap(false) {
+		c.Close()
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// The client connects again, here to another region, sends the same commit, and is told that it has committed.
+func TestDroppedAnswerAppliesOnce(t *testing.T) {
+	var armed, dialled atomic.Bool
+	dial := func(_ context.Context, address string) (net.Conn, error) {
+		if dialled.Swap(true) {
+			address = os.Getenv("QUORATE_OTHER_HOST")
+		}
+		conn, err := net.Dial("tcp", address)
+		return lossy{conn, &armed}, err
+	}
+	client, key := connect(t, option.WithGRPCDialOption(grpc.WithContextDialer(dial)))
+	if got := increment(t, client, key, func() { armed.Store(true) }); got != [2]int{1, 1} || armed.Load() {
+		t.Fatalf("runs and count: %v; still armed: %v", got, armed.Load())
+	}
+}
+
+// garbleAnswer lets one commit through once *armed is set, and reports INTERNAL in place of its answer.
+func garbleAnswer(armed *bool) option.ClientOption {
 	return option.WithGRPCDialOption(grpc.WithChainUnaryInterceptor(
 		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn,
 			invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 			err := invoke(ctx, method, request, reply, conn, options...)
 			if err == nil && *armed && method == "/google.datastore.v1.Datastore/Commit" {
 				*armed = false
-				return status.Error(code, "the answer was dropped")
+				return status.Error(codes.Internal, "the answer was garbled")
 			}
 			return err
 		}))
 }
 
-// The client sends the same commit again, and is told that it has committed.
-func TestDroppedAnswerAppliesOnce(t *testing.T) {
-	var armed bool
-	client, key := connect(t, dropAnswer(&armed, codes.Unavailable))
-	if got := increment(t, client, key, func() { armed = true }); got != [2]int{1, 1} || armed {
-		t.Fatalf("runs and count: %v; still armed: %v", got, armed)
-	}
-}
-
-// After this code the client would run the transaction again, if Rollback let it.
+// The client would run the transaction again, if Rollback let it.
 func TestGarbledAnswerAppliesOnce(t *testing.T) {
 	var armed bool
-	client, key := connect(t, dropAnswer(&armed, codes.Internal))
+	client, key := connect(t, garbleAnswer(&armed))
 	var value counter
 	armed = true
 	_, err := client.RunInTransaction(t.Context(), func(tx *datastore.Transaction) error {

@@ -11,7 +11,7 @@ def entities_to_delete(datastore_client):
     """As the original, but outside a transaction, because the entities are of several groups."""
     entities = []
     yield entities
-    datastore_client.delete_multi(entities)
+    datastore_client.delete_multi(list({getattr(entity, "key", entity) for entity in entities}))
 
 
 def remove_characters(client):

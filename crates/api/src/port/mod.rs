@@ -7,6 +7,7 @@ mod grpc;
 mod health;
 mod http2;
 mod rest;
+mod settle;
 pub mod tls;
 mod trial;
 
@@ -129,7 +130,9 @@ async fn converse(
     if is_http2 && (trial == "hyper" || trial == "tonic") {
         return trial::converse(socket, dispatcher, trial == "tonic").await;
     }
-    let broken = if is_http2 {
+    let broken = if is_http2 && trial == "settle" {
+        settle::settle(http2::converse(socket, dispatcher)).await.err().map(|error| error.to_string())
+    } else if is_http2 {
         http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
     } else {
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));

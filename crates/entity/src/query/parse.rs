@@ -51,7 +51,7 @@ impl Listing {
         };
         require!(
             query.kind.is_some() || query.properties().all(|property| property == KEY_PROPERTY),
-            "a query without a kind can filter, order and project only by {KEY_PROPERTY}"
+            "a kind is required to filter, order or project by anything but {KEY_PROPERTY}"
         );
         let group = group_of(&ancestor)?;
         let seal = cursor::Seal::of(group, &query);

@@ -1,0 +1,56 @@
+//! Spares the runtime the wake-ups that a task gives itself.
+//!
+//! A connection wakes its own task with every answer that it queues. Tokio takes that for a task that
+//! yields, and rouses a sleeping thread to come and steal it, which costs more than the answer did.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::AcqRel;
+use std::task::{Context, Poll, Wake, Waker};
+
+use futures_util::task::AtomicWaker;
+
+/// After this many polls in a row, other tasks get their turn.
+const MOST_POLLS: usize = 8;
+
+const POLLING: u8 = 1;
+const WOKEN: u8 = 2;
+
+#[derive(Default)]
+struct Relay {
+    state: AtomicU8,
+    task: AtomicWaker,
+}
+
+impl Wake for Relay {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if self.state.fetch_or(WOKEN, AcqRel) & POLLING == 0 {
+            self.task.wake();
+        }
+    }
+}
+
+/// Runs `future`. If it is woken while it is being polled, it is polled again on the spot.
+pub async fn settle<F: Future>(future: F) -> F::Output {
+    let (mut future, relay) = (pin!(future), Arc::new(Relay::default()));
+    let waker = Waker::from(relay.clone());
+    poll_fn(|cx| {
+        relay.task.register(cx.waker());
+        for _ in 0..MOST_POLLS {
+            relay.state.swap(POLLING, AcqRel);
+            let polled = future.as_mut().poll(&mut Context::from_waker(&waker));
+            if polled.is_ready() || relay.state.swap(0, AcqRel) & WOKEN == 0 {
+                return polled;
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
