@@ -58,7 +58,7 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.peer_region }} is dark or slow. The others carry on, and can lose one more."
+          summary: "{{ $labels.peer_region }} is dark or slow. Any three regions carry on."
       - alert: QuorateRegionHasNoLease
         expr: >
           sum by (region) (quorate_leased_seats) < 0.5 * sum by (region) (quorate_seats{standing="good"})
