@@ -10,12 +10,15 @@ use quorate_protocol::Shard;
 
 use crate::engine::Engine;
 use crate::indexer::Indexer;
+use crate::layout::Family;
 use crate::log::Log;
 use crate::transfer::Transfers;
-use crate::{Result, write};
+use crate::{Result, Sizes, tuning, write};
 
 const ROUND: Duration = Duration::from_secs(1);
-const ROUNDS_PER_TRIM: u64 = 10;
+const ROUNDS_PER_SIZING: u64 = 10;
+/// The WAL has a fixed limit too, but that alone would dwarf a small store's data.
+const LEAST_WAL_BYTES: u64 = 32 << 20;
 
 /// What the store shares with its threads.
 pub struct Parts {
@@ -23,6 +26,7 @@ pub struct Parts {
     pub log: Log,
     pub transfers: Transfers,
     pub indexer: Indexer,
+    pub cache_bytes: usize,
     /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
     pub forgotten: Mutex<BTreeSet<Shard>>,
 }
@@ -87,14 +91,26 @@ impl Drop for Background {
     }
 }
 
+/// Keeps what is sized in proportion to the data in proportion, and expires transfers.
 fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
-    let mut round = 0;
-    move |parts| {
-        if round % ROUNDS_PER_TRIM == 0 && parts.log.bytes() > 0 {
-            parts.log.trim_to(Log::allowance(parts.engine.sizes()));
+    let (mut round, mut sizes, mut shape) = (0, Sizes::default(), None);
+    move |Parts { engine, log, transfers, cache_bytes, .. }| {
+        if round % ROUNDS_PER_SIZING == 0 {
+            sizes = engine.sizes();
+            if log.bytes() > 0 {
+                log.trim_to(Log::allowance(sizes));
+            }
+            let wanted = tuning::table_shape(sizes, *cache_bytes);
+            if shape != Some(wanted) {
+                for family in [Family::Groups, Family::Rows] {
+                    engine.db.set_options_cf(engine.family(family), &wanted)?;
+                }
+                shape = Some(wanted);
+            }
         }
         round += 1;
-        parts.transfers.age(&parts.engine)?;
+        engine.flush_beyond((sizes.live / 4).max(LEAST_WAL_BYTES))?;
+        transfers.age(engine)?;
         Ok(ROUND)
     }
 }

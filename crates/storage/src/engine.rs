@@ -2,10 +2,11 @@
 
 use std::ops::{ControlFlow, Range};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::GroupId;
-use rocksdb::{ColumnFamily, DB, ReadOptions, ReadTier, Snapshot, WriteBatch};
+use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -50,12 +51,14 @@ pub(crate) struct Engine {
     stripes: Box<[Mutex<()>]>,
     /// Damage, or a failed sync: after one, the kernel may drop the pages and let the next succeed.
     fatal: OnceLock<Error>,
+    /// Bytes committed since the last [`Engine::flush_beyond`] that flushed.
+    unflushed: AtomicU64,
 }
 
 impl Engine {
     pub fn new(db: DB, folder: Folder, shards: u16) -> Engine {
         let stripes = (0..STRIPES).map(|_| Mutex::new(())).collect();
-        Engine { db, shards, folder, stripes, fatal: OnceLock::new() }
+        Engine { db, shards, folder, stripes, fatal: OnceLock::new(), unflushed: 0.into() }
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -83,6 +86,7 @@ impl Engine {
 
     /// Atomic and visible, but not yet durable.
     pub fn commit(&self, batch: WriteBatch) -> Result<()> {
+        self.unflushed.fetch_add(batch.size_in_bytes() as u64, Relaxed);
         self.db.write(batch).map_err(|error| self.failed(error))
     }
 
@@ -92,6 +96,18 @@ impl Engine {
             let _ = self.fatal.set(self.failed(error));
         }
         self.fatal.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Starts to write the buffers into tables, which frees the WAL, if it may hold more than `bytes`.
+    pub fn flush_beyond(&self, bytes: u64) -> Result<()> {
+        if self.unflushed.load(Relaxed) <= bytes {
+            return Ok(());
+        }
+        self.unflushed.store(0, Relaxed);
+        let mut options = FlushOptions::default();
+        options.set_wait(false);
+        let families = Family::ALL.map(|family| self.family(family));
+        self.db.flush_cfs_opt(&families, &options).map_err(|error| self.failed(error))
     }
 
     pub fn put(&self, batch: &mut WriteBatch, family: Family, key: &[u8], value: &impl Serialize) {

@@ -35,6 +35,7 @@ impl Store {
             log: Log::open(&folder.log(), &tuning.log()?)?,
             indexer: Indexer::load(&engine)?,
             engine: Arc::new(engine),
+            cache_bytes: options.cache_bytes,
             transfers: Default::default(),
             forgotten: Default::default(),
         });

@@ -5,8 +5,8 @@ use rocksdb::{
     LogLevel, SliceTransform,
 };
 
-use crate::Result;
 use crate::layout::{Family, GROUP_LEN};
+use crate::{Result, Sizes};
 
 const MIB: usize = 1 << 20;
 
@@ -29,7 +29,7 @@ impl Tuning {
     pub fn new(options: &Options) -> Tuning {
         Tuning {
             cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(4 * MIB), 0),
-            buffer: (options.cache_bytes / 8).clamp(2 * MIB, 32 * MIB),
+            buffer: (options.cache_bytes / 8).clamp(2 * MIB, 64 * MIB),
         }
     }
 
@@ -60,7 +60,7 @@ impl Tuning {
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
         match family {
             Family::Meta => options.set_write_buffer_size(self.buffer / 8),
-            Family::Votes => options.set_write_buffer_size(self.buffer / 2),
+            Family::Votes => options.set_write_buffer_size(self.buffer / 4),
             Family::Groups => {
                 options.set_write_buffer_size(self.buffer / 4);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.
@@ -87,7 +87,7 @@ impl Tuning {
         options.set_block_based_table_factory(&table);
         options.set_compaction_style(DBCompactionStyle::Fifo);
         options.set_compression_type(DBCompressionType::Lz4);
-        options.set_write_buffer_size(self.buffer / 2);
+        options.set_write_buffer_size(self.buffer / 4);
         options.set_max_write_buffer_number(4);
         options.set_ttl(crate::log::KEPT_FOR.as_secs());
         // The real limit depends on the size of the rows, and is set once that is known.
@@ -101,7 +101,7 @@ impl Tuning {
     fn keep_large_values_apart(&self, options: &mut rocksdb::Options) {
         options.set_enable_blob_files(true);
         options.set_min_blob_size(1024);
-        options.set_blob_file_size(2 * self.buffer as u64);
+        options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
         options.set_blob_cache(&self.cache);
         options.set_enable_blob_gc(true);
@@ -119,6 +119,18 @@ impl Tuning {
         table.set_pin_l0_filter_and_index_blocks_in_cache(false);
         table
     }
+}
+
+/// Split indexes and filters cost each lookup two more searches, but a miss reads only a small
+/// piece. They take about 1% of the tables, so they are kept whole for as long as they fit the cache
+/// with room to spare. The result is a change of options, for tables written from then on.
+pub fn table_shape(sizes: Sizes, cache_bytes: usize) -> [(&'static str, &'static str); 1] {
+    let shape = if sizes.tables / 16 < cache_bytes as u64 {
+        "{partition_filters=false;index_type=kBinarySearch;}"
+    } else {
+        "{partition_filters=true;index_type=kTwoLevelIndexSearch;}"
+    };
+    [("block_based_table_factory", shape)]
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {

@@ -56,7 +56,7 @@ struct Args {
     /// Store random bytes, instead of text that compresses to half.
     #[arg(long)]
     incompressible: bool,
-    #[arg(long, default_value_t = 256)]
+    #[arg(long, default_value_t = 512)]
     cache_mib: usize,
 }
 
