@@ -28,6 +28,9 @@ const TICKS_TO_CHOOSE: usize = 16;
 struct Args {
     /// A folder to create, and to delete at the end.
     dir: PathBuf,
+    /// Measure nothing: add the users to a stopped node's data folder. Do it to all five of a demo.
+    #[arg(long)]
+    fill: bool,
     #[arg(long, default_value_t = 500_000)]
     users: usize,
     /// Writes a second.
@@ -85,15 +88,14 @@ type Bunch = Vec<(GroupId, Vote)>;
 fn main() -> Result<()> {
     let args = Args::parse();
     mail::INCOMPRESSIBLE.store(args.incompressible, std::sync::atomic::Ordering::Relaxed);
-    fs::create_dir(&args.dir).context("the folder must not exist yet")?;
     let options = Options { shards: 256, cache_bytes: args.cache_mib << 20 };
+    if args.fill {
+        return preload(&args, &Store::open(&args.dir, &options)?.0).map(drop);
+    }
+    fs::create_dir(&args.dir).context("the folder must not exist yet")?;
     let (store, _) = Store::open(&args.dir, &options)?;
     store.set_catalog(Catalog::from_yaml(mail::INDEX)?)?;
-    let mut mailboxes = vec![Mailbox::default(); args.users];
-    for (user, mailbox) in mailboxes.iter_mut().enumerate() {
-        let entry = mailbox.write(user, true, 0, args.keep, 1);
-        store.apply(mail::group(user), &[entry], Head { applied: mailbox.slot, ..Head::default() })?;
-    }
+    let mut mailboxes = preload(&args, &store)?;
     let began = Instant::now();
     for _ in 0..args.rounds {
         round(&args, &store, &mut mailboxes, began)?;
@@ -101,6 +103,18 @@ fn main() -> Result<()> {
     drop(store);
     restart(&args, &options)?;
     Ok(fs::remove_dir_all(&args.dir)?)
+}
+
+/// One short message for each user, the same in every run.
+fn preload(args: &Args, store: &Store) -> Result<Vec<Mailbox>> {
+    fastrand::seed(1);
+    let mut mailboxes = vec![Mailbox::default(); args.users];
+    for (user, mailbox) in mailboxes.iter_mut().enumerate() {
+        let entry = mailbox.write(user, true, 0, args.keep, 1);
+        store.apply(mail::group(user), &[entry], Head { applied: mailbox.slot, ..Head::default() })?;
+    }
+    store.write(&[])?;
+    Ok(mailboxes)
 }
 
 fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) -> Result<()> {
@@ -126,7 +140,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         "{:.0} writes/s | CPU us: write {:.1}, read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {}, log {}",
         writes / wall.elapsed().as_secs_f64(),
         (cpu.elapsed() - making - reading).as_secs_f64() * 1e6 / writes,
-        reading.as_secs_f64() * 1e6 / read_times.len().max(1) as f64,
+        reading.checked_div(read_times.len() as u32).unwrap_or_default().as_secs_f64() * 1e6,
         percentiles(syncs),
         percentiles(read_times),
         (bytes_written()? - written) as f64 / payload as f64,
