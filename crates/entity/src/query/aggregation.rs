@@ -7,7 +7,7 @@ use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::filter::property_name;
-use super::{Listing, Order, Searcher};
+use super::{KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
 use crate::ordered::Edge;
 use crate::pb::aggregation_query::{QueryType, aggregation::Operator};
@@ -40,30 +40,25 @@ impl Aggregation {
         partition: Option<&pb::PartitionId>,
         request: pb::AggregationQuery,
     ) -> Result<(GroupId, Aggregation), Invalid> {
-        let Some(QueryType::NestedQuery(query)) = request.query_type else {
+        let Some(QueryType::NestedQuery(mut query)) = request.query_type else {
             refuse!("an aggregation has no query")
         };
+        let measures = Measure::parse_all(request.aggregations)?;
+        // Datastore sums from the property's index, so that is the order in which a bare limit counts.
+        let is_cut = query.limit.is_some() || query.offset != 0;
+        let is_placed =
+            !(query.order.is_empty() && query.start_cursor.is_empty() && query.end_cursor.is_empty());
+        if is_cut && !is_placed && !query.kind.is_empty() {
+            let summed = measures.values().filter_map(Measure::property);
+            query.projection.extend(
+                summed.map(|name| pb::Projection {
+                    property: Some(pb::PropertyReference { name: name.into() }),
+                }),
+            );
+        }
         let (group, mut over) = Listing::parse(scope, partition, query, None)?;
         // It is over entities: the arrays of a projection could multiply without bound.
         over.query.columns.iter_mut().for_each(|column| column.spread = false);
-
-        require!(
-            (1..=MOST_MEASURES).contains(&request.aggregations.len()),
-            "an aggregation query must have 1 to {MOST_MEASURES} aggregations"
-        );
-        let mut measures = BTreeMap::new();
-        let mut unnamed = 0;
-        for pb::aggregation_query::Aggregation { mut alias, operator } in request.aggregations {
-            if alias.is_empty() {
-                unnamed += 1;
-                alias = format!("property_{unnamed}");
-            }
-            check_property_name(&alias)?;
-            require!(
-                measures.insert(alias, Measure::parse(operator)?).is_none(),
-                "two aggregations have the same alias"
-            );
-        }
         let needed = measures.values().try_fold(0, |most: usize, measure| match measure {
             Measure::Count { up_to } => up_to.map(|up_to| up_to.max(most)),
             _ => None,
@@ -112,6 +107,38 @@ impl Aggregation {
 }
 
 impl Measure {
+    fn parse_all(
+        aggregations: Vec<pb::aggregation_query::Aggregation>,
+    ) -> Result<BTreeMap<String, Measure>, Invalid> {
+        require!(
+            (1..=MOST_MEASURES).contains(&aggregations.len()),
+            "an aggregation query must have 1 to {MOST_MEASURES} aggregations"
+        );
+        let mut measures = BTreeMap::new();
+        let mut unnamed = 0;
+        for pb::aggregation_query::Aggregation { mut alias, operator } in aggregations {
+            if alias.is_empty() {
+                unnamed += 1;
+                alias = format!("property_{unnamed}");
+            }
+            check_property_name(&alias)?;
+            let measure = Measure::parse(operator)?;
+            require!(
+                measure.property() != Some(KEY_PROPERTY),
+                "Aggregations are not supported for the property {KEY_PROPERTY}"
+            );
+            require!(measures.insert(alias, measure).is_none(), "two aggregations have the same alias");
+        }
+        Ok(measures)
+    }
+
+    fn property(&self) -> Option<&str> {
+        match self {
+            Measure::Count { .. } => None,
+            Measure::Sum(property) | Measure::Average(property) => Some(property),
+        }
+    }
+
     fn parse(operator: Option<Operator>) -> Result<Measure, Invalid> {
         Ok(match operator {
             Some(Operator::Count(count)) => match count.up_to.map(usize::try_from).transpose() {
@@ -136,7 +163,7 @@ struct Total {
 
 impl Total {
     fn add(&mut self, measure: &Measure, entity: Stored) -> Result<(), Corrupt> {
-        let (Measure::Sum(property) | Measure::Average(property)) = measure else {
+        let Some(property) = measure.property() else {
             self.count += 1;
             return Ok(());
         };
