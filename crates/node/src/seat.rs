@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use bytes::Bytes;
-use quorate_entity::{Read, Reply, Rows, Visit};
+use quorate_entity::{Outcome, Read, Reply, Rows, Visit};
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
 use quorate_storage::{Error, Reach, Store, View};
 
@@ -65,7 +65,12 @@ impl Node {
             return Err(Miss::Overloaded);
         }
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
-            Answer::Decided(outcome) => Ok(outcome),
+            Answer::Decided(outcome) => {
+                if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
+                    self.driver.act(|host, now| host.note_conflict(now, group));
+                }
+                Ok(outcome)
+            }
             refusal => Err(refusal.into()),
         }
     }

@@ -183,6 +183,8 @@ pub enum GroupMessage {
         reads: u8,
         for_update: u8,
     },
+    /// Asks the leader to hold other seats' transactions back for a moment, since the sender's keep losing.
+    Turn,
     /// The leader of that ballot asks the listener to take the group over.
     Invite {
         leader: Ballot,

@@ -85,6 +85,7 @@ events! {
     LargeEntry "large_entry",
     WaitOut "wait_out",
     ReadersChanged "readers_changed",
+    Turn "turn_given",
     Invited "leader_invited",
     Loaded "group_loaded",
     EntriesFetched "entries_fetched",

@@ -156,11 +156,12 @@ impl Learner {
         next <= self.hearsay || (next <= self.heard && !self.slots.contains_key(&next))
     }
 
-    /// The last slot after `applied` whose entry could change the answer to that read.
-    pub fn last_relevant(&self, applied: Slot, footprint: &Footprint) -> Slot {
+    /// The last slot after `applied` whose entry could change the answer to that read, or end the seat's right to a lease.
+    pub fn last_relevant(&self, applied: Slot, seat: Seat, footprint: &Footprint) -> Slot {
         let is_harmless = |tally: &Tally| match &tally.entry {
             Some(entry) => {
-                entry.readers.is_none() && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
+                entry.readers.is_none_or(|readers| readers.contains(seat))
+                    && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
             }
             None => Rule::SkipNeedsEveryEntry.is_off(),
         };

@@ -8,6 +8,7 @@ mod proposer;
 mod queue;
 mod reads;
 mod route;
+mod turns;
 
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use proposer::Proposer;
 use queue::{Asker, Queue};
 use reads::Reads;
 use route::Route;
+use turns::Turns;
 
 use crate::context::Cx;
 use crate::rules::Rule;
@@ -34,6 +36,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 pub(crate) enum Input {
     Read(Ticket, Freshness, Footprint),
     Commit(Ticket, Txn),
+    /// A transaction from this seat has lost to another.
+    Conflict,
     /// From a peer that was in good standing when it arrived.
     Message(NodeId, GroupMessage),
     /// This seat's own vote has entered its stream.
@@ -66,6 +70,7 @@ pub(crate) struct Resting {
     /// The highest ballot heard of. Its seat is taken to lead.
     leader: Ballot,
     usage: Usage,
+    turns: Turns,
     /// The batch that has the group's last record.
     written: Seq,
 }
@@ -107,8 +112,14 @@ impl Group {
 
     pub fn load(id: GroupId, stored: Stored, now: Instant) -> Group {
         let Stored { pledge, head, votes } = stored;
-        let state =
-            Resting { pledge, head, leader: pledge.promise, usage: Usage::default(), written: Seq(0) };
+        let state = Resting {
+            pledge,
+            head,
+            leader: pledge.promise,
+            usage: Usage::default(),
+            turns: Turns::default(),
+            written: Seq(0),
+        };
         let mut group = Group::wake(id, state, now);
         group.learner.hear_say(pledge.highest);
         for vote in votes {
@@ -162,7 +173,11 @@ impl Group {
         let is_good = cx.replica.is_good();
         match input {
             Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
-            Input::Commit(ticket, txn) => self.on_txn(cx, Asker::Client(ticket), txn),
+            Input::Commit(ticket, txn) => {
+                self.state.turns.note_try();
+                self.on_txn(cx, Asker::Client(ticket), txn);
+            }
+            Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted(slot, ballot, grants) => {
                 self.learner.count(cx.now(), cx.seat(), slot, ballot, grants)
@@ -202,6 +217,7 @@ impl Group {
             GroupMessage::Interest { reads, for_update } => {
                 self.on_interest(cx, peer.seat, reads, for_update)
             }
+            GroupMessage::Turn => self.on_turn(cx, peer),
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
         }
     }

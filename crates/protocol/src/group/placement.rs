@@ -8,12 +8,15 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{Ballot, Freshness, GroupMessage, Instant, MAJORITY, ReaderPolicy, SEATS, Seat, Seats};
+use crate::writer::AfterSync;
+use crate::{
+    Ballot, Freshness, GroupMessage, Instant, Lane, MAJORITY, Message, ReaderPolicy, SEATS, Seat, Seats,
+};
 
 /// A seat reports after three plain reads, where a read for update counts as half of one.
 const REPORT_AT: u8 = 6;
 /// A reader that has been silent for this many requests of other seats is dropped.
-const SILENT: u8 = 28;
+const SILENT: u8 = 24;
 /// A reader is dropped when writes have lost this many milliseconds more than its reads have gained.
 const DEBT_MS: i16 = 2000;
 /// A group is hot while it takes this many transactions within `HOT_WINDOW`.
@@ -30,7 +33,8 @@ pub(super) struct Usage {
     credit_ms: [i16; SEATS],
     silence: [u8; SEATS],
     /// Where recent writes came from.
-    writes: [u8; SEATS],
+    writes: [u32; SEATS],
+    halved: Instant,
     /// Reads for update from one seat that is not a reader, with nothing else between them.
     streak: (Seat, u8),
     window: (Instant, u16),
@@ -45,8 +49,15 @@ impl Usage {
     }
 
     /// What it knew when it last led is out of date.
-    pub fn take_office(&mut self) {
-        *self = Usage { window: self.window, hot_until: self.hot_until, ..Usage::default() };
+    pub fn take_office(&mut self, now: Instant) {
+        let next_invite = if self.is_hot(now) { now + INVITE_EVERY } else { now };
+        *self = Usage {
+            window: self.window,
+            hot_until: self.hot_until,
+            halved: now,
+            next_invite,
+            ..Usage::default()
+        };
     }
 
     fn hear_from(&mut self, seat: Seat, requests: u8) {
@@ -92,7 +103,7 @@ impl Group {
     /// Deliveries read for update too, and come from anywhere. So such reads alone show where the user
     /// is only if they come from a reader, or in a long run from one place.
     pub(super) fn on_interest(&mut self, cx: &Cx, seat: Seat, reads: u8, for_update: u8) {
-        let is_reader = self.learner.released.readers.contains(seat);
+        let is_reader = self.planned_readers().contains(seat);
         let usage = &mut self.state.usage;
         usage.has_changed = true;
         if reads > 0 || is_reader {
@@ -112,12 +123,15 @@ impl Group {
     }
 
     pub(super) fn note_write(&mut self, cx: &Cx, origin: Seat) {
-        let readers = self.learner.released.readers;
+        let readers = self.planned_readers();
         let usage = &mut self.state.usage;
-        if usage.writes.iter().sum::<u8>() >= 64 {
+        // Retries come in bursts from one region, so a hot group's last few writes say little.
+        if usage.writes.iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW {
+            usage.halved = cx.now();
             usage.writes = usage.writes.map(|writes| writes / 2);
         }
         usage.writes[origin.index()] += 1;
+        usage.has_changed = true;
         if usage.streak.0 != origin {
             usage.streak.1 = 0;
         }
@@ -145,6 +159,12 @@ impl Group {
         }
     }
 
+    /// The readers as they will be once all that this seat has proposed is released.
+    fn planned_readers(&self) -> Seats {
+        let ((slot, readers), released) = (self.proposer.last_readers, self.learner.released);
+        if slot > released.applied { readers } else { released.readers }
+    }
+
     pub(super) fn first_readers(&self, cx: &Cx, origin: Seat) -> Seats {
         match cx.env.settings.readers {
             ReaderPolicy::Adaptive => Seats::NONE.with(origin),
@@ -157,7 +177,7 @@ impl Group {
         if cx.env.settings.readers != ReaderPolicy::Adaptive {
             return self.first_readers(cx, cx.seat());
         }
-        let (usage, readers) = (&self.state.usage, self.learner.released.readers);
+        let (usage, readers) = (&self.state.usage, self.planned_readers());
         let is_wanted = |&seat: &Seat| {
             let credit = usage.credit_ms[seat.index()];
             let pays = if readers.contains(seat) {
@@ -173,9 +193,8 @@ impl Group {
     /// A calm group is led by the reader that writes most.
     fn leader_for_user(&self, cx: &Cx) -> Option<Seat> {
         let usage = &self.state.usage;
-        let readers = Some(self.learner.released.readers)
-            .filter(|&readers| readers != Seats::NONE)
-            .unwrap_or(Seats::ALL);
+        let readers =
+            Some(self.planned_readers()).filter(|&readers| readers != Seats::NONE).unwrap_or(Seats::ALL);
         let writes = |seat: Seat| usage.writes[seat.index()];
         let is_clearly_ahead =
             |seat: Seat| writes(seat) >= 12 && writes(seat) >= writes(cx.seat()) * 3 / 2 + 4;
@@ -187,16 +206,16 @@ impl Group {
 
     /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
     fn leader_for_crowd(&self, cx: &Cx) -> Option<Seat> {
-        let writes = self.state.usage.writes.map(u32::from);
-        let total = Some(writes.iter().sum::<u32>()).filter(|&total| total >= HOT_TXNS.into())?;
+        let writes = self.state.usage.writes.map(u64::from);
+        let total = Some(writes.iter().sum::<u64>()).filter(|&total| total >= HOT_TXNS.into())?;
         let cost = |seat: Seat| {
             let trips = round_trips_of(cx, seat)?;
-            let to_leader: u32 =
-                writes.iter().zip(trips).map(|(writes, trip)| writes * u32::from(trip.min(1000)) / 2).sum();
+            let to_leader: u64 =
+                writes.iter().zip(trips).map(|(writes, trip)| writes * u64::from(trip.min(1000)) / 2).sum();
             Some(if writes[seat.index()] * 4 >= total * 3 {
                 0
             } else {
-                to_leader + total * u32::from(floor_ms(trips))
+                to_leader + total * u64::from(floor_ms(trips))
             })
         };
         let (least, best) = cx.seat().others().filter_map(|seat| Some((cost(seat)?, seat))).min()?;
@@ -205,28 +224,25 @@ impl Group {
 
     /// Changes the readers, and once they are right, the leader.
     pub(super) fn place(&mut self, cx: &mut Cx) {
-        let (leader, released) = (self.state.leader, self.learner.released);
-        let is_free = self.proposer.readers_changed <= released.applied && self.proposer.readers.is_none();
-        if !std::mem::take(&mut self.state.usage.has_changed)
-            || leader.round == 0
-            || leader.seat != cx.seat()
-            || !is_free
-        {
+        let leader = self.state.leader;
+        let is_due = self.proposer.readers.is_none() && std::mem::take(&mut self.state.usage.has_changed);
+        if !is_due || leader.round == 0 || leader.seat != cx.seat() {
             return;
         }
         let wanted = self.wanted_readers(cx);
-        if wanted != released.readers {
+        if wanted != self.planned_readers() {
             if cx.env.changes_left > 0 && cx.env.is_well() {
                 cx.env.changes_left -= 1;
                 cx.env.count(Event::ReadersChanged);
                 self.proposer.readers = Some(wanted);
+                self.state.usage.has_changed = true;
             }
             return;
         }
-        let is_hot = self.state.usage.is_hot(cx.now());
-        if cx.now() < self.state.usage.next_invite || !(is_hot || self.queue.is_empty()) {
+        if cx.now() < self.state.usage.next_invite {
             return;
         }
+        let is_hot = self.state.usage.is_hot(cx.now());
         let successor = if is_hot { self.leader_for_crowd(cx) } else { self.leader_for_user(cx) };
         if let Some(peer) =
             successor.and_then(|seat| cx.healthy_peer(seat)).filter(|_| cx.env.changes_left > 0)
@@ -234,7 +250,9 @@ impl Group {
             cx.env.changes_left -= 1;
             cx.env.count(Event::Invited);
             self.state.usage.next_invite = cx.now() + INVITE_EVERY;
-            cx.tell(peer, self.id, GroupMessage::Invite { leader });
+            // Behind this seat's votes, so that what is in flight reaches the others before the new Prepare.
+            let invite = Message::Group(self.id, GroupMessage::Invite { leader });
+            cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, invite));
         }
     }
 

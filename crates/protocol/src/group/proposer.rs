@@ -26,8 +26,8 @@ pub(super) struct Proposer {
     pub asked_to_fill: Option<Instant>,
     /// Readers to put in the next entry.
     pub readers: Option<Seats>,
-    /// The last slot that changed them.
-    pub readers_changed: Slot,
+    /// The last slot in which it proposed readers, and those.
+    pub last_readers: (Slot, Seats),
     last_proposal: Instant,
     /// When all that is in flight was last sent.
     sent: Option<Sent>,
@@ -81,6 +81,7 @@ impl Proposer {
 
     pub fn outbid(&mut self, cx: &mut Cx) {
         self.readers = None;
+        self.last_readers = Default::default();
         self.asked_to_fill = None;
         if self.campaign.take().is_some() {
             cx.env.count(Event::Outbid);
@@ -164,7 +165,7 @@ impl Group {
         self.save_pledge(cx);
         self.progressed = cx.now();
         self.proposer.sent = Sent::now(cx);
-        self.state.usage.take_office();
+        self.state.usage.take_office(cx.now());
         for slot in (decided.0 + 1..=last.0).map(Slot) {
             let entry = likeliest.remove(&slot);
             cx.env.count(if entry.is_some() { Event::Finished } else { Event::NoOp });
@@ -202,8 +203,8 @@ impl Group {
 
     fn put(&mut self, cx: &mut Cx, slot: Slot, entry: Entry) {
         let ballot = self.state.leader;
-        if entry.readers.is_some() {
-            self.proposer.readers_changed = slot;
+        if let Some(readers) = entry.readers {
+            self.proposer.last_readers = (slot, readers);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
         self.vote(cx, Vote { slot, ballot, entry }, Some(Seats::ALL));

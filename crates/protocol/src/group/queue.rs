@@ -74,14 +74,22 @@ impl Queue {
         }
     }
 
-    fn next_unsent(&mut self) -> Option<&mut Pending> {
-        let is_unsent = |id: &TxnId| self.pending.get(id).is_some_and(|pending| pending.sent.is_none());
-        let id = std::iter::from_fn(|| self.unsent.pop_front()).find(is_unsent)?;
-        self.pending.get_mut(&id)
+    /// The first in the queue that is wanted. The others keep their places.
+    fn next_unsent(&mut self, is_wanted: impl Fn(&Pending) -> bool) -> Option<&mut Pending> {
+        let unsent = |id: &TxnId| self.pending.get(id).filter(|pending| pending.sent.is_none());
+        while self.unsent.pop_front_if(|id| unsent(id).is_none()).is_some() {}
+        let index = self.unsent.iter().position(|id| unsent(id).is_some_and(&is_wanted))?;
+        self.pending.get_mut(&self.unsent.remove(index)?)
     }
 
     fn remove(&mut self, id: TxnId) -> Option<Pending> {
         self.pending.remove(&id).inspect(|pending| self.bytes -= pending.txn.body.len())
+    }
+}
+
+impl Pending {
+    fn origin(&self, here: Seat) -> Seat {
+        if let Asker::Peer(peer, _) = self.askers[0] { peer.seat } else { here }
     }
 }
 
@@ -198,7 +206,7 @@ impl Group {
     pub(super) fn forward(&mut self, cx: &mut Cx, peer: NodeId) {
         let leader = self.state.leader;
         self.proposer.readers = None;
-        while let Some(pending) = self.queue.next_unsent() {
+        while let Some(pending) = self.queue.next_unsent(|_| true) {
             cx.env.count(if peer.seat == leader.seat { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
             pending.sent = Some((leader, Place::Peer(peer, cx.now())));
@@ -223,13 +231,15 @@ impl Group {
     /// The transactions of the next entry, and the region that the first of them came from.
     pub(super) fn take_batch(&mut self, cx: &Cx) -> (Vec<Txn>, Seat) {
         let (mut txns, mut bytes, mut first) = (Vec::<Txn>::new(), 0, None);
+        let turn = self.state.turns.current(cx.now());
         while txns.len() < cx.env.settings.batch
             && bytes < ENTRY_BYTES
-            && let Some(pending) = self.queue.next_unsent()
+            && let Some(pending) =
+                self.queue.next_unsent(|pending| turn.is_none_or(|seat| pending.origin(cx.seat()) == seat))
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
-            let origin = if let Asker::Peer(peer, _) = pending.askers[0] { peer.seat } else { cx.seat() };
+            let origin = pending.origin(cx.seat());
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());

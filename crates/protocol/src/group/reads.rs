@@ -7,13 +7,15 @@ use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Footprint, Freshness, Instant, ReaderPolicy, Slot, Ticket};
+use crate::{Answer, Footprint, Freshness, Instant, NodeId, ReaderPolicy, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
     /// With the round of pings that each needs, in order.
     at_barrier: VecDeque<(u64, Read)>,
     waiting: Vec<Waiting>,
+    /// Barriers from this round on also wait for this leader, which has been asked for a turn.
+    turn: Option<(u64, NodeId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -62,10 +64,16 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness);
+        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.patience };
         if freshness != Freshness::Current {
             self.prepare_ahead(cx);
+            if self.reads.turn.is_none()
+                && let Some(leader) = self.ask_for_turn(cx)
+            {
+                self.reads.turn = Some((self.begin_barrier(cx, read), leader));
+                return;
+            }
         }
-        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.patience };
         if self.is_reader(cx) && cx.env.settings.readers != ReaderPolicy::None && cx.replica.is_leased(cx.env)
         {
             cx.env.count(Event::LeaseRead);
@@ -81,17 +89,19 @@ impl Group {
         self.state.head.readers.contains(cx.seat())
     }
 
-    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) {
+    /// Returns the round of pings that it waits for.
+    fn begin_barrier(&mut self, cx: &mut Cx, read: Read) -> u64 {
         cx.env.count(Event::BarrierRead);
         let round = cx.env.links.hurry(cx.replica.peers());
         if self.reads.at_barrier.back().is_none_or(|&(last, _)| last != round) {
             cx.replica.barriers.push_back((round, self.id));
         }
         self.reads.at_barrier.push_back((round, read));
+        round
     }
 
     fn take_horizon(&mut self, cx: &mut Cx, read: Read, by_lease: bool) {
-        let slot = self.learner.last_relevant(self.applied(), &read.footprint);
+        let slot = self.learner.last_relevant(self.applied(), cx.seat(), &read.footprint);
         if slot < self.learner.heard {
             cx.env.count(Event::ReadSkipped);
         }
@@ -107,8 +117,15 @@ impl Group {
         if self.catch_up.is_transferring() {
             return self.reads.send_elsewhere(cx);
         }
-        while let Some((_, read)) =
-            self.reads.at_barrier.pop_front_if(|(round, _)| cx.replica.has_passed(cx.env, *round))
+        self.reads.turn.take_if(|&mut (round, leader)| {
+            !cx.env.is_healthy(leader)
+                || cx.env.links.get(leader).is_some_and(|link| link.has_answered(round))
+        });
+        let held_from = self.reads.turn.map_or(u64::MAX, |(round, _)| round);
+        while let Some((_, read)) = self
+            .reads
+            .at_barrier
+            .pop_front_if(|(round, _)| *round < held_from && cx.replica.has_passed(cx.env, *round))
         {
             self.take_horizon(cx, read, false);
         }

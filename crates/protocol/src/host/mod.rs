@@ -169,6 +169,14 @@ impl Host {
         self.request(now, ticket, group, Input::Commit(ticket, txn));
     }
 
+    /// A transaction that was committed here has been aborted by a conflict, which only the caller can
+    /// tell from its outcome. A seat that keeps losing gets a turn.
+    pub fn note_conflict(&mut self, now: Instant, group: GroupId) {
+        self.begin(now);
+        self.enter(group, Input::Conflict);
+        self.finish();
+    }
+
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
         self.begin(now);
         if self.standing(group.shard(self.env.settings.shards)) == Some(Standing::Good) {

@@ -31,6 +31,7 @@ impl Plan {
             pace: pace(random),
             rows_per_page: random.one_of(&[2, 8, 1000]),
             link_timeout: random.one_of(&[100 * MILLIS, SECOND, 60 * SECOND]),
+            conflicts: seed.is_multiple_of(5),
             seed: random.u64(..),
         };
         let length = random.u64(2 * SECOND..12 * SECOND);

@@ -144,6 +144,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
         pace: Pace::steady(),
         rows_per_page: 2,
         link_timeout: 10 * LIMIT,
+        conflicts: false,
         seed: 0,
     })
 }

@@ -58,6 +58,9 @@ impl World {
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint()),
             Ask::Commit(write, padding) => host.commit(now, ticket, group, write.into_txn(ticket.0, padding)),
         });
+        if self.setup.conflicts && matches!(ask, Ask::Commit(..)) {
+            self.call(node, |host, now| host.note_conflict(now, group));
+        }
     }
 
     pub(super) fn answered(&mut self, node: Node, ticket: Ticket, answer: Answer) {

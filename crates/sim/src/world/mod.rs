@@ -42,6 +42,8 @@ pub struct Setup {
     pub rows_per_page: usize,
     /// A session whose messages are this overdue is reset.
     pub link_timeout: Micros,
+    /// Every seat says that its transactions keep losing, so that leaders give turns.
+    pub conflicts: bool,
     pub seed: u64,
 }
 

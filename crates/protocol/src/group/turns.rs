@@ -1,0 +1,71 @@
+//! Turns for distant regions. Where transactions really conflict, the leader's own region wins nearly
+//! every time, since its reads are the freshest. So a region that keeps losing asks for a turn with its
+//! next read, and the leader holds the others' transactions back for as long as that one needs.
+//! It is only a courtesy: the log still decides.
+
+use std::time::Duration;
+
+use super::Group;
+use crate::context::Cx;
+use crate::report::Event;
+use crate::{GroupMessage, Instant, NodeId, Seat};
+
+/// For the slots in flight to be released, and for the client between its read and its commit.
+const SLACK: Duration = Duration::from_millis(60);
+const LONGEST_TURN: Duration = Duration::from_millis(300);
+/// Turns take at most one part in this many of a group's time.
+const SHARE: u32 = 8;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Turns {
+    /// This seat's recent transactions, and how many of them met a conflict.
+    tries: u8,
+    losses: u8,
+    /// At the leader: whose turn it is, until when, and when the next may begin.
+    seat: Seat,
+    until: Instant,
+    next: Instant,
+}
+
+impl Turns {
+    pub fn note_try(&mut self) {
+        if self.tries >= 8 {
+            (self.tries, self.losses) = (self.tries / 2, self.losses / 2);
+        }
+        self.tries += 1;
+    }
+
+    pub fn note_loss(&mut self) {
+        self.losses = self.tries.min(self.losses + 1);
+    }
+
+    /// The only seat whose transactions may be proposed now, if any.
+    pub fn current(&self, now: Instant) -> Option<Seat> {
+        (now < self.until).then_some(self.seat)
+    }
+}
+
+impl Group {
+    /// Returns the leader, if it has been asked. The read must then wait for the leader's next pong,
+    /// which comes behind all that was proposed before the turn.
+    pub(super) fn ask_for_turn(&mut self, cx: &mut Cx) -> Option<NodeId> {
+        let Turns { tries, losses, .. } = self.state.turns;
+        let leader =
+            cx.healthy_peer(self.state.leader.seat).filter(|_| losses >= 2 && 2 * losses >= tries)?;
+        (self.state.turns.tries, self.state.turns.losses) = (0, 0);
+        cx.tell(leader, self.id, GroupMessage::Turn);
+        Some(leader)
+    }
+
+    pub(super) fn on_turn(&mut self, cx: &mut Cx, peer: NodeId) {
+        let round_trip = cx.env.links.round_trip(cx.now(), peer.seat);
+        if let Some(round_trip) =
+            round_trip.filter(|_| self.is_leading(cx) && self.state.turns.next <= cx.now())
+        {
+            cx.env.count(Event::Turn);
+            let span = (round_trip + SLACK).min(LONGEST_TURN);
+            let turns = &mut self.state.turns;
+            (turns.seat, turns.until, turns.next) = (peer.seat, cx.now() + span, cx.now() + span * SHARE);
+        }
+    }
+}
