@@ -43,6 +43,11 @@ impl WallClock {
         self.uncorrected().saturating_add_signed(self.correction.load(Relaxed))
     }
 
+    /// Whether enough regions have been heard to outvote a wrong clock.
+    pub fn is_settled(&self) -> bool {
+        self.ahead.lock().iter().flatten().count() >= MAJORITY
+    }
+
     /// Takes note of what another region's uncorrected clock shows now.
     pub fn observe(&self, region: Seat, theirs: u64) {
         let mut ahead = self.ahead.lock();

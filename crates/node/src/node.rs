@@ -235,7 +235,11 @@ impl Node {
             }
         }
         let reached = self.id.seat.others().filter(|&seat| self.distance(seat) < Duration::MAX).count();
-        if reached + 1 < MAJORITY { Err("no majority of the regions is in reach".into()) } else { Ok(()) }
+        if reached + 1 < MAJORITY || !self.clock.is_settled() {
+            Err("no majority of the regions is in reach".into())
+        } else {
+            Ok(())
+        }
     }
 
     /// The round trip to a region, or the longest duration if it is out of reach.

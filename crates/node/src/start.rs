@@ -1,7 +1,7 @@
 //! Starting a node: finding out who it is and what its disk is worth, and setting it going.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::{Batch, Host, NodeId, Record, Saved, SeatRecord, Stamp};
 use quorate_storage::Store;
@@ -19,6 +19,7 @@ use crate::{ClusterMap, Config, Node, disk};
 const OWNER: &str = "owner";
 /// Half of what a link may queue.
 const MOST_BYTES_COMMITTING: usize = 64 << 20;
+const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
 const HOUSEKEEPING_EVERY: Duration = Duration::from_millis(500);
 
 pub type StartError = Box<dyn std::error::Error + Send + Sync>;
@@ -65,6 +66,11 @@ impl Node {
         let (pacing, runtime) = (node.clone(), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace(&runtime))?;
         node.spawn_tasks(transport, listener);
+        // A transaction that a wrong clock has stamped as old would be answered "outcome unknown".
+        let began = Instant::now();
+        while !node.clock.is_settled() && began.elapsed() < LONGEST_WAIT_FOR_CLOCKS {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         Ok(node)
     }
 

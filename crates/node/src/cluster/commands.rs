@@ -2,12 +2,14 @@
 //! transaction, and may be given again. The nodes carry it out by themselves: see [`mover`](super::mover).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
 use std::time::Instant;
 
 use futures_util::future::join_all;
 use quorate_protocol::{MAJORITY, NodeId, Seat};
 use serde::{Deserialize, Serialize};
 
+use super::map::gentle_pace;
 use crate::{ClusterMap, Error, Node, Role};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +27,10 @@ pub enum Command {
         with: Option<String>,
     },
     Rebalance,
+    /// How many of each region's seats may move at a time. The default is one in 64.
+    Pace {
+        at_once: Option<NonZeroU16>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +61,7 @@ impl Node {
         let (alive, dead) = match &command {
             Command::Add { nodes } => (nodes.as_slice(), None),
             Command::Replace { node, with } => (with.as_slice(), Some(node)),
-            Command::Drain { .. } | Command::Rebalance => (&[][..], None),
+            Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => (&[][..], None),
         };
         let ids = map.find_all(alive).map_err(Error::refusal)?;
         let serving = join_all(ids.into_iter().map(|id| self.is_serving(id))).await;
@@ -112,6 +118,10 @@ impl ClusterMap {
             Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
             Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
             Command::Rebalance => Seat::ALL.into(),
+            Command::Pace { at_once } => {
+                self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
+                BTreeSet::new()
+            }
         };
         for seat in regions {
             let region = self.region(seat);

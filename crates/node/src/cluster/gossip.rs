@@ -81,7 +81,8 @@ impl Node {
                 counted = Instant::now();
                 self.replace_the_dead(&watched, &silence).await;
             }
-            let _ = tokio::time::timeout(EVERY, changes.changed()).await;
+            let pause = if self.clock.is_settled() { EVERY } else { EVERY / 10 };
+            let _ = tokio::time::timeout(pause, changes.changed()).await;
         }
     }
 

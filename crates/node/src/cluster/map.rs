@@ -12,6 +12,9 @@ pub struct ClusterMap {
     /// Each change raises it by one. Version 0 follows from the founders' configuration.
     pub version: u64,
     pub catalog: Catalog,
+    /// How many of a region's seats may be moving between live nodes at a time. Each is out of use
+    /// for over a second, so this decides how much of the region's traffic notices.
+    pub(super) moves_at_once: u16,
     /// By region, then by number. Nobody is ever removed, so a number keeps its meaning.
     pub(super) members: [Vec<Member>; SEATS],
     pub(super) places: Vec<[Place; SEATS]>,
@@ -47,6 +50,10 @@ pub struct Place {
     pub wanted: u16,
 }
 
+pub(super) fn gentle_pace(shards: u16) -> u16 {
+    shards.div_ceil(64)
+}
+
 impl Place {
     /// The one node that may try to occupy the seat.
     pub fn rightful(self) -> u16 {
@@ -67,7 +74,7 @@ impl ClusterMap {
         };
         let places =
             (0..shards).map(|shard| members.each_ref().map(|region| place(shard, region.len()))).collect();
-        ClusterMap { version: 0, catalog, members, places }
+        ClusterMap { version: 0, catalog, moves_at_once: gentle_pace(shards), members, places }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {

@@ -9,19 +9,18 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::{Host, Mandate, NodeId, Seat, Shard, Standing};
 
-use crate::{ClusterMap, Error, Node};
+use crate::{ClusterMap, Error, Node, Place};
 
-const EVERY: Duration = Duration::from_millis(500);
+const EVERY: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A claim holds up the shard's moves in other regions, and each costs a transaction.
 const MOST_CLAIMS: usize = 16;
 
 impl Node {
     pub(crate) async fn keep_seats(self: Arc<Self>) {
-        let mut changes = self.directory.changes();
         let mut new_address = self.config.advertised();
         while !self.driver.is_halted() {
-            let map = changes.borrow_and_update().clone();
+            let map = self.map();
             if let Err(error) = self.follow(&map).await {
                 tracing::debug!(%error, "cannot change the map now");
             }
@@ -30,7 +29,12 @@ impl Node {
             {
                 new_address = None;
             }
-            tokio::time::sleep(EVERY).await;
+            let is_involved = |place: Place| {
+                [place.holder, place.rightful(), place.wanted].contains(&self.id.number)
+                    && !place.is_settled_at(self.id.number)
+            };
+            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.id.seat)));
+            tokio::time::sleep(if is_moving { EVERY } else { 5 * EVERY }).await;
         }
     }
 
@@ -108,20 +112,26 @@ impl ClusterMap {
         }
     }
 
+    /// A dead node's shards come first, and wait for nothing.
     fn claimable(&self, me: NodeId) -> impl Iterator<Item = Shard> {
-        let claimed =
-            self.shards().filter(|&shard| self.place(shard, me.seat).incoming == Some(me.number)).count();
-        let most = MOST_CLAIMS.max(self.places.len() / 32);
-        self.shards().filter(move |&shard| self.may_claim(shard, me)).take(most.saturating_sub(claimed))
-    }
+        let place = move |shard| self.place(shard, me.seat);
+        let is_lost = |shard, seat: Seat| self.is_dead(self.holders(shard)[seat.index()]);
+        let is_quiet = move |shard, seat| self.place(shard, seat).incoming.is_none() && !is_lost(shard, seat);
+        let due = move || {
+            let is_due = move |place: Place| {
+                place.wanted == me.number && place.holder != me.number && place.incoming.is_none()
+            };
+            self.shards().filter(move |&shard| is_due(place(shard)))
+        };
+        let moving = self
+            .shards()
+            .filter(|&shard| place(shard).incoming.is_some() && !is_lost(shard, me.seat))
+            .count();
+        let ours = self.shards().filter(|&shard| place(shard).incoming == Some(me.number)).count();
 
-    fn may_claim(&self, shard: Shard, me: NodeId) -> bool {
-        let place = self.place(shard, me.seat);
-        let is_lost = |seat: Seat| self.is_dead(self.holders(shard)[seat.index()]);
-        let is_quiet = |seat: Seat| self.place(shard, seat).incoming.is_none() && !is_lost(seat);
-        place.wanted == me.number
-            && place.holder != me.number
-            && place.incoming.is_none()
-            && (is_lost(me.seat) || me.seat.others().all(is_quiet))
+        let rebuilds = due().filter(move |&shard| is_lost(shard, me.seat));
+        let moves = due().filter(move |&shard| Seat::ALL.into_iter().all(|seat| is_quiet(shard, seat)));
+        let moves = moves.take(usize::from(self.moves_at_once).saturating_sub(moving));
+        rebuilds.chain(moves).take(MOST_CLAIMS.max(self.places.len() / 32).saturating_sub(ours))
     }
 }

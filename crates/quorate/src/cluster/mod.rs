@@ -2,6 +2,7 @@
 
 mod init;
 
+use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +29,10 @@ pub struct Args {
     /// Return once the order is taken, without waiting for shards to move
     #[arg(long, global = true)]
     no_wait: bool,
+    /// Move N of each region's shards at a time. More is faster, and more requests notice
+    /// [default: one in 64]
+    #[arg(long, value_name = "N", global = true)]
+    at_once: Option<NonZeroU16>,
     /// Print the result as JSON
     #[arg(long, global = true)]
     json: bool,
@@ -86,7 +91,8 @@ pub fn run(args: Args) -> Result<()> {
         Action::Rebalance => Command::Rebalance,
     };
     let client = args.target.connect()?;
-    let mut progress: Progress = client.post(PATH, &command)?;
+    client.post::<Progress>(PATH, &command)?;
+    let mut progress = client.post(PATH, &Command::Pace { at_once: args.at_once })?;
     if !args.no_wait {
         progress = watch(&client, progress)
             .context("the moves go on; `quorate cluster rebalance` waits for them")?;
