@@ -2,14 +2,14 @@
 
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Subnet;
-use crate::{DemoOptions, NodeInfo, NodeState, Region};
+use crate::{DemoOptions, NodeInfo, NodeState, Region, ports};
 
 const FORMAT: u32 = 1;
 const DEFAULT_PORT: u16 = 8081;
@@ -36,6 +36,7 @@ pub struct Layout {
     pub dir: PathBuf,
     pub saved: Saved,
     _lock: File,
+    _ports: Option<ports::Claim>,
 }
 
 impl Layout {
@@ -52,11 +53,13 @@ impl Layout {
 
         let mut saved = Saved::load(&dir.join("demo.json"))?.unwrap_or_else(|| Saved::new(options));
         saved.check_against(options, &dir)?;
-        saved.first_port = choose_ports(options.port.unwrap_or(saved.first_port), saved.regions.len())?;
+        let (first_port, claim) =
+            ports::choose(options.port.unwrap_or(saved.first_port), saved.regions.len())?;
+        saved.first_port = first_port;
         if saved.first_peer_port == 0 {
             saved.first_peer_port = saved.first_port;
         }
-        let layout = Self { dir, saved, _lock: lock };
+        let layout = Self { dir, saved, _lock: lock, _ports: claim };
         layout.withdraw();
         if indexes.is_some() || !layout.indexes().exists() {
             fs::write(layout.indexes(), indexes.as_deref().unwrap_or(MAIL_INDEXES))?;
@@ -88,7 +91,7 @@ impl Layout {
         let index = self.saved.regions.len();
         let last = usize::from(self.saved.first_port.max(self.saved.first_peer_port)) + index;
         ensure!(last <= u16::MAX.into(), "there is no port left for another node");
-        choose_ports(self.saved.first_port + index as u16, 1)?;
+        ports::check(self.saved.first_port + index as u16, 1)?;
         self.saved.regions.push(region);
         self.save()?;
         Ok(index)
@@ -175,23 +178,6 @@ impl Saved {
         }
         Ok(())
     }
-}
-
-/// Checks that `count` ports from `first` are free, or for 0 finds some.
-fn choose_ports(first: u16, count: usize) -> Result<u16> {
-    let taken = |first: u16| {
-        (first..=u16::MAX).take(count).find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_err())
-    };
-    if first == 0 {
-        // Below the ports that Linux gives to outgoing connections, which could take a stopped node's.
-        let mut candidates = std::iter::repeat_with(|| fastrand::u16(10_000..19_000)).take(100);
-        return candidates.find(|&first| taken(first).is_none()).context("found no free ports");
-    }
-    ensure!(usize::from(first) + count <= 1 << 16, "{count} nodes do not fit in the ports from {first} up");
-    if let Some(port) = taken(first) {
-        bail!("cannot listen on port {port}. Choose others with --port FIRST, or free ones with --port 0");
-    }
-    Ok(first)
 }
 
 /// A reader sees the old file or the new one, never a part.

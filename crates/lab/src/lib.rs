@@ -13,6 +13,7 @@ mod layout;
 mod load;
 mod node_config;
 mod options;
+mod ports;
 mod probe;
 mod process;
 mod region;
