@@ -12,6 +12,8 @@ mod map;
 mod mover;
 mod placement;
 mod system;
+#[cfg(test)]
+mod testing;
 
 pub use commands::{Command, Progress, Share};
 pub use directory::Directory;

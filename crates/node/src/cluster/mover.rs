@@ -135,3 +135,53 @@ impl ClusterMap {
         rebuilds.chain(moves).take(MOST_CLAIMS.max(self.places.len() / 32).saturating_sub(ours))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{SeedableRng, rngs::SmallRng};
+
+    use super::*;
+    use crate::Command;
+    use crate::cluster::testing::{cluster, enrol, name};
+
+    fn incoming(map: &ClusterMap, shard: Shard) -> usize {
+        Seat::ALL.into_iter().filter(|&seat| map.place(shard, seat).incoming.is_some()).count()
+    }
+
+    /// Ranges are aligned, so all five regions want to move the same shard. If they did so together,
+    /// five empty seats would recover from each other.
+    #[test]
+    fn in_whatever_order_nodes_act_one_seat_of_a_shard_moves_at_a_time() {
+        for seed in 0..50 {
+            let (mut map, mut random) = (cluster(2, 24), SmallRng::seed_from_u64(seed));
+            let nodes = enrol(&mut map, &Seat::ALL, 2..6);
+            map.obey(&Command::Add { nodes }).unwrap();
+            map.moves_at_once = 5;
+            let members: Vec<NodeId> = map.members().map(|member| member.id).collect();
+            for _ in 0..2000 {
+                let arrived: Vec<Shard> = map.shards().filter(|_| rand::Rng::random(&mut random)).collect();
+                map.advance(*members.choose(&mut random).unwrap(), &arrived);
+                assert!(map.shards().all(|shard| incoming(&map, shard) <= 1));
+                assert!(map.shards().map(|shard| incoming(&map, shard)).sum::<usize>() <= 5 * 5);
+            }
+            assert!(map.places.iter().flatten().all(|place| place.is_settled_at(place.wanted)));
+        }
+    }
+
+    #[test]
+    fn a_rebuild_waits_for_no_move_and_moves_wait_for_it() {
+        let (mut map, [a, b, c, ..]) = (cluster(1, 1), Seat::ALL);
+        enrol(&mut map, &Seat::ALL, 1..2);
+        for seat in [a, c] {
+            map.obey(&Command::Add { nodes: vec![name(seat, 1)] }).unwrap();
+            map.obey(&Command::Drain { nodes: vec![name(seat, 0)] }).unwrap();
+        }
+        let heir = |seat| NodeId { seat, number: 1 };
+        map.advance(heir(a), &[]);
+        map.obey(&Command::Replace { node: name(b, 0), with: Some(name(b, 1)) }).unwrap();
+        assert_eq!(map.claimable(heir(b)).count(), 1);
+        map.advance(heir(a), &[Shard(0)]);
+        assert_eq!(map.claimable(heir(c)).count(), 0);
+    }
+}

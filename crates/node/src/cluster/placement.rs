@@ -58,28 +58,8 @@ mod tests {
     use quorate_protocol::NodeId;
 
     use super::*;
-    use crate::{Command, Member};
-
-    fn name(seat: Seat, number: u16) -> String {
-        format!("n{}-{number}", seat.index())
-    }
-
-    fn cluster(nodes: u16, shards: u16) -> ClusterMap {
-        let member = |seat, number| Member {
-            id: NodeId { seat, number },
-            name: name(seat, number),
-            address: "h:1".into(),
-            role: Role::Active,
-        };
-        let members = Seat::ALL.map(|seat| (0..nodes).map(|number| member(seat, number)).collect());
-        ClusterMap::new(members, shards, Default::default())
-    }
-
-    fn enrol(map: &mut ClusterMap, seats: &[Seat], numbers: std::ops::Range<u16>) -> Vec<String> {
-        let nodes =
-            seats.iter().flat_map(|&seat| numbers.clone().map(move |number| (name(seat, number), seat)));
-        nodes.inspect(|(name, seat)| map.enrol(name, *seat, "h:1").unwrap()).map(|(name, _)| name).collect()
-    }
+    use crate::Command;
+    use crate::cluster::testing::{cluster, enrol, name};
 
     /// Obeys the command, lets all moves finish, and returns how many there were.
     fn run(map: &mut ClusterMap, command: Command) -> usize {

@@ -247,3 +247,6 @@ impl Opened {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
@@ -44,6 +45,12 @@ impl Tls {
         Ok(self.current().acceptor.accept(socket).await?.into())
     }
 
+    /// For a caller that shows one cluster's certificate to another.
+    #[cfg(test)]
+    pub fn calling(self, cluster: &str) -> Tls {
+        Tls { cluster: cluster.into(), ..self }
+    }
+
     /// Every handshake looks at the files. Halfway through a rotation they disagree with each
     /// other, and then what was loaded before stays in use.
     fn current(&self) -> Loaded {
@@ -69,6 +76,11 @@ pub fn check_owner(certificate: &CertificateDer, cluster: &str, node: &str) -> i
     let parsed = ParsedCertificate::try_from(certificate).map_err(io::Error::other)?;
     rustls::client::verify_server_name(&parsed, &server_name(node_subject(cluster, node))?)
         .map_err(|_| io::Error::other(format!("the certificate was not issued to {node} of this cluster")))
+}
+
+#[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
+pub fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 fn server_name(name: String) -> io::Result<ServerName<'static>> {
@@ -101,8 +113,7 @@ fn configure(
     check_owner(chain.first().ok_or("the `cert` file holds no certificate")?, cluster, node)?;
     let key = PrivateKeyDer::from_pem_slice(key)?;
 
-    #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = provider();
     let verifier =
         WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build()?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())

@@ -8,6 +8,7 @@ mod demo;
 mod leases;
 mod load;
 mod majority;
+mod membership;
 mod operator;
 mod recovery;
 mod rig;

@@ -18,7 +18,7 @@ impl Rig {
         Rig::start_with(|options| options.shards = Some(SHARDS.into())).await
     }
 
-    fn try_command(&self, line: &str) -> Output {
+    pub fn try_command(&self, line: &str) -> Output {
         let mut command = Command::new(BINARY);
         command.args(line.split(' ')).arg("--dir").arg(self.demo.dir());
         tokio::task::block_in_place(|| command.output()).unwrap()

@@ -1,0 +1,118 @@
+//! Who gets through the peer port, over real sockets.
+
+use std::path::Path;
+
+use tokio::sync::mpsc;
+
+use super::*;
+use crate::{Role, TlsFiles, issue_certificate};
+
+const CLUSTER: &str = "ours";
+
+fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
+    issue_certificate(dir, cluster, node, &[], 1).unwrap()
+}
+
+fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
+    Transport {
+        me: Identity { name: name.into(), id: Some(NodeId { seat: Seat::ALL[0], number: 0 }) },
+        shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1 },
+        proxy: None,
+        tls: tls.map(|files| Tls::new(files, cluster, name).unwrap()),
+    }
+}
+
+struct Server {
+    member: Member,
+    admitted: mpsc::UnboundedReceiver<String>,
+}
+
+impl Server {
+    async fn start(transport: Transport) -> Server {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let Identity { name, id } = transport.me.clone();
+        let address = listener.local_addr().unwrap().to_string();
+        let (admit, admitted) = mpsc::unbounded_channel();
+        let serve = move |accepted: Accepted| admit.send(accepted.from.name).unwrap();
+        tokio::spawn(async move { Arc::new(transport).listen(&listener, serve).await });
+        Server { member: Member { id: id.unwrap(), name, address, role: Role::Active }, admitted }
+    }
+
+    async fn admits(&mut self, caller: &Transport) -> bool {
+        let connected = caller.dial(&self.member, Purpose::Stream).await.is_ok();
+        if connected {
+            assert_eq!(self.admitted.recv().await.as_ref(), Some(&caller.me.name));
+        }
+        assert!(self.admitted.is_empty(), "the server admitted a caller that gave up");
+        connected
+    }
+}
+
+#[tokio::test]
+async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (a, b) = (certify(ours.path(), CLUSTER, "a"), certify(ours.path(), CLUSTER, "b"));
+    let mut server = Server::start(transport(CLUSTER, "a", Some(&a))).await;
+    assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
+    assert!(!server.admits(&transport(CLUSTER, "b", None)).await);
+
+    // Each of these trusts the server, so only the server's own checks can stop it.
+    let forged = TlsFiles { ca: a.ca.clone(), ..certify(theirs.path(), CLUSTER, "b") };
+    assert!(!server.admits(&transport(CLUSTER, "b", Some(&forged))).await);
+    let mut impostor = transport(CLUSTER, "b", Some(&b));
+    impostor.me.name = "c".into();
+    assert!(!server.admits(&impostor).await);
+    let sibling = certify(ours.path(), "other", "d");
+    let mut stranger = transport(CLUSTER, "d", None);
+    stranger.tls = Some(Tls::new(&sibling, "other", "d").unwrap().calling(CLUSTER));
+    assert!(!server.admits(&stranger).await);
+
+    assert!(Tls::new(&b, CLUSTER, "c").is_err());
+    assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
+}
+
+#[tokio::test]
+async fn tls_without_a_certificate_is_refused() {
+    use rustls::pki_types::pem::PemObject;
+    use tokio::io::AsyncReadExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let files = certify(dir.path(), CLUSTER, "a");
+    let server = Server::start(transport(CLUSTER, "a", Some(&files))).await;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
+    let anonymous = rustls::ClientConfig::builder_with_provider(crate::net::tls::provider());
+    let anonymous = anonymous
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let socket = TcpStream::connect(&server.member.address).await.unwrap();
+    let name = crate::net::cert::cluster_subject(CLUSTER).try_into().unwrap();
+    let mut stream =
+        tokio_rustls::TlsConnector::from(Arc::new(anonymous)).connect(name, socket).await.unwrap();
+    assert!(stream.read_u8().await.unwrap_err().to_string().contains("CertificateRequired"));
+}
+
+#[tokio::test]
+async fn a_running_node_takes_up_a_new_authority_and_outlives_a_broken_file() {
+    let (live, next) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let a = certify(live.path(), CLUSTER, "a");
+    let mut server = Server::start(transport(CLUSTER, "a", Some(&a))).await;
+    let old_b = transport(CLUSTER, "b", Some(&certify(live.path(), CLUSTER, "b")));
+    let new_b = transport(CLUSTER, "b", Some(&certify(next.path(), CLUSTER, "b")));
+    let new_a = certify(next.path(), CLUSTER, "a");
+
+    std::fs::copy(&new_a.key, &a.key).unwrap();
+    assert!(server.admits(&old_b).await && !server.admits(&new_b).await);
+    std::fs::copy(&new_a.cert, &a.cert).unwrap();
+    std::fs::copy(&new_a.ca, &a.ca).unwrap();
+    assert!(server.admits(&new_b).await && !server.admits(&old_b).await);
+}
+
+#[tokio::test]
+async fn without_tls_a_node_of_another_cluster_is_still_told_so() {
+    let server = Server::start(transport(CLUSTER, "a", None)).await;
+    let refusal = transport("other", "b", None).dial(&server.member, Purpose::Calls).await.err().unwrap();
+    assert!(refusal.to_string().contains("another cluster"));
+}

@@ -1,0 +1,166 @@
+//! Nodes come and go under load. Afterwards nothing acknowledged is missing, no answer was wrong,
+//! and each node holds what the map says and nothing more.
+
+use std::collections::BTreeMap;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use quorate_api::admin::ClusterStatus;
+use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use quorate_node::{Config, Progress, Role};
+
+use crate::load::Load;
+use crate::operator::SHARDS;
+use crate::rig::{BINARY, Rig, eventually};
+
+impl Rig {
+    async fn with_two_nodes_a_region(settings: &[&str]) -> Rig {
+        Rig::start_with(|options| {
+            options.shards = Some(SHARDS.into());
+            options.nodes_per_region = Some(2);
+            options.settings.extend(settings.iter().map(ToString::to_string));
+        })
+        .await
+    }
+
+    fn cluster(&self, words: &str) -> Progress {
+        serde_json::from_str(&self.command(&format!("cluster {words} --json --at-once {SHARDS}"))).unwrap()
+    }
+
+    fn refusal(&self, words: &str) -> String {
+        let output = self.try_command(&format!("cluster {words}"));
+        assert!(!output.status.success(), "{words} was not refused");
+        String::from_utf8(output.stderr).unwrap()
+    }
+
+    /// Waits until every move has ended, and every node that answers has only the seats it should.
+    async fn settles(&self) -> Progress {
+        eventually("the seats match the map", async || {
+            let progress = self.cluster("list");
+            let held: BTreeMap<_, _> = progress.nodes.iter().map(|node| (&node.name, node.held)).collect();
+            let Ok(status) =
+                serde_json::from_slice::<ClusterStatus>(&self.try_command("status --json").stdout)
+            else {
+                return false;
+            };
+            let mut nodes = status.regions.iter().flat_map(|region| &region.nodes);
+            progress.moves_left == 0
+                && nodes.all(|node| {
+                    node.status.as_ref().is_none_or(|seats| {
+                        (seats.good_seats, seats.recovering_seats + seats.superseded_seats)
+                            == (held[&node.name], 0)
+                    })
+                })
+        })
+        .await;
+        eventually("verify passes", async || self.verifies()).await;
+        self.cluster("list")
+    }
+}
+
+fn share(progress: &Progress, name: &str) -> (Role, usize) {
+    progress.nodes.iter().find(|node| node.name == name).map(|node| (node.role, node.held)).unwrap()
+}
+
+/// The first nodes, which the clients call, end up with no shards, and only pass requests on.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_region_grows_and_shrinks_at_once_although_nodes_die_meanwhile() {
+    let rig = Rig::with_few_shards().await;
+    let mut load = Load::start(&rig).await;
+    assert!(rig.refusal("drain us-east-1").contains("no other active node"));
+    assert!(rig.refusal("add us-east-2").contains("has joined"));
+
+    assert!(rig.cluster("add --new 1 --no-wait").moves_left > 0);
+    rig.inject(Fault::Kill { node: "us-west-2".into() }).await;
+    rig.inject(Fault::Wipe { node: "eu-west-2".into() }).await;
+    load.progress_in(&Region::ALL).await;
+    rig.mend().await;
+    let grown = rig.settles().await;
+    assert!(grown.nodes.iter().all(|node| node.held == usize::from(SHARDS / 2)), "{grown:#?}");
+
+    let first_nodes = Region::ALL.map(|region| rig.name(region)).join(" ");
+    rig.cluster(&format!("drain {first_nodes}"));
+    assert_eq!(share(&rig.settles().await, "eu-east-1"), (Role::Spare, 0));
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_node_is_rebuilt_by_itself_and_does_no_harm_when_it_wakes() {
+    let rig = Rig::with_two_nodes_a_region(&["rebuild_after_s=5"]).await;
+    let mut load = Load::start(&rig).await;
+    assert!(rig.refusal("replace us-west-2").contains("still running"));
+
+    rig.inject(Fault::Pause { node: "us-west-2".into() }).await;
+    load.progress_in(&Region::ALL).await;
+    eventually("it is written off", async || share(&rig.cluster("list"), "us-west-2") == (Role::Dead, 0))
+        .await;
+    load.progress_in(&Region::ALL).await;
+
+    // It wakes believing that it holds its seats and their leases, and is asked at once.
+    let zombie = rig.nodes.iter().find(|node| node.name == "us-west-2").unwrap();
+    let count = rig.client(UsEast).count(UsWest.index() as i64 + 1).await.unwrap();
+    rig.inject(Fault::Resume { node: zombie.name.clone() }).await;
+    let answer = crate::client::Client::new(&zombie.endpoint).count(UsWest.index() as i64 + 1).await;
+    assert!(answer.is_err() || answer.unwrap() >= count);
+
+    rig.cluster("add us-west-2");
+    assert_eq!(share(&rig.settles().await, "us-west-2"), (Role::Active, (SHARDS / 2).into()));
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_region_whose_only_node_is_lost_gets_a_new_one() {
+    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    let load = Load::start(&rig).await;
+    rig.cluster("drain eu-east-1");
+    rig.inject(Fault::Wipe { node: "eu-east-2".into() }).await;
+    assert!(rig.refusal("replace eu-east-2").contains("no other active node"));
+    assert!(rig.refusal("replace eu-east-2 --with us-east-1").contains("its own region"));
+
+    rig.cluster("replace eu-east-2 --with eu-east-1");
+    assert_eq!(share(&rig.settles().await, "eu-east-1"), (Role::Active, SHARDS.into()));
+    load.finish(&rig).await;
+}
+
+/// With neither disk nor counter, only the other founders know that it has run before.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn create_does_not_let_a_wiped_and_rebooted_node_vote() {
+    let rig = Rig::with_few_shards().await;
+    let mut load = Load::start(&rig).await;
+    for region in [EuWest, EuEast] {
+        rig.inject(Fault::Dark { region }).await;
+    }
+    rig.inject(Fault::Wipe { node: rig.name(UsEast) }).await;
+    let config = Config::load(&rig.node(UsEast).config).unwrap();
+    let counter = format!("quorate-{}-{}.counter", config.cluster.id, config.name);
+    std::fs::remove_file(config.counter_dir.join(counter)).unwrap();
+
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["node", "--create", "--config"]).arg(&rig.node(UsEast).config);
+    let _node = command.stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    eventually("it serves", async || quorate_lab::get(&rig.node(UsEast).endpoint, "/livez").await.is_ok())
+        .await;
+    load.no_writes().await;
+
+    rig.inject(Fault::Heal).await;
+    load.progress_in(&Region::ALL).await;
+    eventually("verify passes", async || rig.verifies()).await;
+    load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_restart_loses_nothing() {
+    let rig = Rig::with_few_shards().await;
+    let mut load = Load::start(&rig).await;
+    for node in &rig.nodes {
+        kill(Pid::from_raw(node.pid.unwrap() as i32), Signal::SIGTERM).unwrap();
+        let has_ended = async || rig.demo.nodes().await.unwrap()[node.region.index()].pid.is_none();
+        eventually("it has ended", has_ended).await;
+        assert!(std::fs::read_to_string(&node.log).unwrap().contains("stopping"));
+        rig.mend().await;
+        load.progress_in(&Region::ALL).await;
+    }
+    load.finish(&rig).await;
+}
