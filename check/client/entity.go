@@ -57,6 +57,9 @@ func integer(n int64) *pb.Value {
 	return &pb.Value{ValueType: &pb.Value_IntegerValue{IntegerValue: n}}
 }
 
+// Bulky, in a group's name, makes all its items large.
+const Bulky = "bulky"
+
 // body follows from the group and the value, so every byte read can be checked.
 // Sizes straddle those at which a store might keep or send a value differently.
 func body(group string, value int64) []byte {
@@ -66,7 +69,7 @@ func body(group string, value int64) []byte {
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	size := random.IntN(200)
-	if draw := random.IntN(2000); draw == 0 {
+	if draw := random.IntN(2000); draw == 0 || strings.Contains(group, Bulky) {
 		size = 200_000
 	} else if draw < 200 {
 		size = 2000

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -24,6 +25,7 @@ const commandLimit = 2 * time.Minute
 // Node is an entry of cluster.json.
 type Node struct {
 	Name, Region, Endpoint, Data string
+	Pid                          int
 }
 
 // Demo is a running cluster.
@@ -100,6 +102,25 @@ func (d *Demo) Nodes() ([]Node, error) {
 	var cluster struct{ Nodes []Node }
 	err = json.Unmarshal(text, &cluster)
 	return cluster.Nodes, err
+}
+
+// terminate asks a running node to stop, and waits until it has.
+func (d *Demo) terminate(name string) error {
+	nodes, err := d.Nodes()
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name && n.Pid > 0 })
+	if i < 0 {
+		return errors.Join(err, fmt.Errorf("%s is not running", name))
+	}
+	if err := syscall.Kill(nodes[i].Pid, syscall.SIGTERM); err != nil {
+		return fmt.Errorf("%s has died by itself: %w", name, err)
+	}
+	for deadline := time.Now().Add(commandLimit); syscall.Kill(nodes[i].Pid, 0) == nil; {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s still runs, %s after SIGTERM", name, commandLimit)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	return nil
 }
 
 // Command runs a quorate command on this cluster.

@@ -2,8 +2,6 @@ package demo
 
 import (
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 )
@@ -27,10 +25,12 @@ var faults = []fault{
 	{"loss", 1, (*Storms).loss},
 	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, s.freezing("pause")) }},
 	{"stall", 2, func(s *Storms) bool { return s.onNodes(1, s.freezing("stall")) }},
+	{"stop", 2, func(s *Storms) bool { return s.onNodes(1, s.stopGracefully) }},
 	{"kill", 4, func(s *Storms) bool { return s.onNodes(1, s.crash) }},
 	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
 	{"reboot", 2, func(s *Storms) bool { return s.onNodes(1, s.reboot) }},
 	{"reboot-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.reboot) }},
+	{"damage", 1, (*Storms).damage},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
 }
@@ -102,6 +102,12 @@ func (s *Storms) crash(m *member, lasts time.Duration) {
 	s.startAfter(m, lasts)
 }
 
+func (s *Storms) stopGracefully(m *member, lasts time.Duration) {
+	s.note("SIGTERM %s", m.Name)
+	s.fail(s.demo.terminate(m.Name))
+	s.startAfter(m, lasts)
+}
+
 func (s *Storms) reboot(m *member, lasts time.Duration) {
 	s.inject("kill", m.Name)
 	s.clearMemory(m)
@@ -124,65 +130,4 @@ func (s *Storms) onNodes(most int, do harm) bool {
 		s.episode(m, s.lasting(), do)
 	}
 	return len(nodes) > 0
-}
-
-// mayLoseDisk keeps to what is promised: a shard has one seat in each region,
-// so at most two regions may have a disk that is not yet recovered.
-func (s *Storms) mayLoseDisk(victim *member) bool {
-	others := map[string]bool{}
-	for _, m := range s.members {
-		// While shards move, a ready node may have passed its loss on to another.
-		if m.lost && !s.moving && !m.busy.Load() && m.ready() == nil {
-			m.lost = false
-		}
-		if m.lost && m.Region != victim.Region {
-			others[m.Region] = true
-		}
-	}
-	return len(others) < 2
-}
-
-func (s *Storms) wipe() bool {
-	nodes := s.idle(s.mayLoseDisk)
-	if len(nodes) == 0 {
-		return false
-	}
-	nodes[0].lost = true
-	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
-		s.inject("wipe", m.Name)
-		s.startAfter(m, lasts)
-	})
-	return true
-}
-
-// oldDisk puts back a copy of a node's folder, or takes one for next time.
-func (s *Storms) oldDisk() bool {
-	nodes := s.idle(func(m *member) bool { return !m.copied || s.mayLoseDisk(m) })
-	if len(nodes) == 0 {
-		return false
-	}
-	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
-	saved := filepath.Join(s.demo.dir, m.Name+".older")
-	if m.copied = !m.copied; m.copied {
-		s.episode(m, 0, func(*member, time.Duration) {
-			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
-			s.note("copy the folder of %s", m.Name)
-			s.fail(run("cp", "-a", m.Data, saved))
-			s.inject("resume", m.Name)
-		})
-		return false
-	}
-	m.lost = true
-	rebooted := s.random.IntN(2) == 0
-	s.episode(m, s.lasting(), func(m *member, lasts time.Duration) {
-		s.inject("kill", m.Name)
-		if rebooted {
-			s.clearMemory(m)
-		}
-		s.note("give %s its older folder", m.Name)
-		s.fail(os.RemoveAll(m.Data))
-		s.fail(os.Rename(saved, m.Data))
-		s.startAfter(m, lasts)
-	})
-	return true
 }

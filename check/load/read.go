@@ -115,6 +115,9 @@ func (a action) readInTransaction(view *client.View) bool {
 		if a.chance(0.5) {
 			a.sleep(150 * time.Millisecond)
 		}
+		if a.chance(0.1) {
+			view.Node = a.load.nodeIn(view.Node.Region, a.random) // As a load balancer might.
+		}
 		answer = a.readSomething(view, 2)
 	}
 	return a.finish(view, answer)

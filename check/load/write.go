@@ -84,7 +84,7 @@ func (a action) transaction(node *client.Node) *history.Op {
 	op := a.newWrite("transaction", cells)
 	op.Reads, op.Scans = view.Op.Reads, view.Op.Scans
 	op.Call = history.Now()
-	sending{a, op, client.NewCommit(op, view.Transaction), view.Transaction, node}.run()
+	sending{a, op, client.NewCommit(op, view.Transaction), view.Transaction, view.Node}.run()
 	return op
 }
 

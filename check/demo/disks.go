@@ -1,0 +1,122 @@
+package demo
+
+import (
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// mayLoseDisk keeps to what is promised: a shard has one seat in each region,
+// so at most two regions may have a disk that is not yet recovered.
+func (s *Storms) mayLoseDisk(victim *member) bool {
+	others := map[string]bool{}
+	for _, m := range s.members {
+		// While shards move, a ready node may have passed its loss on to another.
+		if m.lost && !s.moving && !m.busy.Load() && m.ready() == nil {
+			m.lost = false
+		}
+		if m.lost && m.Region != victim.Region {
+			others[m.Region] = true
+		}
+	}
+	return len(others) < 2
+}
+
+func (s *Storms) wipe() bool {
+	nodes := s.idle(s.mayLoseDisk)
+	if len(nodes) == 0 {
+		return false
+	}
+	nodes[0].lost = true
+	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
+		s.inject("wipe", m.Name)
+		s.startAfter(m, lasts)
+	})
+	return true
+}
+
+// oldDisk puts back a copy of a node's folder, or takes one for next time.
+func (s *Storms) oldDisk() bool {
+	nodes := s.idle(func(m *member) bool { return !m.copied || s.mayLoseDisk(m) })
+	if len(nodes) == 0 {
+		return false
+	}
+	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
+	saved := filepath.Join(s.demo.dir, m.Name+".older")
+	if m.copied = !m.copied; m.copied {
+		s.episode(m, 0, func(*member, time.Duration) {
+			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
+			s.note("copy the folder of %s", m.Name)
+			s.fail(run("cp", "-a", m.Data, saved))
+			s.inject("resume", m.Name)
+		})
+		return false
+	}
+	m.lost = true
+	rebooted := s.random.IntN(2) == 0
+	s.episode(m, s.lasting(), func(m *member, lasts time.Duration) {
+		s.inject("kill", m.Name)
+		if rebooted {
+			s.clearMemory(m)
+		}
+		s.note("give %s its older folder", m.Name)
+		s.fail(os.RemoveAll(m.Data))
+		s.fail(os.Rename(saved, m.Data))
+		s.startAfter(m, lasts)
+	})
+	return true
+}
+
+// damage flips bits in a node's files. The node may notice at any later time,
+// so its disk counts as lost until it is wiped when the storm ends.
+func (s *Storms) damage() bool {
+	nodes := s.idle(s.mayLoseDisk)
+	if len(nodes) == 0 {
+		return false
+	}
+	nodes[0].lost = true
+	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
+	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
+		s.inject("kill", m.Name)
+		path, err := flipBits(m.Data, random)
+		s.note("flip bits in %s", path)
+		s.fail(err)
+		s.startAfter(m, lasts)
+		<-s.calmed
+		s.inject("wipe", m.Name)
+		s.inject("start", m.Name)
+	})
+	return true
+}
+
+// flipBits harms one file under folder, and returns its path. Larger files are likelier.
+func flipBits(folder string, random *rand.Rand) (string, error) {
+	var victim string
+	var total int64
+	err := filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil && info.Size() > 0 {
+			if total += info.Size(); random.Int64N(total) < info.Size() {
+				victim = path
+			}
+		}
+		return err
+	})
+	if err != nil || victim == "" {
+		return "no file", err
+	}
+	data, err := os.ReadFile(victim)
+	if err != nil {
+		return victim, err
+	}
+	for range 1 + random.IntN(20) {
+		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+	}
+	return victim, os.WriteFile(victim, data, 0)
+}
