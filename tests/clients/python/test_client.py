@@ -84,6 +84,11 @@ def test_a_query_is_paged_by_cursors(client, user):
     assert pages == [[19, 17, 15, 13], [11, 9, 7, 5], [3, 1]]
 
 
+def test_no_two_nodes_allocate_the_same_id(regions):
+    ids = [key.id for client in regions * 2 for key in client.allocate_ids(client.key("User"), 100)]
+    assert len(set(ids)) == 1000 and max(ids) < 2**53
+
+
 @pytest.mark.parametrize("one_group", [True, False])
 def test_more_than_the_client_takes_in_one_reply_comes_in_several(client, user, one_group):
     parent = user if one_group else None

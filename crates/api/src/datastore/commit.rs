@@ -122,7 +122,7 @@ impl Call<'_> {
     }
 
     /// A commit that read nothing. The client has no id for it, so sending it again is a second commit.
-    async fn commit_blind(
+    pub(super) async fn commit_blind(
         &self,
         id: TxnId,
         group: GroupId,

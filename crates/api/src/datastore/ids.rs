@@ -1,44 +1,104 @@
-//! Ids for incomplete keys.
+//! Ids for incomplete keys. All are below 2^53, so a JavaScript number holds them exactly.
+//!
+//! A commit's ids are random, so that any node can derive them again for a resend; the mutation then acts
+//! as an insert, so a collision is an error and never a loss. AllocateIds has no such check to lean on,
+//! so it counts, in a range of its own.
 
-use quorate_entity::pb;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
 use quorate_entity::pb::key::path_element::IdType;
-use quorate_protocol::TxnId;
+use quorate_entity::pb::value::ValueType;
+use quorate_entity::{Mutation, Scope, pb};
+use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
 use super::{Call, invalid};
 use crate::transaction::unguessable;
 
-/// Ids are from here to twice this: as in Datastore, a JavaScript number holds them exactly.
-const LEAST: i64 = 1 << 52;
+/// Random ids are from here to twice this, like Datastore's.
+const RANDOM: i64 = 1 << 52;
+/// Counted ids are from here to twice this, where Datastore puts none.
+const COUNTED: i64 = 1 << 51;
+/// How many ids a node takes from the counter at once. It loses the rest of them when it stops.
+const BLOCK: i64 = 1 << 20;
+/// The group that holds the counter. No key hashes to it.
+const COUNTER: GroupId = GroupId(*b"quorate id count");
+/// How long to wait behind a call that is fetching a block.
+const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The id for a transaction's mutation. Every node derives the same, so a resent commit reports the same keys.
+/// What is left of this node's block.
+pub type Stock = tokio::sync::Mutex<Range<i64>>;
+
+/// The id for the mutation at `place` of a transaction.
 pub fn derive(transaction: TxnId, place: usize) -> i64 {
-    let mut bits = [0; 8];
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&transaction.0).update(&(place as u64).to_le_bytes()).finalize_xof().fill(&mut bits);
-    LEAST | (i64::from_le_bytes(bits) & (LEAST - 1))
+    RANDOM + scatter(&[&transaction.0, &(place as u64).to_le_bytes()]) % RANDOM
+}
+
+fn scatter(parts: &[&[u8]]) -> i64 {
+    let (mut hasher, mut bits) = (blake3::Hasher::new(), [0; 8]);
+    parts.iter().for_each(|part| _ = hasher.update(part));
+    hasher.finalize_xof().fill(&mut bits);
+    i64::from_le_bytes(bits) & i64::MAX
 }
 
 impl Call<'_> {
-    pub(super) fn allocate_ids(
+    pub(super) async fn allocate_ids(
         &self,
         request: pb::AllocateIdsRequest,
     ) -> Result<pb::AllocateIdsResponse, Status> {
-        let (mut keys, source) = (request.keys, TxnId(unguessable()));
-        for (place, key) in keys.iter_mut().enumerate() {
-            self.scope.check_writable(key, false).map_err(invalid)?;
-            if let Some(last) = key.path.last_mut() {
-                last.id_type = Some(IdType::Id(derive(source, place)));
-            }
+        let mut keys = request.keys;
+        keys.iter_mut().try_for_each(|key| self.scope.check_writable(key, false)).map_err(invalid)?;
+        let stock = tokio::time::timeout(PATIENCE, self.ids.lock()).await;
+        let mut stock =
+            stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
+        if stock.end - stock.start < keys.len() as i64 {
+            *stock = self.take_block().await?;
+        }
+        for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(&mut *stock) {
+            last.id_type = Some(IdType::Id(id));
         }
         Ok(pb::AllocateIdsResponse { keys })
     }
 
+    /// There is nothing to record: ids from elsewhere are out of the counter's way, and random ones are checked.
     pub(super) fn reserve_ids(
         &self,
         mut request: pb::ReserveIdsRequest,
     ) -> Result<pb::ReserveIdsResponse, Status> {
         request.keys.iter_mut().try_for_each(|key| self.scope.check_writable(key, true)).map_err(invalid)?;
         Ok(pb::ReserveIdsResponse {})
+    }
+
+    async fn take_block(&self) -> Result<Range<i64>, Status> {
+        let increment =
+            Mutation::new(Scope::new("quorate", "").map_err(invalid)?, increment(), || 0).map_err(invalid)?;
+        let committed = self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment]).await;
+        let committed = committed
+            .map_err(|status| Status::unavailable(format!("no ids were allocated: {}", status.message())))?;
+        let count =
+            committed.results().pop().and_then(|mut result| result.transform_results.pop()?.value_type);
+        let Some(ValueType::IntegerValue(count)) = count else {
+            return Err(Status::internal("the counter of ids is damaged."));
+        };
+        // Each cluster starts somewhere else, so that data can be moved from one to another.
+        let blocks = COUNTED / BLOCK;
+        let first = COUNTED
+            + (scatter(&[self.node.config().cluster.id.as_bytes()]) % blocks + count) % blocks * BLOCK;
+        Ok(first..first + BLOCK)
+    }
+}
+
+fn increment() -> pb::Mutation {
+    let path = vec![pb::key::PathElement { kind: "Blocks".into(), id_type: Some(IdType::Id(1)) }];
+    let entity = pb::Entity { key: Some(pb::Key { partition_id: None, path }), properties: BTreeMap::new() };
+    let one = pb::Value { value_type: Some(ValueType::IntegerValue(1)), ..Default::default() };
+    let transform_type = Some(pb::property_transform::TransformType::Increment(one));
+    pb::Mutation {
+        operation: Some(pb::mutation::Operation::Upsert(entity)),
+        property_mask: Some(pb::PropertyMask::default()),
+        property_transforms: vec![pb::PropertyTransform { property: "taken".into(), transform_type }],
+        ..Default::default()
     }
 }

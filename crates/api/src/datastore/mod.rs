@@ -28,12 +28,14 @@ pub use request::{Method, PROJECT_FIELD};
 pub struct Datastore {
     node: Arc<Node>,
     transactions: Mutex<Table>,
+    ids: ids::Stock,
 }
 
 /// One call, and what all methods need to know of it.
 struct Call<'a> {
     node: &'a Node,
     transactions: &'a Mutex<Table>,
+    ids: &'a ids::Stock,
     /// The project and the database.
     database: [&'a str; 2],
     scope: Scope<'a>,
@@ -44,7 +46,8 @@ struct Call<'a> {
 
 impl Datastore {
     pub fn start(node: Arc<Node>) -> Arc<Datastore> {
-        let datastore = Arc::new(Datastore { node, transactions: Mutex::default() });
+        let datastore =
+            Arc::new(Datastore { node, transactions: Mutex::default(), ids: ids::Stock::default() });
         forward::listen(&datastore);
         datastore
     }
@@ -85,6 +88,7 @@ impl Datastore {
         let call = Call {
             node: &self.node,
             transactions: &self.transactions,
+            ids: &self.ids,
             database,
             scope: Scope::new(database[0], database[1]).map_err(invalid)?,
             handle: request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?,
@@ -112,7 +116,9 @@ impl Call<'_> {
             // Boxed, so that a read's task is no larger than it needs to be.
             Request::Commit(request) => return Ok(Message::of(&Box::pin(self.commit(request)).await?)),
             Request::Rollback(_) => return Ok(Message::of(&Box::pin(self.rollback()).await?)),
-            Request::AllocateIds(request) => return Ok(Message::of(&self.allocate_ids(request)?)),
+            Request::AllocateIds(request) => {
+                return Ok(Message::of(&Box::pin(self.allocate_ids(request)).await?));
+            }
             Request::ReserveIds(request) => return Ok(Message::of(&self.reserve_ids(request)?)),
         };
         self.read(reads, options).await

@@ -3,7 +3,8 @@
 use std::mem::take;
 
 use bytes::Bytes;
-use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
+use prost::{DecodeError, Message};
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_entity::pb::read_options::ConsistencyType;
@@ -14,6 +15,8 @@ use crate::access::Access;
 
 /// The number of `project_id`, in every request.
 pub const PROJECT_FIELD: u32 = 8;
+/// Two bytes on the wire can be a mutation of hundreds in memory, so their number has a limit of its own.
+const MOST_FIELDS: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
@@ -64,6 +67,11 @@ impl Request {
     pub fn decode(method: Method, bytes: Bytes) -> Result<(Request, [String; 2]), Status> {
         let malformed =
             |error| Status::invalid_argument(format!("this is not a {method:?} request: {error}."));
+        if bytes.len() > 2 * MOST_FIELDS && count_fields(&bytes).map_err(malformed)? > MOST_FIELDS {
+            return Err(Status::invalid_argument(format!(
+                "the request has more than {MOST_FIELDS} keys or mutations. Nothing was written. Split it up."
+            )));
+        }
         macro_rules! decode {
             ($($name:ident: $kind:ident),*) => {
                 match method {
@@ -114,4 +122,14 @@ impl Request {
             _ => None,
         }
     }
+}
+
+fn count_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
+    let mut count = 0;
+    while !bytes.is_empty() {
+        let (number, wire_type) = decode_key(&mut bytes)?;
+        skip_field(wire_type, number, &mut bytes, DecodeContext::default())?;
+        count += 1;
+    }
+    Ok(count)
 }

@@ -22,7 +22,7 @@ impl<B: Body<Data = Bytes> + Unpin> Source for B {}
 impl From<Full> for Status {
     fn from(Full: Full) -> Status {
         Status::unavailable(
-            "too many requests and replies are in flight on this connection. Nothing was written. \
+            "too many requests and replies are in flight on this connection. This call did nothing. \
              Wait for some to finish, and try again.",
         )
     }

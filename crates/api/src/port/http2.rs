@@ -16,6 +16,7 @@ use http_body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
+use super::backpressure::Backpressure;
 use super::dispatch::Dispatcher;
 use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
 
@@ -33,7 +34,7 @@ pub async fn converse(
         .max_header_list_size(MOST_HEADER_BYTES as u32)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(socket);
+        .handshake(Backpressure::new(socket));
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");

@@ -1,5 +1,6 @@
 //! The client port: accepts connections, and holds each to its limits.
 
+mod backpressure;
 mod body;
 mod connections;
 mod dispatch;

@@ -36,7 +36,7 @@ async fn bad_connections_harm_only_themselves() {
     let (endpoint, client) = (&running.nodes[0].endpoint, Client::plain(&running.nodes[0]));
     let garbage: Vec<u8> = (0..100_000u32).map(|n| (n.wrapping_mul(2_654_435_761) >> 13) as u8).collect();
 
-    let stalled_body = [post(10 << 20), vec![0; 1 << 20]].concat();
+    let stalled_body = [post(10 << 20), vec![0; 1 << 19]].concat();
     let slow: Vec<TcpStream> = [&b""[..], b"P", &HTTP2_PREFACE[..9], &stalled_body]
         .repeat(150)
         .iter()
@@ -48,6 +48,8 @@ async fn bad_connections_harm_only_themselves() {
     assert!(last_words(open(endpoint, &post(11 << 20))).contains("10 MiB"));
     let oversized = Bytes::from(vec![0; 11 << 20]);
     assert_eq!(code(client.rollback(&oversized).await), Code::InvalidArgument);
+    let crowd = client.commit(None, &vec![Default::default(); 200_000]).await;
+    assert!(crowd.unwrap_err().message().contains("more than 100000"));
 
     client.commit(None, &[add("served", 1)]).await.unwrap();
     assert_eq!(client.get(None, "served").await.unwrap(), 1);
