@@ -101,7 +101,7 @@ impl Group {
     }
 
     /// Deliveries read for update too, and come from anywhere. So such reads alone show where the user
-    /// is only if they come from a reader, or in a long run from one place.
+    /// is only if they come from a reader, or in a long run from one place. In a hot group, runs are only retries.
     pub(super) fn on_interest(&mut self, cx: &Cx, seat: Seat, reads: u8, for_update: u8) {
         let is_reader = self.planned_readers().contains(seat);
         let usage = &mut self.state.usage;
@@ -112,7 +112,7 @@ impl Group {
             let credit = &mut usage.credit_ms[seat.index()];
             *credit =
                 (i32::from(*credit) + i32::from(reads) * i32::from(saved_ms)).min(DEBT_MS.into()) as i16;
-        } else {
+        } else if !usage.is_hot(cx.now()) {
             let before = if usage.streak.0 == seat { usage.streak.1 } else { 0 };
             usage.streak = (seat, before.saturating_add(for_update));
             if usage.streak.1 >= SILENT {
