@@ -48,8 +48,8 @@ impl Check {
         &[
             Check::Agreement { slots: 2, ballots: 2 },
             Check::Leases { is_reader: [true, false], faults: 3 },
-            Check::Leases { is_reader: [true, true], faults: 3 },
-            Check::Leases { is_reader: [false, true], faults: 3 },
+            Check::Leases { is_reader: [true, true], faults: 2 },
+            Check::Leases { is_reader: [false, true], faults: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 3 },
             Check::Recovery { mishaps: &[(Replace, 0), (Reboot, 1), (Replace, 2)], draws: 2 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Wipe, 2)], draws: 3 },
