@@ -3,12 +3,21 @@
 Each was fixed in the protocol. Seeds are those of the simulator as it was then, and no longer replay;
 the script beside each bug is its record. See `docs/testing.md` for what is simulated.
 
-None of them gave a stale read, lost a write or broke agreement. One gave a false refusal. The rest
-left something stuck for ever, and nearly all of those were found by the last phase of a run, which
+One could have broken agreement, and one gave a false refusal. The rest left something slow or
+stuck for ever, and nearly all of those were found by the last phase of a run, which
 repairs everything and demands that every seat comes back and all work ends. The first 500 seeds had
 54 failures, all in that phase.
 
 ## In the protocol
+
+**0. Two entries under one ballot** (seed 3659). An inventory showed a leader's vote that was written but
+not yet synced. A recovering peer copied it, a crash took it back, and the leader proposed another entry
+for the same slot and ballot. Inventories now wait for the sync.
+`recovery/an_inventory_shows_only_what_is_durable`
+
+It takes a survey and a crash within one sync, and some 95,000 seeds had passed without it. So the
+simulator now checks every vote, promise and inventory against the sender's durable disk as it is sent,
+which needs no crash at all. With the fix taken out, 4 of the first 47 seeds fail.
 
 **1. A node superseded by its own forgotten incarnation stayed out for ever.** An attempt at recovery
 told one peer of its incarnation, and then the disk was lost. The next attempt did not ask that peer,
@@ -71,11 +80,9 @@ Runs that failed for these reasons showed what the shard map has to guarantee.
 
 ## One that it missed
 
-An inventory could show a vote that was written but not yet synced. A recovering peer would copy it, a
-crash would take it back, and its leader could then propose another entry under the same ballot. It was
-found by reading, after about 100,000 seeds had passed without it: it needs a survey and a crash inside one
-sync. The simulator now checks every vote, promise and inventory against the sender's durable disk as it
-is sent, which needs no crash at all.
+A healthy but distant reader was shunned again each time that its penalty ended, because the leader
+counted a wait of 25 ms against it. A real cluster showed that. It costs only time, and the simulator
+does not look at how long a read takes. `leases/a_distant_reader_gets_its_lease_back`
 
 ## Mistakes in the simulator
 

@@ -3,7 +3,9 @@
 use std::mem;
 
 use fastrand::Rng;
-use quorate_protocol::{Answer, Freshness, GroupId, MAJORITY, SEATS, Seat, Seats};
+use quorate_protocol::{
+    Answer, Freshness, GroupId, MAJORITY, ReaderPolicy, Report, SEATS, Seat, Seats, Settings, Standing,
+};
 
 use super::Plan;
 use crate::names::{self, Node, Nodes, group_number};
@@ -67,6 +69,7 @@ impl Healing<'_> {
             unsettled(world, Seats::ALL).or_else(|| behind(world, &groups)).or_else(|| busy(world))
         };
         self.wait("rest", |world| unrest(world).filter(|_| world.last_survey == settled));
+        self.wait("lease", unleased);
         self.world.last_survey == settled
     }
 
@@ -157,6 +160,20 @@ fn gap(world: &World) -> Option<String> {
         })?;
         Some(format!("{node} has a gap in {:?}", seat.shard))
     })
+}
+
+/// A penalty may take a minute to serve, and a short lease may end before its pong arrives.
+fn unleased(world: &World) -> Option<String> {
+    let settings = &world.setup.settings;
+    let reports: Vec<_> =
+        world.mapped().iter().filter_map(|node| Some((node, world.report(node)?))).collect();
+    let penalty = reports.iter().flat_map(|(_, report)| &report.links).any(|link| link.shunned);
+    if penalty || settings.readers == ReaderPolicy::None || settings.lease < Settings::default().lease {
+        return None;
+    }
+    let lacks_one =
+        |report: &Report| report.seats.iter().any(|seat| seat.standing == Standing::Good && !seat.leased);
+    reports.iter().find(|(_, report)| lacks_one(report)).map(|(node, _)| format!("{node} has none"))
 }
 
 fn behind(world: &World, groups: &[GroupId]) -> Option<String> {

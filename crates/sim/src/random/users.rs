@@ -28,6 +28,7 @@ pub struct Users {
     crowds: Vec<Crowd>,
     /// How often a slot's first application is followed at once by a read of it elsewhere.
     ambush_percent: u32,
+    conflict_percent: u32,
     /// When nodes that are behind are next asked to read, whatever else happens.
     patrol: Micros,
     /// Writes that will be sent again, and when.
@@ -54,8 +55,9 @@ impl Users {
         };
         let crowds = (0..plan.groups).map(crowd).collect();
         let ambush_percent = random.one_of(&[0, 10, 50, 100]);
+        let conflict_percent = random.one_of(&[0, 0, 80]);
         let patrol = random.one_of(&[0, Micros::MAX]);
-        Users { random, crowds, ambush_percent, patrol, resends: Vec::new(), last_value: 0 }
+        Users { random, crowds, ambush_percent, conflict_percent, patrol, resends: Vec::new(), last_value: 0 }
     }
 
     pub fn next_due(&self) -> Micros {
@@ -79,7 +81,11 @@ impl Users {
             self.send(world, Seats::ALL, group, ask);
         }
         for reply in mem::take(&mut world.replies) {
-            let Request { group, ask, .. } = reply.request;
+            let Request { node, group, ask } = reply.request;
+            if matches!(reply.answer, Some(Answer::Decided(_))) && self.random.percent(self.conflict_percent)
+            {
+                world.conflict(node, group);
+            }
             let failed = matches!(ask, Ask::Commit(..)) && !matches!(reply.answer, Some(Answer::Decided(_)));
             if failed && self.random.percent(60) {
                 self.resends.push((now + self.random.span(MILLIS, 500 * MILLIS), group, ask));

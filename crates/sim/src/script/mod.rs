@@ -37,7 +37,10 @@ pub enum Command {
     Read(Node, Keys),
     /// The same, without waiting.
     Ask(Node, Keys),
+    ReadForUpdate(Node, Keys),
     Snapshot(Node, Keys),
+    /// The node's last transaction has lost to another.
+    Conflict(Node),
     /// Each node reads and writes in turn, every so many milliseconds, and only failures are printed.
     Load {
         #[arg(key, optional)]
@@ -178,6 +181,10 @@ impl Stage {
                 }
             }
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
+            Command::ReadForUpdate(node, keys) => {
+                self.request(node, Ask::Read(keys, Freshness::ForUpdate), true)?
+            }
+            Command::Conflict(node) => self.world.conflict(node, self.group),
             Command::Ask(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), false)?,
             Command::Snapshot(node, keys) => {
                 return Ok(format!("{node} has {}", self.value(node, self.group, keys)));

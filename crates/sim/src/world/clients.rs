@@ -47,6 +47,13 @@ impl World {
         }
     }
 
+    /// Tells a node that a transaction of its own has lost to another, as a client's driver would.
+    pub fn conflict(&mut self, node: Node, group: GroupId) {
+        if self.is_awake(node) {
+            self.call(node, |host, now| host.note_conflict(now, group));
+        }
+    }
+
     pub(super) fn serve(&mut self, request: Request) {
         let Request { node, group, ask } = request;
         self.next_ticket += 1;
