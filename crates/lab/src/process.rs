@@ -1,6 +1,7 @@
 //! One node's process.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -72,6 +73,9 @@ impl Process {
     /// Notices if the process has ended. Returns how, if nobody had asked it to.
     pub fn reap(&mut self) -> Option<ExitStatus> {
         let status = self.child.as_mut()?.try_wait().ok()??;
+        // A process that a signal ends writes nothing itself.
+        let log = File::options().append(true).open(&self.info.log);
+        let _ = log.and_then(|mut log| writeln!(log, "The process has ended ({status})."));
         (self.child, self.stall) = (None, None);
         (self.info.pid, self.info.state) = (None, NodeState::Down);
         Some(status).filter(|_| !self.doomed)

@@ -110,7 +110,6 @@ async fn two_regions_may_be_wiped_and_then_two_others() {
     load.finish(&rig).await;
 }
 
-/// With two regions dark, every vote is needed: so this also proves that a vote waits for its sync.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_stalled_disk_does_not_count_towards_a_majority() {
     let rig = Rig::start().await;
@@ -125,4 +124,15 @@ async fn a_stalled_disk_does_not_count_towards_a_majority() {
     load.progress_in(&[UsEast, UsCentral, UsWest]).await;
     rig.mend().await;
     load.finish(&rig).await;
+}
+
+/// With two regions dark every vote is needed, and with no load this vote is the first to be stalled.
+#[tokio::test]
+async fn a_vote_waits_for_its_sync() {
+    let rig = Rig::start().await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    rig.inject(Fault::Dark { region: EuEast }).await;
+    rig.client(UsEast).mark(QUIET, 1).await.unwrap();
+    rig.inject(Fault::Stall { node: rig.name(UsCentral) }).await;
+    assert_eq!(rig.client(UsEast).mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
 }
