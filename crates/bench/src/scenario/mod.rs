@@ -1,6 +1,7 @@
 //! The benchmarks. Each writes a schedule, runs a workload to it, and draws its conclusions.
 
 mod faults;
+mod fleet;
 mod hot;
 mod mail;
 mod parts;
@@ -22,6 +23,9 @@ pub enum Benchmark {
     Hot(hot::Options),
     Rejoin(rejoin::Options),
     Travel(travel::Options),
+    Grow(fleet::Grow),
+    Kill(fleet::Kill),
+    Idle(fleet::Idle),
     Merge(parts::Options),
 }
 
@@ -34,6 +38,9 @@ impl Benchmark {
             Benchmark::Hot(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
+            Benchmark::Grow(options) => options.run().await,
+            Benchmark::Kill(options) => options.run().await,
+            Benchmark::Idle(options) => options.run().await,
             Benchmark::Merge(options) => options.run(),
         }
     }

@@ -1,0 +1,176 @@
+//! `quorate bench grow`, `kill` and `idle`: what it costs to have many nodes, and to change them.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use quorate_lab::{Cluster, Fault, Region};
+
+use super::offer_mail;
+use crate::Report;
+use crate::load::{Clock, Measure, Schedule};
+use crate::mail::{Mail, MailOptions};
+use crate::meter::Sample;
+use crate::options::{SiteOptions, seconds};
+use crate::site::Site;
+
+const WARM_UP: u32 = 5;
+const REST: u32 = 20;
+
+/// Run `mail` while every region grows from 2 nodes to 8, and shrinks to 4
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("nodes_per_region", |nodes| nodes.default_value("2").hide(true)))]
+pub struct Grow {
+    /// The time allowed for growing. Shrinking gets two thirds of it, as it moves that much
+    #[arg(long, default_value_t = 150, value_parser = seconds())]
+    seconds: u32,
+    /// As for `quorate cluster add`
+    #[arg(long, value_name = "N")]
+    at_once: Option<u16>,
+    #[command(flatten)]
+    mail: MailOptions,
+    #[command(flatten)]
+    site: SiteOptions,
+}
+
+/// Run `mail` while one node, to which no client is connected, is killed and then paused
+#[derive(Debug, clap::Args)]
+#[command(mut_arg("nodes_per_region", |nodes| nodes.default_value("3")))]
+pub struct Kill {
+    /// How long it stays away, and how long it then has to come back
+    #[arg(long, default_value_t = 8, value_parser = seconds())]
+    seconds: u32,
+    #[command(flatten)]
+    mail: MailOptions,
+    #[command(flatten)]
+    site: SiteOptions,
+}
+
+/// Measure what each node uses while no client calls
+#[derive(Debug, clap::Args)]
+pub struct Idle {
+    /// How long to measure
+    #[arg(long, default_value_t = 20, value_parser = seconds())]
+    seconds: u32,
+    #[command(flatten)]
+    site: SiteOptions,
+}
+
+impl Grow {
+    pub async fn run(&self) -> Result<Report> {
+        let site = Site::open(&self.site).await?;
+        let demo = site.demo()?;
+        let mut added = Vec::new();
+        for region in Region::ALL.repeat(6) {
+            added.push(demo.add_node(region).await?.name);
+        }
+        demo.ready(Duration::from_secs(120)).await?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        mail.preload().await?;
+
+        let load = self.mail.load();
+        let spans = [("2 nodes", REST), ("growing", self.seconds), ("8 nodes", REST)];
+        let spans = spans.into_iter().chain([("shrinking", self.seconds * 2 / 3), ("4 nodes", REST)]);
+        let phases = [load.interlude("warm-up", WARM_UP)]
+            .into_iter()
+            .chain(spans.map(|(name, span)| load.then(name, span)));
+        let (schedule, clock) = (Schedule { phases: phases.collect() }, Clock::starting(None)?);
+        let operator = async {
+            let grown = self.order(demo, clock.at(WARM_UP + REST), "add", &added).await?;
+            let shrunk =
+                self.order(demo, clock.at(WARM_UP + 2 * REST + self.seconds), "drain", &added[10..]).await?;
+            Ok([("growing", grown), ("shrinking", shrunk)])
+        };
+        let (outcome, changes) = tokio::try_join!(offer_mail(&site, &mut mail, &schedule, clock), operator)?;
+        let mut report = Report::new(site.seed);
+        report.add(&outcome);
+        report.brief = &[Measure::Write, Measure::Read];
+        for (name, (seats, took)) in changes {
+            report.figures.add(format!("{name}_moved_seats"), seats);
+            report.figures.add(format!("{name}_took_seconds"), took.as_secs_f64());
+        }
+        Ok(report)
+    }
+
+    /// Returns how many seats the order moved, and how long that took.
+    async fn order(
+        &self,
+        demo: &Cluster,
+        at: Instant,
+        verb: &str,
+        nodes: &[String],
+    ) -> Result<(f64, Duration)> {
+        let cluster = async |words: Vec<&str>| {
+            let mut command = tokio::process::Command::new(std::env::current_exe()?);
+            command.arg("cluster").args(words).args(["--json", "--dir"]).arg(demo.dir());
+            let output = command
+                .args(self.at_once.map(|pace| format!("--at-once={pace}")))
+                .kill_on_drop(true)
+                .output()
+                .await?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+            let progress: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+            progress["moves_left"].as_f64().context("`quorate cluster` did not say how many seats move")
+        };
+        tokio::time::sleep_until(at.into()).await;
+        let began = Instant::now();
+        let seats =
+            cluster([verb, "--no-wait"].into_iter().chain(nodes.iter().map(String::as_str)).collect())
+                .await?;
+        cluster(vec!["rebalance"]).await?;
+        Ok((seats, began.elapsed()))
+    }
+}
+
+impl Kill {
+    /// A client whose own node dies would measure its own library's patience, not the cluster's.
+    pub async fn run(&self) -> Result<Report> {
+        let mut site = Site::open(&self.site).await?;
+        let victim = site.demo()?.nodes().await?.pop().context("the demo has no nodes")?;
+        let endpoints = &mut site.crew.routes.endpoints[victim.region.index()];
+        endpoints.pop();
+        ensure!(!endpoints.is_empty(), "this benchmark needs two nodes in a region");
+        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        mail.preload().await?;
+
+        let (load, node) = (self.mail.load(), || victim.name.clone());
+        let mut phases = vec![load.interlude("warm-up", WARM_UP), load.then("no fault", self.seconds)];
+        for (name, fault) in [
+            ("killed", Fault::Kill { node: node() }),
+            ("started", Fault::Start { node: node() }),
+            ("paused", Fault::Pause { node: node() }),
+            ("resumed", Fault::Resume { node: node() }),
+        ] {
+            // What is due just before a fault is still in flight when it strikes.
+            let mut phase = load.then(name, 1 + self.seconds);
+            phase.faults.push((1, fault));
+            phases.push(phase);
+        }
+        let mut report = Report::new(site.seed);
+        report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
+        report.brief = &[Measure::Write, Measure::Read];
+        Ok(report)
+    }
+}
+
+impl Idle {
+    pub async fn run(&self) -> Result<Report> {
+        let site = Site::open(&self.site).await?;
+        let demo = site.demo()?;
+        tokio::time::sleep(Duration::from_secs(WARM_UP.into())).await;
+        let (before, began) = (Sample::take(demo).await?, Instant::now());
+        tokio::time::sleep(Duration::from_secs(self.seconds.into())).await;
+        let (after, seconds) = (Sample::take(demo).await?, began.elapsed().as_secs_f64());
+
+        let nodes = demo.nodes().await?.len() as f64;
+        let cpu_seconds = after.cpu_micros.saturating_sub(before.cpu_micros) as f64 / 1e6;
+        let mut report = Report::new(site.seed);
+        let figures = &mut report.figures;
+        figures.add("nodes", nodes);
+        figures.add("wan_connections_per_node", 2.0 * demo.traffic().await?.connections as f64 / nodes);
+        figures.add("cpu_per_node_percent", 100.0 * cpu_seconds / seconds / nodes);
+        figures
+            .add("wan_bytes_per_second_per_node", (after.wan_bytes() - before.wan_bytes()) / seconds / nodes);
+        figures.add("memory_per_node_mib", after.resident() / nodes / f64::from(1 << 20));
+        Ok(report)
+    }
+}
