@@ -49,6 +49,10 @@ impl Lease {
         self.granted_until.max(self.granted_in_earlier_sessions)
     }
 
+    pub fn granted_in_earlier_sessions(&self) -> Instant {
+        self.granted_in_earlier_sessions
+    }
+
     pub fn peer_resigned(&mut self) {
         self.granted_until = Instant::default();
     }

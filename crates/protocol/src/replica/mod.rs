@@ -36,7 +36,7 @@ pub(crate) struct Replica {
     /// Rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each seat may have a grant from this node.
-    former_grants: [Instant; SEATS],
+    former_grants: BTreeMap<NodeId, Instant>,
     /// The last write that recorded a vote here.
     pub touched: Seq,
     saved_cursors: [Option<Cursor>; SEATS],
@@ -65,7 +65,7 @@ impl Replica {
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
             epoch: 0,
-            former_grants: [Instant::default(); SEATS],
+            former_grants: BTreeMap::new(),
             touched: env.writer.synced(),
             saved_cursors: record.cursors,
             checkpoint: None,
@@ -135,8 +135,19 @@ impl Replica {
     }
 
     fn granted_until(&self, env: &Env, seat: Seat) -> Instant {
-        let link = self.holder(seat).and_then(|node| env.links.get(node));
-        link.map(|link| link.lease.granted_until()).unwrap_or_default().max(self.former_grants[seat.index()])
+        let former = self.former_grants.iter().filter(|(node, _)| node.seat == seat);
+        let former = former.map(|(&node, &until)| until.min(self.usable_until(env, node)));
+        former.chain(self.holder(seat).map(|node| self.usable_until(env, node))).max().unwrap_or_default()
+    }
+
+    /// Grants belong to the link, but a process that says it is not in good standing here uses none of
+    /// them for this shard until it has had our summary. So writes need not wait for a seat that moves.
+    fn usable_until(&self, env: &Env, node: NodeId) -> Instant {
+        let Some(link) = env.links.get(node) else { return Instant::default() };
+        match self.claims.get(&node) {
+            Some(claim) if claim.standing != Standing::Good => link.lease.granted_in_earlier_sessions(),
+            _ => link.lease.granted_until(),
+        }
     }
 
     pub fn link_up(&self, env: &mut Env, peer: NodeId) {
@@ -184,7 +195,8 @@ impl Replica {
             return;
         }
         for seat in newer.iter() {
-            self.former_grants[seat.index()] = self.granted_until(env, seat);
+            self.former_grants.retain(|_, until| *until > env.now);
+            self.former_grants.extend(self.holder(seat).map(|node| (node, self.usable_until(env, node))));
             self.table[seat.index()] = table[seat.index()];
             self.replaced = self.replaced.with(seat);
         }
