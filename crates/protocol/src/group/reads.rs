@@ -73,6 +73,8 @@ impl Group {
                 self.reads.turn = Some((self.begin_barrier(cx, read), leader));
                 return;
             }
+        } else {
+            self.lead_again(cx);
         }
         if self.is_reader(cx) && cx.env.settings.readers != ReaderPolicy::None && cx.replica.is_leased(cx.env)
         {

@@ -50,6 +50,18 @@ impl Group {
         }
     }
 
+    /// Recovery ends a seat's leadership. A user reads before writing, so that is when it is taken back.
+    pub(super) fn lead_again(&mut self, cx: &mut Cx) {
+        let leader = self.state.leader;
+        let was_ours = leader.round > 0
+            && leader.seat == cx.seat()
+            && leader.incarnation < cx.replica.incarnation(cx.seat());
+        if was_ours && cx.env.changes_left > 0 {
+            cx.env.changes_left -= 1;
+            self.prepare_ahead(cx);
+        }
+    }
+
     /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
     fn route_to_leader(&self, cx: &Cx, is_well: bool) -> Option<Route> {
         let seat = self.state.leader.seat;
