@@ -21,6 +21,8 @@ pub struct Phase {
     pub hot_reads: f64,
     /// The region that is dark or slow. Totals and floors leave it out.
     pub faulty: Option<Region>,
+    /// The link that is cut. Its ends' floors leave each other out.
+    pub cut: Option<(Region, Region)>,
     /// It only prepares the next phase, so the table leaves it out. The timeline shows it.
     pub interlude: bool,
     /// Each at so many seconds into the phase.
@@ -35,6 +37,7 @@ impl Phase {
             name: name.into(),
             seconds,
             faulty: None,
+            cut: None,
             interlude: false,
             faults: Vec::new(),
             ..self.clone()
@@ -52,6 +55,14 @@ impl Phase {
     pub fn starting_with(mut self, faults: impl IntoIterator<Item = Fault>) -> Phase {
         self.faults.extend(faults.into_iter().map(|fault| (0, fault)));
         self
+    }
+
+    /// The region whose votes cannot reach `region` in time.
+    pub fn lost_to(&self, region: Region) -> Option<Region> {
+        match self.cut {
+            Some((a, b) | (b, a)) if a == region => Some(b),
+            _ => self.faulty,
+        }
     }
 
     pub fn healthy_regions(&self) -> Vec<Region> {

@@ -169,7 +169,7 @@ impl Mailer {
     fn file(&self, due: Due, operation: Operation, timing: &Timing) {
         let Operation { user, origin, kind } = operation;
         let (users, home) = (&self.data.users, Users::home(user));
-        let faulty = self.worker.schedule.phases[due.phase].faulty;
+        let phase @ &Phase { faulty, .. } = &self.worker.schedule.phases[due.phase];
         let (at_home, alone) = (origin == home, timing.alone);
         let bystander = faulty.is_some_and(|faulty| origin != faulty && !users.has_device_in(user, faulty));
         let mut record = self.worker.record.borrow_mut();
@@ -184,7 +184,7 @@ impl Mailer {
             file(at_home && alone, Measure::ReadHomeAlone, timing.whole);
             return file(bystander, Measure::ReadBystander, timing.whole);
         }
-        let floor = floor(origin, home, faulty);
+        let floor = floor(origin, home, phase.lost_to(home));
         let excess = |latency: Option<Duration>| latency.map(|latency| latency.saturating_sub(floor));
         let settled = at_home && alone && users.locality && users.second_region(user).is_none();
         let remote = !at_home && alone && Some(home) != faulty;

@@ -87,8 +87,13 @@ impl Turn {
     }
 
     fn phases(&self, load: &Phase, seconds: u32, rest: u32) -> [Phase; 4] {
+        let cut = self.faults.iter().find_map(|fault| match *fault {
+            Fault::Cut { a, b, .. } => Some((a, b)),
+            _ => None,
+        });
         let phase = |suffix, seconds| Phase {
             faulty: self.faulty,
+            cut,
             ..load.then(format!("{}, {suffix}", self.name), seconds)
         };
         let ailing = |suffix, from: u32, until: u32| {
@@ -104,7 +109,7 @@ impl Turn {
             Phase { interlude: true, ..phase("just before", 1) },
             ailing("onset", 0, ONSET_SECONDS),
             ailing(ADAPTED, ONSET_SECONDS, seconds),
-            Phase { faulty: None, ..phase(MENDED, rest) }.starting_with(self.cure.clone()),
+            load.then(format!("{}, {MENDED}", self.name), rest).starting_with(self.cure.clone()),
         ]
     }
 }
