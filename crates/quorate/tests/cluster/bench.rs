@@ -1,0 +1,52 @@
+//! `quorate bench`, at rates so low that only its answers are tested, not its speed.
+
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::rig::{BINARY, Rig};
+
+const SMALL_MAIL: &str = "mail --writes 40 --users 200 --warm-up 1 --seconds 1 --threads 2";
+
+/// Runs in the demo's folder. Returns whether the command succeeded, and its report.
+async fn bench(rig: &Rig, arguments: &str) -> (bool, Value) {
+    let mut command = tokio::process::Command::new(BINARY);
+    command.current_dir(rig.demo.dir()).args(["bench", "--json"]).args(arguments.split(' '));
+    let output = command.stderr(Stdio::inherit()).output().await.unwrap();
+    (output.status.success(), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+async fn passing(rig: &Rig, arguments: &str) -> Value {
+    let (passed, report) = bench(rig, arguments).await;
+    assert!(passed, "{arguments}: {}", report["wrong_examples"]);
+    report
+}
+
+#[tokio::test]
+async fn processes_share_a_load_and_notice_writes_that_they_never_sent() {
+    let rig = Rig::start().await;
+    let mail = format!("{SMALL_MAIL} --dir . --seed 7");
+    passing(&rig, &format!("{mail} --stage preload")).await;
+
+    let half = async |regions: &str, part: &str| {
+        let report = passing(&rig, &format!("{mail} --stage first-run --from {regions} --part {part}")).await;
+        report["audited"].as_u64().unwrap()
+    };
+    let (us, eu) = tokio::join!(half("us-east,us-central,us-west", "us"), half("eu-west,eu-east", "eu"));
+    let merged = passing(&rig, "merge us eu --html report.html").await;
+    assert_eq!(merged["figures"]["load_that_these_parts_cover_percent"], 100.0);
+    assert!(us > 0 && eu > 0 && merged["audited"] == us + eu);
+    assert!(std::fs::read_to_string(rig.demo.dir().join("report.html")).unwrap().contains("<svg"));
+
+    passing(&rig, &format!("{mail} --stage later-run")).await;
+    // Told that the data is untouched, it must take the earlier runs' writes for duplicates.
+    let (passed, report) = bench(&rig, &format!("{mail} --stage first-run")).await;
+    assert!(!passed && report["wrong_answers"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn a_hot_group_gives_right_answers() {
+    let rig = Rig::start().await;
+    let report = passing(&rig, "hot --dir . --scenario events,counter --rate 20 --seconds 1").await;
+    assert!(report["audited"].as_u64() > Some(1));
+}
