@@ -1,36 +1,63 @@
-//! A socket that takes no more requests while it cannot get rid of its answers.
+//! A socket that takes requests a few at a time, and none while it cannot get rid of its answers.
 //!
-//! Without this a client that only ever writes would make us keep a refusal for each of its requests.
+//! Without this a client that only ever writes would keep a thread to itself, and make us hold a
+//! refusal for each of its requests.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-pub struct Backpressure<S> {
-    socket: S,
-    clogged: bool,
-}
+/// Bytes after which a connection deals with what it has read before it reads on.
+const RATION: usize = 8 << 10;
 
-impl<S: Unpin> Backpressure<S> {
-    pub fn new(socket: S) -> Backpressure<S> {
-        Backpressure { socket, clogged: false }
+/// What a connection has read in this turn. Its task starts each turn afresh.
+#[derive(Default)]
+pub struct Turn(AtomicUsize);
+
+impl Turn {
+    pub fn begin(&self) {
+        self.0.store(0, Relaxed);
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<S> {
+pub struct Backpressure<'a, S> {
+    socket: S,
+    turn: &'a Turn,
+    clogged: bool,
+}
+
+impl<'a, S> Backpressure<'a, S> {
+    pub fn new(socket: S, turn: &'a Turn) -> Self {
+        Backpressure { socket, turn, clogged: false }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        // One task both reads and writes, and the write that is stuck will wake it.
-        if self.clogged { Poll::Pending } else { Pin::new(&mut self.socket).poll_read(cx, into) }
+        if self.clogged {
+            // One task both reads and writes, and the write that is stuck will wake it.
+            return Poll::Pending;
+        }
+        if self.turn.0.load(Relaxed) >= RATION {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = into.filled().len();
+        let read = Pin::new(&mut self.socket).poll_read(cx, into);
+        self.turn.0.fetch_add(into.filled().len() - before, Relaxed);
+        read
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Backpressure<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for Backpressure<'_, S> {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
@@ -70,12 +97,24 @@ mod tests {
     #[tokio::test]
     async fn requests_wait_until_the_client_takes_its_answers() {
         let (ours, mut client) = duplex(1);
-        let mut ours = Backpressure::new(ours);
+        let turn = Turn::default();
+        let mut ours = Backpressure::new(ours, &turn);
         client.write_u8(7).await.unwrap();
         assert!(ours.write_all(&[1, 2]).now_or_never().is_none());
         assert!(ours.read_u8().now_or_never().is_none());
         client.read_u8().await.unwrap();
         ours.write_u8(2).await.unwrap();
         assert_eq!(ours.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_flood_is_read_a_turn_at_a_time() {
+        let turn = Turn::default();
+        let mut flood = Backpressure::new(tokio::io::repeat(0), &turn);
+        for _ in 0..2 {
+            turn.begin();
+            flood.read_exact(&mut [0; RATION]).await.unwrap();
+            assert!(flood.read_u8().now_or_never().is_none());
+        }
     }
 }

@@ -20,6 +20,7 @@ const CALL_BYTES: usize = 2 << 10;
 const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.
 const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
+const MOST_NONSENSE: usize = 100;
 
 pub struct Connections {
     most: usize,
@@ -43,6 +44,8 @@ pub struct Connection {
     moved: AtomicU64,
     /// Whether it has ever made a call that was answered with success.
     proven: AtomicBool,
+    /// Calls since its last success that were not even ours to answer.
+    nonsense: AtomicUsize,
 }
 
 /// One call's share of the memory, given back when it is dropped.
@@ -77,6 +80,7 @@ impl Connections {
             held: AtomicUsize::new(0),
             moved: AtomicU64::new(self.now.load(Relaxed)),
             proven: AtomicBool::new(false),
+            nonsense: AtomicUsize::new(0),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most {
@@ -132,6 +136,16 @@ impl Open {
 }
 
 impl Connection {
+    /// Counts a call with no good token, or of no method.
+    pub fn made_nonsense(&self) {
+        self.nonsense.fetch_add(1, Relaxed);
+    }
+
+    /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed.
+    pub fn is_hopeless(&self) -> bool {
+        self.nonsense.load(Relaxed) > MOST_NONSENSE
+    }
+
     pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {
         let mut charge = Charge { connection: self, bytes: 0 };
         charge.add(CALL_BYTES)?;
@@ -152,6 +166,7 @@ impl Charge {
     pub fn succeeded(&self) {
         let connection = &self.connection;
         connection.proven.store(true, Relaxed);
+        connection.nonsense.store(0, Relaxed);
         connection.moved.store(connection.all.now.load(Relaxed), Relaxed);
     }
 }

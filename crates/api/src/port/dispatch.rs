@@ -46,8 +46,9 @@ impl Dispatcher {
             let request = grpc::unframe(body::collect(incoming, health::MOST_BYTES, &mut charge).await?)?;
             return Ok(body::charged(health::check(&self.services.node, request)?.into_framed(), charge));
         }
-        let grant = self.guard.for_grpc(&head.headers)?;
-        let method = Method::named(head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default())?;
+        let name = head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default();
+        let allowed = self.guard.for_grpc(&head.headers).and_then(|grant| Ok((grant, Method::named(name)?)));
+        let (grant, method) = allowed.inspect_err(|_| self.connection.made_nonsense())?;
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
         drop(head);
         let request = grpc::unframe(body::collect(incoming, body::MOST_BYTES, &mut charge).await?)?;

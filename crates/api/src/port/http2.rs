@@ -16,7 +16,7 @@ use http_body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
-use super::backpressure::Backpressure;
+use super::backpressure::{Backpressure, Turn};
 use super::dispatch::Dispatcher;
 use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
 
@@ -29,33 +29,32 @@ pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     dispatcher: std::sync::Arc<Dispatcher>,
 ) -> Result<(), h2::Error> {
+    let turn = Turn::default();
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MOST_STREAMS)
         .max_header_list_size(MOST_HEADER_BYTES as u32)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(Backpressure::new(socket));
+        .handshake(Backpressure::new(socket, &turn));
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");
     poll_fn(|cx| {
-        loop {
-            // This also writes out the answers so far.
-            while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
-                let Some((request, respond)) = accepted else { return Poll::Ready(Ok(())) };
-                if spawn {
-                    let dispatcher = dispatcher.clone();
-                    tokio::spawn(async move { call(&dispatcher, request, respond).await });
-                } else {
-                    calls.push(call(&dispatcher, request, respond));
-                }
-            }
-            let waiting = calls.len();
-            while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
-            if calls.len() == waiting {
-                return Poll::Pending;
+        turn.begin();
+        // This also writes out the answers so far. Each new answer wakes us to do that.
+        while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
+            let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
+                return Poll::Ready(Ok(()));
+            };
+            if spawn {
+                let dispatcher = dispatcher.clone();
+                tokio::spawn(async move { call(&dispatcher, request, respond).await });
+            } else {
+                calls.push(call(&dispatcher, request, respond));
             }
         }
+        while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+        Poll::Pending
     })
     .await
 }

@@ -13,7 +13,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use futures_util::task::AtomicWaker;
 
 /// After this many polls in a row, other tasks get their turn.
-const MOST_POLLS: usize = 8;
+const MOST_POLLS: usize = 4;
 
 const POLLING: u8 = 1;
 const WOKEN: u8 = 2;
