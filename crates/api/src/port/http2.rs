@@ -39,6 +39,7 @@ pub async fn converse(
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");
+    let hybrid = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "hybrid");
     poll_fn(|cx| {
         turn.begin();
         // This also writes out the answers so far. Each new answer wakes us to do that.
@@ -46,7 +47,7 @@ pub async fn converse(
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            if spawn {
+            if spawn || hybrid && turn.is_over() {
                 let dispatcher = dispatcher.clone();
                 tokio::spawn(async move { call(&dispatcher, request, respond).await });
             } else {

@@ -131,7 +131,7 @@ async fn converse(
     if is_http2 && (trial == "hyper" || trial == "tonic") {
         return trial::converse(socket, dispatcher, trial == "tonic").await;
     }
-    let broken = if is_http2 && trial == "settle" {
+    let broken = if is_http2 && (trial == "settle" || trial == "hybrid") {
         settle::settle(http2::converse(socket, dispatcher)).await.err().map(|error| error.to_string())
     } else if is_http2 {
         http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
