@@ -4,6 +4,7 @@ use quorate_protocol::{Footprint, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
+use super::packing::{pack, unpack};
 use crate::{Corrupt, Observed, head, layout};
 
 const FORMAT: u8 = 1;
@@ -49,7 +50,11 @@ impl Commit {
             [layout::footprint(&change.row), layout::footprint(kind)]
         });
         let size = changes.iter().map(|change| change.entity.len() + 96).sum::<usize>() + 64;
-        Txn { id: self.id, writes: Footprint::of(touched), body: head::encode(FORMAT, &self.body, size) }
+        Txn {
+            id: self.id,
+            writes: Footprint::of(touched),
+            body: pack(head::encode(FORMAT, &self.body, size)),
+        }
     }
 }
 
@@ -57,6 +62,7 @@ impl Body {
     /// A replica that cannot read a transaction stops applying that group. Were it to refuse the
     /// transaction instead, it would part from the replicas that run a newer release.
     pub fn decode(txn: &Txn) -> Result<Body, Corrupt> {
-        head::decode(FORMAT, &txn.body, "a transaction in the log")
+        const WHAT: &str = "a transaction in the log";
+        head::decode(FORMAT, &unpack(&txn.body).ok_or(Corrupt(WHAT))?, WHAT)
     }
 }

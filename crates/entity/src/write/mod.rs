@@ -7,6 +7,7 @@ mod ledger;
 mod mutation;
 mod outcome;
 mod overlay;
+mod packing;
 mod transform;
 
 pub use apply::{Applied, apply};

@@ -1,0 +1,47 @@
+//! Compressing a transaction once, where it is made. It then crosses the WAN four times, and five
+//! replicas write it as a vote and as a log entry.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+use crate::head;
+
+/// No format of transaction begins with this.
+const LZ4: u8 = 0x80;
+/// Queues and batches are bounded by the packed size, so that must say something of the real one.
+const MOST_RATIO: usize = 4;
+
+pub fn pack(plain: Bytes) -> Bytes {
+    let block = lz4_flex::block::compress(&plain);
+    let mut packed = Vec::from(head::encode(LZ4, &(plain.len(), Bytes::from(block)), plain.len()));
+    packed.resize(packed.len().max(plain.len().div_ceil(MOST_RATIO)), 0);
+    if packed.len() < plain.len() { packed.into() } else { plain }
+}
+
+pub fn unpack(packed: &[u8]) -> Option<Cow<'_, [u8]>> {
+    let [LZ4, rest @ ..] = packed else { return Some(Cow::Borrowed(packed)) };
+    let ((length, block), _padding) = postcard::take_from_bytes::<(usize, &[u8])>(rest).ok()?;
+    if length > packed.len() * MOST_RATIO {
+        return None;
+    }
+    lz4_flex::block::decompress(block, length).ok().map(Cow::Owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packing_never_grows_and_never_shrinks_beyond_the_ratio() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        for (noise, size) in [(4000, 4000..=4000), (2000, 2000..=2100), (0, 1000..=1000)] {
+            let mut plain = vec![1; 4000];
+            rng.fill(&mut plain[4000 - noise..]);
+            plain[0] = 1;
+            let packed = pack(plain.clone().into());
+            assert!(size.contains(&packed.len()), "{}", packed.len());
+            assert_eq!(unpack(&packed).as_deref(), Some(&plain[..]));
+        }
+    }
+}
