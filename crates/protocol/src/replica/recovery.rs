@@ -228,12 +228,12 @@ impl Replica {
 
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Ok(counted) = self.choose_counted(env, recovery.mandate) else { return };
+        let Some(counter) = self.incarnation(env.me.seat).counter.checked_add(1) else { return };
         env.count(if counted.iter().all(|peer| peer.good) {
             Event::RecoveryFromThree
         } else {
             Event::RecoveryFromAll
         });
-        let counter = self.incarnation(env.me.seat).counter + 1;
         let nonce = if Rule::IncarnationNonce.is_off() { 0 } else { env.random.draw() as u32 };
         let mut table = self.table;
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
