@@ -17,7 +17,7 @@ use crate::transaction::{Fate, Handle};
 const TRANSACTION_FIELD: u32 = 5;
 /// The Python client refuses 4 MiB, so a lookup defers the groups that would take it beyond this.
 const MOST_REPLY_BYTES: usize = 7 << 19;
-const GROUPS_AT_ONCE: usize = 64;
+const GROUPS_AT_ONCE: usize = 128;
 
 type Reads = Vec<(GroupId, Read)>;
 type Plan = (Reads, Option<pb::ReadOptions>);

@@ -12,6 +12,10 @@ use tonic::Status;
 /// Before each message: whether it is compressed, and its length.
 pub const HEADER: usize = 5;
 
+pub fn is_grpc(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
+}
+
 /// How long the client says that it will wait.
 pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
     let text = headers.get("grpc-timeout")?.to_str().ok()?;

@@ -9,8 +9,8 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use h2::RecvStream;
 use h2::server::SendResponse;
+use h2::{Reason, RecvStream};
 use http::Request;
 use http_body::{Body, Frame};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -60,9 +60,15 @@ pub async fn converse(
     .await
 }
 
-async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, respond: SendResponse<Bytes>) {
-    // It fails only if the client has given up on the call.
-    _ = grpc::respond(dispatcher.over_grpc(request.map(Incoming)).await, respond);
+async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
+    // Answering fails only if the client has given up on the call.
+    if grpc::is_grpc(request.headers()) {
+        _ = grpc::respond(dispatcher.over_grpc(request.map(Incoming)).await, respond);
+    } else {
+        // gRPC's refusals say 200, which a health check or a scraper would take for success.
+        dispatcher.connection.made_nonsense();
+        respond.send_reset(Reason::HTTP_1_1_REQUIRED);
+    }
 }
 
 struct Incoming(RecvStream);
