@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_entity::{Outcome, Read, Reply, Rows, Visit};
@@ -14,6 +15,8 @@ use crate::{Consistency, Node, Pin, Pinning};
 
 /// How much a read may do on a thread that others are waiting for, in bytes: about 200 µs.
 const INLINE_BUDGET: usize = 256 << 10;
+/// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
+const ABORT_JITTER: Duration = Duration::from_millis(40);
 const BYTES_PER_ROW: usize = 512;
 
 impl Node {
@@ -68,6 +71,7 @@ impl Node {
             Answer::Decided(outcome) => {
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
                     self.driver.act(|host, now| host.note_conflict(now, group));
+                    tokio::time::sleep(ABORT_JITTER.mul_f64(rand::random())).await;
                 }
                 Ok(outcome)
             }

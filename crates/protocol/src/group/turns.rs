@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{GroupMessage, Instant, NodeId, Seat};
+use crate::{GroupMessage, Instant, NodeId, Seat, Seats};
 
 /// For the slots in flight to be released, and for the client between its read and its commit.
 const SLACK: Duration = Duration::from_millis(60);
@@ -25,6 +25,7 @@ pub(super) struct Turns {
     seat: Seat,
     until: Instant,
     next: Instant,
+    served: Seats,
 }
 
 impl Turns {
@@ -58,14 +59,17 @@ impl Group {
     }
 
     pub(super) fn on_turn(&mut self, cx: &mut Cx, peer: NodeId) {
-        let round_trip = cx.env.links.round_trip(cx.now(), peer.seat);
-        if let Some(round_trip) =
-            round_trip.filter(|_| self.is_leading(cx) && self.state.turns.next <= cx.now())
-        {
+        let Some(round_trip) = cx.env.links.round_trip(cx.now(), peer.seat) else { return };
+        let (now, is_leading, turns) = (cx.now(), self.is_leading(cx), &mut self.state.turns);
+        // Near regions ask most often, so one that has had its turn lets the others go first.
+        if now.since(turns.next) > LONGEST_TURN {
+            turns.served = Seats::NONE;
+        }
+        if is_leading && turns.next <= now && !turns.served.contains(peer.seat) {
             cx.env.count(Event::Turn);
             let span = (round_trip + SLACK).min(LONGEST_TURN);
-            let turns = &mut self.state.turns;
-            (turns.seat, turns.until, turns.next) = (peer.seat, cx.now() + span, cx.now() + span * SHARE);
+            (turns.seat, turns.until, turns.next) = (peer.seat, now + span, now + span * SHARE);
+            turns.served = turns.served.with(peer.seat);
         }
     }
 }
