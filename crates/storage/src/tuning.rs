@@ -1,8 +1,8 @@
 //! RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompactionStyle, DBCompressionType, DBRecoveryMode,
-    LogLevel, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
+    DBCompressionType, DBRecoveryMode, LogLevel, SliceTransform,
 };
 
 use crate::layout::{Family, GROUP_LEN};
@@ -116,16 +116,15 @@ impl Tuning {
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
         table.set_pin_top_level_index_and_filter(true);
-        table.set_pin_l0_filter_and_index_blocks_in_cache(false);
         table
     }
 }
 
 /// Split indexes and filters cost each lookup two more searches, but a miss reads only a small
-/// piece. They take about 1% of the tables, so they are kept whole for as long as they fit the cache
+/// piece. They take up to 3% of the tables, so they are kept whole for as long as they fit the cache
 /// with room to spare. The result is a change of options, for tables written from then on.
 pub fn table_shape(sizes: Sizes, cache_bytes: usize) -> [(&'static str, &'static str); 1] {
-    let shape = if sizes.tables / 16 < cache_bytes as u64 {
+    let shape = if sizes.tables / 8 < cache_bytes as u64 {
         "{partition_filters=false;index_type=kBinarySearch;}"
     } else {
         "{partition_filters=true;index_type=kTwoLevelIndexSearch;}"
@@ -135,7 +134,9 @@ pub fn table_shape(sizes: Sizes, cache_bytes: usize) -> [(&'static str, &'static
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
     table.set_bloom_filter(10.0, false);
-    table.set_pin_l0_filter_and_index_blocks_in_cache(true);
+    // A sweep caches nothing, and would otherwise read a whole filter for each group.
+    table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+    table.set_partition_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_memtable_whole_key_filtering(true);
 }
