@@ -11,6 +11,7 @@ use quorate_protocol::{Entry, GroupId, Slot, TxnId};
 
 pub const INDEX: &str =
     "indexes: [{kind: Message, ancestor: yes, properties: [{name: folder}, {name: time, direction: desc}]}]";
+const USER_BYTES: usize = 80;
 const MESSAGE_BYTES: usize = 400;
 
 /// Whether text is all random, instead of half.
@@ -19,6 +20,8 @@ pub static INCOMPRESSIBLE: AtomicBool = AtomicBool::new(false);
 #[derive(Clone, Default)]
 pub struct Mailbox {
     pub slot: Slot,
+    /// The bytes of all the entities that have been written to it.
+    pub written: usize,
     /// The number of each message and the size of its body, oldest first.
     messages: VecDeque<(i64, usize)>,
 }
@@ -33,9 +36,11 @@ impl Mailbox {
         self.slot = self.slot.next();
         let number = self.slot.0 as i64;
         let counters = ["unread", "next", "modseq"].map(|name| (name, ValueType::IntegerValue(number)));
+        self.written += USER_BYTES + MESSAGE_BYTES;
         let mut operations = vec![upsert(key(user, &[]), counters, 0)];
         if deliver || self.messages.is_empty() {
             self.messages.push_back((number, body));
+            self.written += body;
             operations
                 .extend((body > 0).then(|| upsert(key(user, &[("Message", number), ("Body", 1)]), [], body)));
         }

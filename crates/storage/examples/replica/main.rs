@@ -120,7 +120,8 @@ fn preload(args: &Args, store: &Store) -> Result<Vec<Mailbox>> {
 fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) -> Result<()> {
     let (cpu, written, wall) = (ProcessTime::now(), bytes_written()?, Instant::now());
     let (to_vote, votes) = mpsc::sync_channel(256);
-    let (mut payload, mut read_times) = (0, Vec::new());
+    let payload = |mailboxes: &[Mailbox]| mailboxes.iter().map(|mailbox| mailbox.written).sum::<usize>();
+    let (payload_before, mut read_times) = (payload(mailboxes), Vec::new());
     let (making, reading, syncs) = thread::scope(|scope| -> Result<_> {
         let replica = scope.spawn(move || replicate(store, &votes));
         let reader =
@@ -128,7 +129,6 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         let making = args.paced(|| {
             let now = 2 + began.elapsed().as_micros() as u64 * args.hasten;
             let bunch: Bunch = (0..args.rate / per_second()).map(|_| propose(args, mailboxes, now)).collect();
-            payload += bunch.iter().map(|(_, vote)| vote.entry.size()).sum::<usize>();
             Ok(to_vote.send(bunch)?)
         });
         drop(to_vote);
@@ -143,7 +143,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         reading.checked_div(read_times.len() as u32).unwrap_or_default().as_secs_f64() * 1e6,
         percentiles(syncs),
         percentiles(read_times),
-        (bytes_written()? - written) as f64 / payload as f64,
+        (bytes_written()? - written) as f64 / (payload(mailboxes) - payload_before) as f64,
         mailboxes.iter().map(Mailbox::live_bytes).sum::<usize>() / 1_000_000,
         store.folder_bytes() / 1_000_000,
         store.sizes().log / 1_000_000,
