@@ -64,7 +64,8 @@ group gets nowhere" stops when the last client gives up. It now runs out at half
 
 **9. A state transfer waited for ever on a stuck bulk connection,** while the stream beside it kept the
 peer looking fine, and the group's clients were sent elsewhere all that time. A peer that answers no
-fetch for 10 s is now given up on. `catch_up/a_stuck_transfer_goes_to_another_peer`
+fetch for 10 s is now given up on. The first fix could choose the same peer again for ever, because its
+first page, which travels in the stream, counted as progress. `catch_up/a_stuck_transfer_goes_to_another_peer`
 
 **10. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
 

@@ -167,8 +167,11 @@ impl Group {
             self.learner.hear_say(page.head.applied);
             self.catch_up.transfer =
                 page.next.clone().map(|next| Transfer { peer, next, upto: page.head.applied });
+            // A peer that sends the first pages and never the last must not be the next one asked again.
+            let misses = if page.next.is_some() { self.catch_up.misses } else { 0 };
             self.catch_up.page = Some(page);
             self.note_progress(cx);
+            self.catch_up.misses = misses;
         }
     }
 
