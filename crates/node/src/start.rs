@@ -34,6 +34,10 @@ impl Node {
         let (store, mut saved) = disk::open(&config).await?;
         let store = Arc::new(store);
         saved.counter = counter.read();
+        // A crash between a sync and its raise leaves the counter behind votes that we may now send.
+        if saved.counter.is_some_and(|old| old.life == saved.stamp.life && old.seq < saved.stamp.seq) {
+            counter.raise(saved.stamp)?;
+        }
         check_owner(&store, &config)?;
         let witness = Witness::new(store.clone())?;
 
