@@ -49,8 +49,11 @@ const press = (group, name) => page.locator(`fieldset[name="${group}"]`).getByRo
 const see = (selector, hasText, on = page) => on.locator(selector, { hasText }).first().waitFor({ state: "attached" });
 const region = (name) => `[data-region="${name}"]`;
 
-async function screenshot(name) {
-  if (process.env.SCREENSHOTS) await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
+/** Waits first, so that the timelines have something to show. */
+async function screenshot(name, seconds = 0) {
+  if (!process.env.SCREENSHOTS) return;
+  await page.waitForTimeout(seconds * 1000);
+  await page.screenshot({ path: join(process.env.SCREENSHOTS, `${name}.png`) });
 }
 
 test("five regions, their leases and their round trips", async () => {
@@ -69,7 +72,7 @@ test("load shows as latency against the floor, a hot group and its log", async (
   for (const { region } of nodes) await see(`[data-replica="${region}"] .slot.applied`);
   await see("[data-replica]", "leader");
   await see(region("eu-west"), /\d{3}(up to date|[\d.]+ failing)/);
-  await screenshot("load");
+  await screenshot("load", 40);
 });
 
 test("a region goes dark, and its own console works without a majority", async () => {
@@ -83,7 +86,7 @@ test("a region goes dark, and its own console works without a majority", async (
   await see(region("eu-west"), "none", inside);
   await see(region("eu-west"), "failing", inside);
   await inside.close();
-  await screenshot("dark");
+  await screenshot("dark", 12);
 });
 
 test("it comes back, and catches up", async () => {
@@ -107,6 +110,14 @@ test("a group is found by its key, which is never taken for markup", async () =>
   await page.getByRole("button", { name: "Show log" }).click();
   await see("#log b", "User/<i>ada");
   await see('[data-replica="eu-east"] .applied-to', /^1$/);
+});
+
+test("a slow region loses its lease, and its links show why", async () => {
+  await press("eu-east", "Slow");
+  await see(region("eu-east"), /slow\s*none/);
+  await see('.trip.slow[data-link="us-east eu-east"]', /^[5-9]\d\d$/);
+  await press("eu-east", "Slow");
+  await see(region("eu-east"), "held");
 });
 
 test("a node is killed and started", async () => {

@@ -96,7 +96,9 @@ pub struct Link {
     pub region: String,
     pub peers: usize,
     pub healthy: usize,
+    /// The shortest among the healthy links, and among those that are open but not healthy.
     pub round_trip_ms: Option<f64>,
+    pub unhealthy_round_trip_ms: Option<f64>,
 }
 
 pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
@@ -196,12 +198,17 @@ impl CatchUp {
 
 fn link(node: &Node, report: &Report, seat: Seat) -> Link {
     let links = report.links.iter().filter(|link| link.peer.seat == seat);
-    let healthy = links.clone().filter(|link| link.up && link.healthy);
+    let open = links.clone().filter(|link| link.up);
+    let shortest = |healthy| {
+        let trips = open.clone().filter(|link| link.healthy == healthy).filter_map(|link| link.round_trip);
+        trips.min().map(|time| time.as_secs_f64() * 1e3)
+    };
     Link {
         region: region_of(node, seat),
         peers: links.count(),
-        healthy: healthy.clone().count(),
-        round_trip_ms: healthy.filter_map(|link| link.round_trip).min().map(|time| time.as_secs_f64() * 1e3),
+        healthy: open.clone().filter(|link| link.healthy).count(),
+        round_trip_ms: shortest(true),
+        unhealthy_round_trip_ms: shortest(false),
     }
 }
 

@@ -109,9 +109,9 @@ function standing(region, nodes, stale) {
   return { tone: "good", word: "serving", serves: true };
 }
 
-/** As the region's own nodes measure it. Absent if none has a healthy link there. */
-export function roundTrip(region, to) {
+/** As the region's own nodes measure it. Absent if none has such a link there. */
+export function roundTrip(region, to, kind = "round_trip_ms") {
   const links = region.nodes.flatMap((node) => node.links).filter((link) => link.region === to);
-  const trips = links.map((link) => link.round_trip_ms).filter((ms) => ms != null);
+  const trips = links.map((link) => link[kind]).filter((ms) => ms != null);
   return trips.length ? Math.min(...trips) : null;
 }

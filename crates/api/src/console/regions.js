@@ -18,7 +18,7 @@ export function verdict(regions) {
     return pill("bad", `No majority from here: ${serving} of 5 regions. Only snapshot reads are answered`);
   }
   if (troubles.length) return pill("warn", `Serving with ${serving} of 5 regions · ${names}`);
-  const cut = pairs(regions).filter(({ ms }) => ms == null);
+  const cut = pairs(regions).filter(({ tone }) => tone !== "up");
   if (cut.length) {
     return pill("warn", `Serving · no healthy link: ${cut.map(({ a, b }) => `${a.name} to ${b.name}`).join(", ")}`);
   }
@@ -26,26 +26,32 @@ export function verdict(regions) {
 }
 
 /** A link is as good as the worse of its two ends says. */
+function assess(a, b) {
+  const worse = (...ends) => (ends.includes(null) ? null : Math.max(...ends));
+  const healthy = worse(roundTrip(a, b.name), roundTrip(b, a.name));
+  if (healthy != null) return { tone: "up", text: count(healthy) };
+  const open = (from, to) => roundTrip(from, to.name) ?? roundTrip(from, to.name, "unhealthy_round_trip_ms");
+  const unhealthy = worse(open(a, b), open(b, a));
+  if (unhealthy != null) return { tone: "slow", text: count(unhealthy) };
+  return a.nodes.length + b.nodes.length > 0 ? { tone: "down", text: "×" } : { tone: "unknown", text: "?" };
+}
+
 function pairs(regions) {
-  const pair = (a, b, from, to) => {
-    const ends = [roundTrip(a, b.name), roundTrip(b, a.name)];
-    return { a, b, from, to, ms: ends.includes(null) ? null : Math.max(...ends), known: a.nodes.length + b.nodes.length > 0 };
-  };
+  const pair = (a, b, from, to) => ({ a, b, from, to, ...assess(a, b) });
   return regions.flatMap((a, i) => regions.slice(i + 1).map((b, j) => pair(a, b, PLACES[i], PLACES[i + 1 + j])));
 }
 
 export function map(regions) {
   const links = pairs(regions);
-  const tone = ({ ms, known }) => (ms != null ? "up" : known ? "down" : "unknown");
   const line = (link) => {
     const [[x1, y1], [x2, y2]] = [link.from, link.to];
-    return el("line", { class: `link ${tone(link)}`, x1, y1, x2, y2 });
+    return el("line", { class: `link ${link.tone}`, x1, y1, x2, y2 });
   };
   const label = (link) => {
     const [x, y] = link.from.map((start, axis) => (start + link.to[axis]) / 2);
-    return el("g", { class: `trip ${tone(link)}`, "data-link": `${link.a.name} ${link.b.name}`, transform: `translate(${x} ${y})` },
+    return el("g", { class: `trip ${link.tone}`, "data-link": `${link.a.name} ${link.b.name}`, transform: `translate(${x} ${y})` },
       el("rect", { x: -17, y: -10, width: 34, height: 20, rx: 10 }),
-      el("text", {}, link.ms != null ? count(link.ms) : link.known ? "×" : "?"));
+      el("text", {}, link.text));
   };
   const place = (region, index) =>
     el("g", { class: `place ${region.tone}`, transform: `translate(${PLACES[index].join(" ")})` },

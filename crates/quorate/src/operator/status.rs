@@ -81,7 +81,7 @@ fn catch_up(NodeStatus { catch_up, .. }: &NodeStatus) -> String {
     }
 }
 
-fn link(Link { region, peers, healthy, round_trip_ms }: &Link) -> String {
+fn link(Link { region, peers, healthy, round_trip_ms, .. }: &Link) -> String {
     match round_trip_ms {
         _ if *peers == 0 => format!("{region} -"),
         None => format!("{region} DOWN"),
