@@ -81,10 +81,13 @@ fn catch_up(NodeStatus { catch_up, .. }: &NodeStatus) -> String {
     }
 }
 
-fn link(Link { region, peers, healthy, round_trip_ms, .. }: &Link) -> String {
+fn link(Link { region, peers, healthy, round_trip_ms, unhealthy_round_trip_ms }: &Link) -> String {
     match round_trip_ms {
         _ if *peers == 0 => format!("{region} -"),
-        None => format!("{region} DOWN"),
+        None => match unhealthy_round_trip_ms {
+            Some(ms) => format!("{region} UNHEALTHY (last {ms:.0} ms)"),
+            None => format!("{region} DOWN"),
+        },
         Some(ms) if healthy < peers => format!("{region} {ms:.0} ms ({healthy} of {peers} up)"),
         Some(ms) => format!("{region} {ms:.0} ms"),
     }
