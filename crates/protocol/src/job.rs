@@ -181,7 +181,7 @@ fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, 
 /// gets the state, which is smaller than its history.
 fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
     if want.page.is_none() {
-        let applied = disk.load(want.group)?.head.applied;
+        let Stored { pledge, head: Head { applied, .. }, .. } = disk.load(want.group)?;
         if applied <= want.after {
             return Ok(Goods::Nothing);
         }
@@ -193,7 +193,7 @@ fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
             entries.push(entry);
         }
         if !entries.is_empty() {
-            return Ok(Goods::Entries { after: want.after, entries });
+            return Ok(Goods::Entries { promise: pledge.promise, after: want.after, entries });
         }
     }
     Ok(disk

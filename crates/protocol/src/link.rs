@@ -12,6 +12,8 @@ use crate::{Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy
 const PING_SPACING: Duration = Duration::from_millis(2);
 /// A peer whose pongs still arrive this often is reachable, however late they are.
 const SILENCE: Duration = Duration::from_secs(1);
+/// The share of a node's slots that may wait for a reader behind a cut link.
+const TOLERATED_ONE_IN: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Link {
@@ -24,6 +26,8 @@ pub(crate) struct Link {
     pong: Option<(Pong, Instant)>,
     round_trip: Duration,
     was_healthy: bool,
+    /// Recent slots of this node's that had to wait for the peer.
+    waits: u32,
 }
 
 impl Link {
@@ -43,6 +47,11 @@ impl Link {
 
     pub fn view(&self) -> Option<&View> {
         self.pong.as_ref().map(|(pong, _)| &pong.view)
+    }
+
+    /// Whether the peer last said that it finds that node healthy.
+    pub fn trusts(&self, node: NodeId) -> bool {
+        self.view().is_some_and(|view| view.trusted.contains(&node))
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -66,6 +75,8 @@ impl Link {
 pub(crate) struct Links {
     pub all: BTreeMap<NodeId, Link>,
     next_round: u64,
+    /// Recent slots that this node has proposed.
+    pub proposed: u32,
     resigned: bool,
 }
 
@@ -100,6 +111,12 @@ impl Links {
     pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
         let links = self.all.iter().filter(|(peer, link)| peer.seat == seat && link.is_reachable(now));
         links.filter_map(|(_, link)| link.round_trip()).min()
+    }
+
+    /// Lets what is counted as recent fade.
+    pub fn age(&mut self) {
+        self.proposed /= 2;
+        self.all.values_mut().for_each(|link| link.waits /= 2);
     }
 
     pub fn resign(&mut self) {
@@ -211,8 +228,23 @@ impl Env {
         }
     }
 
+    /// Whether only this node's link to the peer is bad.
+    pub fn is_cut_from(&self, peer: NodeId) -> bool {
+        let mut witnesses =
+            self.links.all.iter().filter(|&(&witness, link)| link.trusts(peer) && self.is_healthy(witness));
+        !self.is_healthy(peer) && witnesses.nth(MAJORITY - 2).is_some()
+    }
+
+    /// A slot of this node's has had to wait for that reader. Losing its lease slows every read there,
+    /// so if only one link is bad and few slots wait, it is dropped from those groups' readers instead.
     pub fn shun(&mut self, peer: NodeId) {
-        if let Some(penalty) = self.links.all.entry(peer).or_default().lease.shun(self.now) {
+        let can_drop = self.settings.readers == ReaderPolicy::Adaptive && self.is_cut_from(peer);
+        let link = self.links.all.entry(peer).or_default();
+        link.waits += 1;
+        if can_drop && link.waits * TOLERATED_ONE_IN < self.links.proposed {
+            return;
+        }
+        if let Some(penalty) = link.lease.shun(self.now) {
             self.out.notices.push(Notice::Shunned { peer, millis: penalty.as_millis() as u64 });
         }
     }

@@ -202,8 +202,9 @@ pub struct Want {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Goods {
-    /// Released entries, beginning with the slot after `after`.
+    /// Released entries, beginning with the slot after `after`. The promise tells who leads now.
     Entries {
+        promise: Ballot,
         after: Slot,
         entries: Vec<Entry>,
     },

@@ -80,6 +80,15 @@ impl Group {
         }
     }
 
+    /// A higher promise is always safe. It is saved so that the seat still knows the leader after a load.
+    pub(super) fn adopt_promise(&mut self, cx: &mut Cx, ballot: Ballot) {
+        self.hear_ballot(cx, ballot);
+        if ballot > self.state.pledge.promise && cx.replica.is_good() {
+            self.promise(ballot);
+            self.save_pledge(cx);
+        }
+    }
+
     pub(super) fn promise(&mut self, ballot: Ballot) {
         if ballot > self.state.pledge.promise {
             self.state.pledge.promise = ballot;

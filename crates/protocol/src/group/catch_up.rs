@@ -136,7 +136,8 @@ impl Group {
     pub(super) fn on_goods(&mut self, cx: &mut Cx, peer: NodeId, goods: Goods) {
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
         match goods {
-            Goods::Entries { after, entries } => {
+            Goods::Entries { promise, after, entries } => {
+                self.adopt_promise(cx, promise);
                 let released = self.learner.released.applied;
                 for entry in
                     entries.into_iter().skip(released.since(after) as usize).filter(|_| after <= released)

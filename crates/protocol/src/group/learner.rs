@@ -286,6 +286,9 @@ impl Group {
             }
         }
         self.note_applied(cx, outcomes.len());
+        if self.state.leader.seat != cx.seat() {
+            self.lead_again(cx);
+        }
         for (id, outcome) in outcomes {
             self.on_outcome(cx, id, outcome);
         }

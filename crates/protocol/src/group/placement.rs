@@ -181,7 +181,8 @@ impl Group {
         let is_wanted = |&seat: &Seat| {
             let credit = usage.credit_ms[seat.index()];
             let pays = if readers.contains(seat) {
-                credit > -DEBT_MS
+                let is_cut_off = |node| !cx.env.is_reachable(node) && cx.env.is_cut_from(node);
+                credit > -DEBT_MS && (seat == cx.seat() || !cx.replica.holder(seat).is_some_and(is_cut_off))
             } else {
                 credit > 0 && round_trips_of(cx, seat).is_some()
             };
@@ -258,11 +259,7 @@ impl Group {
 
     pub(super) fn on_invite(&mut self, cx: &mut Cx, leader: Ballot) {
         self.hear_ballot(cx, leader);
-        if self.state.leader == leader
-            && cx.env.is_well()
-            && cx.has_majority()
-            && !self.catch_up.is_transferring()
-        {
+        if self.state.leader == leader && self.is_fit_to_lead(cx) {
             self.campaign(cx);
         }
     }

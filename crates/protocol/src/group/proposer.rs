@@ -197,6 +197,7 @@ impl Group {
                 self.proposer.sent = Sent::now(cx);
             }
             self.proposer.last_proposal = cx.now();
+            cx.env.links.proposed += 1;
             self.put(cx, last.next(), Entry { txns: txns.into(), readers });
         }
     }

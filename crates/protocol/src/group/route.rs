@@ -50,16 +50,25 @@ impl Group {
         }
     }
 
-    /// Recovery ends a seat's leadership. A user reads before writing, so that is when it is taken back.
+    /// Takes back a group that this seat lost by recovering, or to a stand-in while it was away, so that
+    /// the user's next write finds its leader at home.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
-        let leader = self.state.leader;
-        let was_ours = leader.round > 0
-            && leader.seat == cx.seat()
-            && leader.incarnation < cx.replica.incarnation(cx.seat());
-        if was_ours && cx.env.changes_left > 0 {
+        let (leader, readers) = (self.state.leader, self.learner.released.readers);
+        let is_lost = if leader.seat == cx.seat() {
+            leader.incarnation < cx.replica.incarnation(cx.seat())
+        } else {
+            let is_stand_in = !readers.contains(leader.seat) && !self.state.usage.is_hot(cx.now());
+            readers.contains(cx.seat()) && is_stand_in && cx.replica.is_leased(cx.env)
+        };
+        let is_settled = self.learner.heard <= self.learner.released.applied;
+        if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
             cx.env.changes_left -= 1;
-            self.prepare_ahead(cx);
+            self.campaign(cx);
         }
+    }
+
+    pub(super) fn is_fit_to_lead(&self, cx: &Cx) -> bool {
+        cx.env.is_well() && cx.has_majority() && !self.catch_up.is_transferring()
     }
 
     /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
@@ -74,13 +83,7 @@ impl Group {
             // It says itself that it is not in good standing.
             return None;
         }
-        let trusts = |peer: NodeId| {
-            cx.env
-                .links
-                .get(peer)
-                .and_then(|link| link.view())
-                .is_some_and(|view| view.trusted.contains(&holder))
-        };
+        let trusts = |peer: NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(holder));
         let doubters = cx.replica.peers().filter(|&peer| cx.env.is_healthy(peer) && !trusts(peer)).count();
         if is_well && doubters + 1 >= crate::MAJORITY {
             return None;

@@ -252,6 +252,7 @@ impl Host {
         if self.chores_due <= now {
             self.chores_due = now + CHORES_EVERY;
             self.env.changes_left = CHANGES_PER_SECOND;
+            self.env.links.age();
             self.save_cursors();
             self.age_cache();
             self.env.backlog.give_up_on_mute_peers(now);
