@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 /// Bytes of requests and replies that all connections may hold together, beyond their reserves.
@@ -72,7 +71,7 @@ impl Connections {
 
     /// Runs a new connection. Refusing newcomers at the limit would let idle sockets lock everybody
     /// out, so the least useful one makes room: the oldest that has done nothing, if there is one.
-    pub fn spawn<F>(self: &Arc<Self>, runtime: &Handle, serve: impl FnOnce(Arc<Connection>) -> F)
+    pub fn spawn<F>(self: &Arc<Self>, serve: impl FnOnce(Arc<Connection>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -89,7 +88,7 @@ impl Connections {
         }
         let (age, all, served) = (open.next, self.clone(), serve(connection.clone()));
         open.next += 1;
-        let task = runtime.spawn(async move {
+        let task = tokio::spawn(async move {
             served.await;
             all.open.lock().by_age.remove(&age);
         });
@@ -185,7 +184,7 @@ mod tests {
 
     fn connect(all: &Arc<Connections>) -> Arc<Connection> {
         let mut made = None;
-        all.spawn(&Handle::current(), |connection| {
+        all.spawn(|connection| {
             made = Some(connection);
             std::future::pending()
         });

@@ -3,7 +3,6 @@
 mod backpressure;
 mod body;
 mod connections;
-mod desks;
 mod dispatch;
 mod grpc;
 mod health;
@@ -35,7 +34,6 @@ use crate::access::Security;
 use crate::datastore::Datastore;
 use crate::routes::routes;
 use connections::Connections;
-use desks::Desks;
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
@@ -63,9 +61,6 @@ pub async fn serve(
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MOST_CONNECTIONS.min(files / 2) as usize);
-    let mut desks = Desks::start(
-        std::env::var("QUORATE_CLIENT_THREADS").ok().and_then(|count| count.parse().ok()).unwrap_or(0),
-    )?;
     let mut shutdown = pin!(shutdown);
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     loop {
@@ -79,8 +74,8 @@ pub async fn serve(
                 Ok(fresh) => tls = fresh,
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },
-            accepted = listener.accept() => match accepted.and_then(|(socket, _)| socket.into_std()) {
-                Ok(socket) => connections.spawn(&desks.take_turn(), |connection| {
+            accepted = listener.accept() => match accepted {
+                Ok((socket, _)) => connections.spawn(|connection| {
                     let dispatcher = Dispatcher { services: services.clone(), connection, guard: guard.clone() };
                     greet(socket, tls.clone(), dispatcher)
                 }),
@@ -98,8 +93,7 @@ pub async fn serve(
 }
 
 /// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
-async fn greet(socket: std::net::TcpStream, tls: Option<TlsAcceptor>, mut dispatcher: Dispatcher) {
-    let Ok(socket) = TcpStream::from_std(socket) else { return };
+async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, mut dispatcher: Dispatcher) {
     let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
     match tls {
         Some(tls) if opening[0] == tls::OPENING => {
