@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::wan::Subnet;
@@ -40,7 +40,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Takes the folder for this process. Nothing is written to it unless the options are good.
+    /// Takes the folder for this process.
     pub fn open(options: &DemoOptions) -> Result<Self> {
         let indexes = options.indexes.as_ref().map(|path| {
             fs::read_to_string(path).with_context(|| format!("cannot read the indexes in {}", path.display()))
@@ -61,8 +61,12 @@ impl Layout {
         }
         let layout = Self { dir, saved, _lock: lock, _ports: claim };
         layout.withdraw();
-        if indexes.is_some() || !layout.indexes().exists() {
+        if !layout.saved.has_been_ready {
             fs::write(layout.indexes(), indexes.as_deref().unwrap_or(MAIL_INDEXES))?;
+        } else if indexes.is_some() && indexes != fs::read_to_string(layout.indexes()).ok() {
+            bail!(
+                "this demo was created with other indexes. Start it without --indexes, and use `quorate index`"
+            );
         }
         layout.save()?;
         Ok(layout)

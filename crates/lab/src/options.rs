@@ -28,12 +28,12 @@ pub struct DemoOptions {
     /// DIR/root.token. It stays on for this DIR
     #[arg(long)]
     pub secure: bool,
-    /// Composite indexes, in Datastore's index.yaml format [default: as last time, at first those
-    /// of `quorate bench mail`]
+    /// Composite indexes to create the cluster with, in Datastore's index.yaml format. Later, use
+    /// `quorate index` [default: those of `quorate bench mail`]
     #[arg(long, value_name = "FILE")]
     pub indexes: Option<PathBuf>,
     /// The number of shards. Fixed when DIR is created [default: 256, or 10 for each node of a region]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=16384))]
     pub shards: Option<u32>,
     /// WAN bandwidth that a node may use to catch up, in Mbit/s
     #[arg(long, value_name = "MBIT")]

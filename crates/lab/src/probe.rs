@@ -9,6 +9,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::NodeInfo;
+use crate::process::LAST_LINE;
 
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -36,5 +37,7 @@ pub fn obituary(node: &NodeInfo) -> String {
         let _ = log.read_to_end(&mut tail);
     }
     let tail = String::from_utf8_lossy(&tail);
-    format!("{} has ended. The end of {}:\n{}", node.name, node.log.display(), tail.trim())
+    let earlier_run = tail.rmatch_indices(LAST_LINE).nth(1).and_then(|(at, _)| tail[at..].split_once('\n'));
+    let last_run = earlier_run.map_or(&*tail, |(_, rest)| rest);
+    format!("{} has ended. The end of {}:\n{}", node.name, node.log.display(), last_run.trim())
 }

@@ -13,6 +13,9 @@ use nix::unistd::Pid;
 use crate::stall::Stall;
 use crate::{NodeInfo, NodeState, sys};
 
+/// Ends each run of a node in its log.
+pub const LAST_LINE: &str = "The process has ended";
+
 pub struct Process {
     pub info: NodeInfo,
     /// Not reaped yet, so its id cannot have passed to another process.
@@ -75,7 +78,7 @@ impl Process {
         let status = self.child.as_mut()?.try_wait().ok()??;
         // A process that a signal ends writes nothing itself.
         let log = File::options().append(true).open(&self.info.log);
-        let _ = log.and_then(|mut log| writeln!(log, "The process has ended ({status})."));
+        let _ = log.and_then(|mut log| writeln!(log, "{LAST_LINE} ({status})."));
         (self.child, self.stall) = (None, None);
         (self.info.pid, self.info.state) = (None, NodeState::Down);
         Some(status).filter(|_| !self.doomed)

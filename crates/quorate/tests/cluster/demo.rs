@@ -136,3 +136,21 @@ async fn faults_are_taken_as_documented_and_mistakes_are_explained() {
     }
     assert_eq!(Client::new(&script.nodes()[0].endpoint).mark(1, 1).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn a_failed_start_is_explained_and_does_not_spoil_the_folder() {
+    let dir = tempfile::tempdir().unwrap();
+    let indexes = dir.path().join("mine.yaml");
+    std::fs::write(&indexes, "nonsense: []").unwrap();
+    let refusal = |flags: &[&str]| {
+        let mut demo = Command::new(BINARY);
+        let output =
+            demo.args(["demo", "--port", "0", "--dir"]).arg(dir.path()).args(flags).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal(&["--indexes", indexes.to_str().unwrap()]).contains("nonsense"));
+    drop(Script::start(dir.path(), &[]).await);
+    assert!(refusal(&["--indexes", indexes.to_str().unwrap()]).contains("quorate index"));
+    assert!(refusal(&["--nodes-per-region", "2"]).contains("created with"));
+}
