@@ -84,10 +84,6 @@ impl Process {
         Some(status).filter(|_| !self.doomed)
     }
 
-    pub fn has_data(&self) -> bool {
-        fs::read_dir(&self.info.data).is_ok_and(|mut entries| entries.next().is_some())
-    }
-
     /// Keeps the folder itself, which may be a mount point.
     pub fn empty_folder(&self) -> Result<()> {
         fs::create_dir_all(&self.info.data)?;

@@ -177,7 +177,7 @@ impl Supervisor {
         let mut node = self.node(name)?;
         let mut command = Command::new(&self.binary);
         command.arg("node");
-        if !self.layout.borrow().saved.has_been_ready && !node.has_data() {
+        if !self.layout.borrow().saved.has_been_ready {
             command.arg("--create");
         }
         let environment = self.options.environment.iter().filter(|(node, ..)| node == name);
