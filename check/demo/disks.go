@@ -27,46 +27,71 @@ func (s *Storms) mayLoseDisk(victim *member) bool {
 
 func (s *Storms) wipe() bool {
 	nodes := s.idle(s.mayLoseDisk)
-	if len(nodes) == 0 {
-		return false
+	if len(nodes) > 0 {
+		s.episode(nodes[0], s.lasting(), s.loseDisk(nodes[0], false))
 	}
-	nodes[0].lost = true
-	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
-		s.inject("wipe", m.Name)
-		s.startAfter(m, lasts)
-	})
-	return true
+	return len(nodes) > 0
 }
 
 // oldDisk puts back a copy of a node's folder, or takes one for next time.
 func (s *Storms) oldDisk() bool {
-	nodes := s.idle(func(m *member) bool { return !m.copied || s.mayLoseDisk(m) })
-	if len(nodes) == 0 {
-		return false
+	if nodes := s.idle(func(m *member) bool { return m.copied && s.mayLoseDisk(m) }); len(nodes) > 0 {
+		s.episode(nodes[0], s.lasting(), s.loseDisk(nodes[0], true))
+		return true
 	}
-	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
-	saved := filepath.Join(s.demo.dir, m.Name+".older")
-	if m.copied = !m.copied; m.copied {
-		s.episode(m, 0, func(*member, time.Duration) {
+	if nodes := s.idle(func(m *member) bool { return !m.copied }); len(nodes) > 0 {
+		nodes[0].copied = true
+		s.episode(nodes[0], 0, func(m *member, _ time.Duration) {
 			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
 			s.note("copy the folder of %s", m.Name)
-			s.fail(run("cp", "-a", m.Data, saved))
+			s.fail(run("cp", "-a", m.Data, s.olderFolder(m)))
 			s.inject("resume", m.Name)
 		})
-		return false
 	}
-	m.lost = true
+	return false
+}
+
+func (s *Storms) olderFolder(m *member) string { return filepath.Join(s.demo.dir, m.Name+".older") }
+
+// loseDisk books the loss, and returns the harm: an empty folder, or the older copy.
+func (s *Storms) loseDisk(m *member, older bool) harm {
+	m.lost, m.copied = true, m.copied && !older
 	rebooted := s.random.IntN(2) == 0
-	s.episode(m, s.lasting(), func(m *member, lasts time.Duration) {
-		s.inject("kill", m.Name)
+	return func(m *member, lasts time.Duration) {
+		if older {
+			s.inject("kill", m.Name)
+			s.note("give %s its older folder", m.Name)
+			s.fail(os.RemoveAll(m.Data))
+			s.fail(os.Rename(s.olderFolder(m), m.Data))
+		} else {
+			s.inject("wipe", m.Name)
+		}
 		if rebooted {
 			s.clearMemory(m)
 		}
-		s.note("give %s its older folder", m.Name)
-		s.fail(os.RemoveAll(m.Data))
-		s.fail(os.Rename(saved, m.Data))
 		s.startAfter(m, lasts)
-	})
+	}
+}
+
+// amnesia is the worst order of events for a lost disk, which chance would
+// seldom draw. Three regions commit without the other two. Then one of the
+// three forgets, and can reach only the two that never knew.
+func (s *Storms) amnesia() bool {
+	nodes := s.idle(s.mayLoseDisk)
+	if len(nodes) == 0 || len(s.targets) < len(s.regions) {
+		return false
+	}
+	m := nodes[max(0, slices.IndexFunc(nodes, func(m *member) bool { return m.copied }))]
+	others := shuffled(s.random, s.regionsBut(m.Region))
+	s.inject("heal")
+	s.splitOff(others[:2])
+	time.Sleep(2 * time.Second)
+	s.episode(m, 0, s.loseDisk(m, m.copied))
+	s.inject("heal")
+	for _, witness := range others[2:] {
+		s.inject("dark", witness)
+	}
+	time.Sleep(2 * time.Second)
 	return true
 }
 

@@ -33,6 +33,7 @@ var faults = []fault{
 	{"damage", 1, (*Storms).damage},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
+	{"amnesia", 1, (*Storms).amnesia},
 }
 
 // moves is the kind of fault that adds, drains and replaces nodes.
@@ -60,22 +61,23 @@ func (s *Storms) onRegion(fault string, arguments ...string) bool {
 
 func (s *Storms) cut(flags ...string) bool {
 	target := pick(s.random, s.targets)
-	other := pick(s.random, slices.DeleteFunc(slices.Clone(s.regions), func(r string) bool { return r == target }))
+	other := pick(s.random, s.regionsBut(target))
 	s.inject(slices.Concat([]string{"cut"}, shuffled(s.random, []string{target, other}), flags)...)
 	return true
 }
 
 // split leaves two regions that hear each other, and nobody else.
 func (s *Storms) split() bool {
-	pair := shuffled(s.random, s.targets)[:2]
+	s.splitOff(shuffled(s.random, s.targets)[:2])
+	return true
+}
+
+func (s *Storms) splitOff(pair []string) {
 	for _, inside := range pair {
-		for _, outside := range s.regions {
-			if !slices.Contains(pair, outside) {
-				s.inject("cut", inside, outside)
-			}
+		for _, outside := range s.regionsBut(pair...) {
+			s.inject("cut", inside, outside)
 		}
 	}
-	return true
 }
 
 func (s *Storms) loss() bool {

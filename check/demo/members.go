@@ -88,7 +88,7 @@ func (s *Storms) haunt(m *member, after time.Duration) {
 func (s *Storms) order(verb string, arguments ...string) {
 	s.Faults[verb]++
 	s.note("cluster %s %v", verb, arguments)
-	s.fail(s.cluster(append([]string{verb, "--no-wait"}, arguments...)...))
+	s.fail(s.cluster(append([]string{verb, "--no-wait", "--at-once", pick(s.random, []string{"32", "256"})}, arguments...)...))
 	s.moving = true
 }
 

@@ -100,7 +100,7 @@ func (s *Storms) Storm(ctx context.Context) ([]string, error) {
 	}
 	s.keepBroken()
 	s.note("audit by the other regions")
-	return slices.DeleteFunc(slices.Clone(s.regions), s.targeted), s.err()
+	return s.regionsBut(s.targets...), s.err()
 }
 
 // keepBroken leaves each target region dark, dead, or as the storm left it.
@@ -155,12 +155,14 @@ func (s *Storms) awaitReady() error {
 	return nil
 }
 
-func (s *Storms) targeted(region string) bool { return slices.Contains(s.targets, region) }
+func (s *Storms) regionsBut(these ...string) []string {
+	return slices.DeleteFunc(slices.Clone(s.regions), func(region string) bool { return slices.Contains(these, region) })
+}
 
 // idle returns the nodes in target regions that match and are not busy, shuffled.
 func (s *Storms) idle(match func(*member) bool) []*member {
 	return slices.DeleteFunc(shuffled(s.random, s.members), func(m *member) bool {
-		return m.busy.Load() || !s.targeted(m.Region) || !match(m)
+		return m.busy.Load() || !slices.Contains(s.targets, m.Region) || !match(m)
 	})
 }
 

@@ -35,8 +35,9 @@ type class struct {
 
 var classes = []class{
 	{name: "hot", share: 0.08, rate: 120, writes: 0.4, strangers: 1, retire: 1, logged: true, inFlight: 500, inDoubt: maxWrites},
-	{name: "home", share: 0.37, rate: 30, writes: 0.05, strangers: 0.002, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
-	{name: "roaming", share: 0.3, rate: 15, writes: 0.1, strangers: 0.03, moves: 0.01, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
+	{name: "restless", share: 0.1, rate: 40, writes: 0.35, strangers: 0.01, moves: 0.02, retire: 1, logged: true, inFlight: 300, inDoubt: maxWrites},
+	{name: "home", share: 0.32, rate: 30, writes: 0.05, strangers: 0.002, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
+	{name: "roaming", share: 0.25, rate: 15, writes: 0.1, strangers: 0.03, moves: 0.01, retire: 0.5, logged: true, inFlight: 200, inDoubt: maxWrites},
 	{name: "plain", share: 0.2, rate: 8, writes: 0.15, strangers: 0.05, moves: 0.005, retire: 1, inFlight: 5, inDoubt: 2},
 	{name: client.Bulky, share: 0.001, rate: 2, writes: 0.3, strangers: 0.3, retire: 0.3, logged: true, inFlight: 20, inDoubt: maxWrites},
 	{name: "idle", share: 0.049, rate: 0.15, writes: 0.3, strangers: 0.1, retire: 0.15, logged: true, inFlight: 200, inDoubt: maxWrites},
