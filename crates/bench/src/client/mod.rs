@@ -12,7 +12,8 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
 use quorate_lab::Region;
 
 pub use answer::{Found, Row};
@@ -68,15 +69,20 @@ impl Client {
         Client { channels: routes.endpoints.each_ref().map(open), moves: routes.moves.clone(), share, clock }
     }
 
-    /// Connects ahead of the first request, which would otherwise pay for the handshake.
-    pub async fn warm(&self, regions: &[Region]) {
-        for channels in regions.iter().map(|region| &self.channels[region.index()]) {
-            let usual = self.share.place(0.0, channels.len())..=self.share.place(0.999, channels.len());
-            for channel in channels.get(usual).unwrap_or_default() {
-                // A node that is down now is tried again when it is needed.
-                let _ = channel.sender().await;
+    /// Connects ahead of the first request, which would otherwise pay for the handshake. Some nodes
+    /// may be down, but if all are, the addresses or the certificate are probably wrong.
+    pub async fn warm(&self, region: Region) -> Result<()> {
+        let channels = &self.channels[region.index()];
+        let usual = self.share.place(0.0, channels.len())..=self.share.place(0.999, channels.len());
+        join_all(channels.get(usual).unwrap_or_default().iter().map(Channel::sender)).await;
+        let mut why = String::from("--endpoints names none");
+        for channel in self.onwards(region, 0.0) {
+            match channel.sender().await {
+                Ok(_) => return Ok(()),
+                Err(status) => why = status.message().into(),
             }
         }
+        bail!("no node in {region} takes a connection: {why}")
     }
 
     pub fn reaches(&self, region: Region) -> bool {
@@ -100,9 +106,13 @@ impl Client {
     /// The node at `position` in this worker's part of the region, or the next one that is up. Each
     /// worker keeps to a few nodes, so that its requests share packets.
     fn channel(&self, region: Region, position: f64) -> Option<&Rc<Channel>> {
+        let mut onwards = self.onwards(region, position);
+        onwards.clone().find(|channel| !channel.is_down()).or_else(|| onwards.next())
+    }
+
+    fn onwards(&self, region: Region, position: f64) -> impl Iterator<Item = &Rc<Channel>> + Clone {
         let channels = &self.channels[region.index()];
-        let first = self.share.place(position, channels.len());
-        let mut onwards = channels.iter().cycle().skip(first).take(channels.len());
-        onwards.find(|channel| !channel.is_down()).or(channels.get(first))
+        let (earlier, later) = channels.split_at(self.share.place(position, channels.len()));
+        later.iter().chain(earlier)
     }
 }

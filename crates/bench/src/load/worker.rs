@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use quorate_lab::Region;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -82,12 +83,6 @@ impl Crew {
         clock: Clock,
         job: impl Fn(Rc<Worker>) -> F + Send + Sync + 'static,
     ) -> Result<Record> {
-        for region in &self.origins {
-            ensure!(
-                !self.routes.endpoints[region.index()].is_empty(),
-                "--endpoints names no node in {region}"
-            );
-        }
         let job = Arc::new(job);
         let (sender, mut results) = tokio::sync::mpsc::channel(self.threads as usize);
         for index in 0..self.threads {
@@ -127,7 +122,7 @@ impl Worker {
     fn work(self: Rc<Self>, job: impl Future<Output = Result<()>>) -> Result<Record> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         LocalSet::new().block_on(&runtime, async {
-            self.client.warm(&self.origins).await;
+            try_join_all(self.origins.iter().map(|&region| self.client.warm(region))).await?;
             job.await
         })?;
         Ok(self.record.take())

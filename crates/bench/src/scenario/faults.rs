@@ -189,7 +189,9 @@ fn add_the_worst(report: &mut Report) {
     let totals = |phases: &[&PhaseReport], measures: [Measure; 2]| {
         Vec::from_iter(phases.iter().flat_map(|phase| measures.map(|measure| phase.total(measure))))
     };
-    let slowest = |phases, measures| totals(phases, measures).iter().map(|t| t.max_ms).fold(0.0, f64::max);
+    let slowest = |phases, measures| {
+        totals(phases, measures).iter().filter(|t| t.count > 0).map(|t| t.max_ms).fold(f64::NAN, f64::max)
+    };
     let adapted = ailing.iter().filter(|phase| phase.name.ends_with(ADAPTED));
     let excess = adapted.map(|phase| phase.total(Measure::ModifySettledExcess).p99_ms).fold(0.0, f64::max);
     let figures = &mut report.figures;
