@@ -109,7 +109,7 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
             }
         }
         round += 1;
-        engine.flush_beyond((sizes.live / 4).max(LEAST_WAL_BYTES))?;
+        engine.flush_beyond((sizes.live / 6).max(LEAST_WAL_BYTES))?;
         transfers.age(engine)?;
         Ok(ROUND)
     }

@@ -14,6 +14,7 @@ mod indexer;
 mod layout;
 mod log;
 mod open;
+mod page;
 mod store;
 mod transfer;
 mod tuning;

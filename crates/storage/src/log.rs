@@ -65,7 +65,7 @@ impl Log {
     /// The whole folder is to stay under twice the live data, and the log takes what is left of
     /// that. The margin is for the write-ahead log, and for garbage that the estimate takes for live.
     pub fn allowance(sizes: Sizes) -> u64 {
-        (sizes.live / 10 * 17).saturating_sub(sizes.tables).max(LEAST_BYTES)
+        (sizes.live / 10 * 16).saturating_sub(sizes.tables).max(LEAST_BYTES)
     }
 
     /// Drops the oldest tables, now and from now on, while they are too many or too old.

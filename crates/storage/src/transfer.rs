@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Reach};
 use crate::layout::{self, Family, ROW_PREFIX_LEN, State};
+use crate::page::Content;
 use crate::{Error, Result, View};
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -24,15 +25,6 @@ const EXPORT_ROUNDS: u32 = 120;
 const STAGING_ROUNDS: u32 = 1800;
 /// A group with more rows than this is replaced through its spare generation, not row by row.
 const MOST_ROWS_REPLACED: usize = 10_000;
-
-/// What [`Page::rows`] holds.
-#[derive(Serialize, Deserialize)]
-struct Content<'a> {
-    version: u32,
-    digest: u64,
-    #[serde(borrow)]
-    rows: Vec<(&'a [u8], &'a [u8])>,
-}
 
 /// What [`Page::next`] holds.
 #[derive(Serialize, Deserialize)]
@@ -84,7 +76,7 @@ impl Transfers {
             self.exports.lock().remove(&start.export);
         }
         let rows = rows.iter().map(|(row, value)| (row.as_slice(), value.as_slice())).collect();
-        let rows = layout::encode(&Content { version: layout::VERSION, digest, rows }).into();
+        let rows = Content { digest, rows }.pack();
         Ok(Some(Page { head, from: from.cloned(), next, rows }))
     }
 
@@ -106,10 +98,9 @@ impl Transfers {
     /// The caller holds the group's lock.
     pub fn install(&self, engine: &Engine, group: GroupId, page: &Page) -> Result<()> {
         let refuse = |why: &str| Error::Refused(format!("a page of group {group} {why}"));
-        let content = postcard::from_bytes::<Content>(&page.rows)
-            .ok()
-            .filter(|content| content.version == layout::VERSION)
-            .ok_or_else(|| refuse("is in an unknown format"))?;
+        let mut buffer = Vec::new();
+        let content =
+            Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
         let old = engine.latest(Reach::Disk).state(group)?;
         let live = old.unwrap_or_default().generation;
         if page.next.is_none() && page.head.applied < old.unwrap_or_default().head.applied {

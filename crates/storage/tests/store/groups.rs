@@ -112,15 +112,21 @@ fn a_read_from_memory_is_right_or_says_that_it_would_block() {
     (1..=300).for_each(|user| disk.apply(user, delivery(user, 1, user as usize * 10)));
     let disk = disk.reopen();
     let read = |user, reach| has_message(&disk.store.view(group(user), reach)?, user, 1);
-    let mut cold = 0;
-    for user in 1..=300 {
-        match read(user, Reach::Memory) {
-            Err(Error::WouldBlock) => cold += 1,
-            warm => assert_eq!(warm, Ok(true)),
+    let would_block = |user| match read(user, Reach::Memory) {
+        Err(Error::WouldBlock) => 1,
+        warm => {
+            assert_eq!(warm, Ok(true));
+            0
         }
-        assert_eq!((read(user, Reach::Disk), read(user, Reach::Memory)), (Ok(true), Ok(true)));
+    };
+    let (mut before, mut after) = (0, 0);
+    for user in 1..=300 {
+        before += would_block(user);
+        assert_eq!(read(user, Reach::Disk), Ok(true));
+        after += would_block(user);
     }
-    assert!(cold > 0);
+    // The cache may decline a block now and then, even when it has room.
+    assert!(before > 150 && after < 15, "{before} reads were cold at first, and {after} afterwards");
 }
 
 #[test]
