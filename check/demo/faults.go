@@ -33,7 +33,7 @@ var faults = []fault{
 	{"damage", 1, (*Storms).damage},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
-	{"amnesia", 1, (*Storms).amnesia},
+	{"amnesia", 3, (*Storms).amnesia},
 }
 
 // moves is the kind of fault that adds, drains and replaces nodes.

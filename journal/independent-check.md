@@ -1,0 +1,79 @@
+# The independent check: let the store state its order
+
+## The problem
+
+Twenty million operations have to be judged for strict serializability, from clients' records alone. Faults
+make that hard: requests hang for seconds, so hundreds overlap, and many writes end with no answer. A search
+for a serial order is exponential in both. And a check that gives up on the hard histories passes exactly
+where the bugs are.
+
+The clients and the judges were written from the brief and the Datastore API, before there was a store to run
+them on. Their author has never read `crates/`. Faults were added later from the documents, `protocol.md` among them.
+
+## Options
+
+The first three were weighed by reasoning only.
+
+1. **Porcupine on everything.** It needs few clients for each group and few writes in doubt, so no hot groups,
+   and no steady load at a paused node. It also has no place for a read that may lag.
+2. **A version number that every transaction reads and raises.** The order is then known, but all transactions
+   conflict, so write skew and phantoms cannot happen even in a broken store. And every read waits for every
+   write, so reads that skip entries are never exercised.
+3. **An increment in each write.** It conflicts with nothing, and its result is the write's place. But a write
+   in doubt has no result.
+4. **An increment, and an append of the write's number to a list.** Built. One read of the list at the end
+   orders all writes, also those in doubt, and a count above the list's length is a write applied twice. Ordinary
+   reads do not touch either. With the order known, the judge replays the writes, and gives each current read the
+   earliest state that fits and that real time allows. That is complete, and there is no search to time out.
+
+Option 4 has a blind spot: all writes touch one entity, which could hide a bug. So a fifth of the load goes to
+groups with no list, five actions at a time and retired after two writes in doubt, which Porcupine judges against
+the same model. So does the mail benchmark's record: 450,714 operations on 165,702 groups in one run.
+
+Groups retire after each round, and all that is kept of one is its last audit, which every later read must equal.
+The checker took 0.6 of a core and 650 MB at 2,500 actions a second; the emulator took as much CPU again.
+
+## Does it bite?
+
+`check/exam/teeth_test.go` runs the real clients against a stand-in with one of 17 bugs, and demands that the
+right promise is named.
+
+That says little about whether the *load* reaches the store's rare paths. So the real store was built with one
+safety rule off at a time, and examined once for up to three minutes at 1,200 actions a second:
+
+| Rule switched off | Caught after | As |
+|---|---|---|
+| `FreshPing` | 15 s | stale reads |
+| `WaitOut` | 18 s | a stale read |
+| `SkipNeedsEveryEntry` | 28 s | stale reads |
+| `ThreeGoodOrAllFour` | 29 s | two orders of one log |
+| `NoGap` | 75 s | a stale read |
+| `FreshnessCounter` | 71 s in one run, and **not** in another | no serial order |
+| `CopyVotes`, `ReadersOfEarlierSlots`, `NeverSkipHearsay`, `StillReader` | **not caught** | |
+
+Two things were added because of this. The `amnesia` fault plays the worst order of events for a lost disk:
+with only that and old disks, `FreshnessCounter` broke 26 groups within 65 s. The run that missed it had drawn
+`amnesia` once, so it is now three times as likely. And `restless` groups are busy while their users keep
+moving, which was meant to catch `ReadersOfEarlierSlots`. **It did not**, nor did `amnesia` catch `CopyVotes`.
+These four need races a few messages wide. A pass here says nothing about them: the simulator's scripts hold them.
+
+## What it found
+
+1. **A transaction's second read could be stale.** Found in the first eight seconds of the first run, with no
+   fault at all. A read may skip writes in flight that do not touch it. A transaction's first read did so, and
+   then pinned that state for reads of *other* keys. A read-write transaction was saved by its commit's
+   validation; a read-only one just gave an old answer. Neither the simulator, which has no entities, nor `mail`,
+   whose transactions read once, could see it. A read that pins a state now skips nothing.
+2. **`cluster add --new` failed on a busy machine**, because it gave the order before the new node had joined.
+3. **After a restart, a node with a slow wall clock could not commit.** On real machines, with one clock two
+   hours behind, transactions 0.2 s old were answered `UNKNOWN`, "too old for its outcome to be known". The node
+   had handed out ids before it had heard the other regions' clocks. It now waits for two of them.
+
+No check was loosened for any of these.
+
+## Wrong guesses
+
+- That random faults would find the bugs. The only wrong answer so far came from the variety of the *clients*.
+- That 1% loss would show only in the tail. At 2,000 writes a second it raised the home commit's *median* from 13
+  to 34 ms over the floor. The likely reason, not tested: a link is one busy TCP stream, so it is nearly always
+  waiting for some lost packet, with every group's votes behind it.
