@@ -14,7 +14,7 @@ build: ## target/release/quorate
 demo: build ## five regions on this machine; pass flags as DEMO="--port 9000"
 	exec target/release/quorate demo $(DEMO)
 
-test: setup-test lint test-rust test-sim test-check test-console test-clients ## all that CI runs
+test: setup-test lint test-rust test-sim test-check test-console test-clients test-compare ## all that CI runs
 
 .PHONY: setup-test
 setup-test:
@@ -55,3 +55,10 @@ fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md
 	for target in requests stored peers; do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
+
+.PHONY: compare test-compare
+compare: build ## etcd, Cassandra, the baseline and this commit side by side: 35 minutes, as root (compare/README.md)
+	compare/run.sh
+
+test-compare:
+	cd compare && test -z "$$(gofmt -l *.go */*.go)" && go vet ./... && go test ./...

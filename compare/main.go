@@ -1,0 +1,71 @@
+// Command compare measures replicated stores on an emulated five-region WAN.
+// See README.md.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+
+	"compare/backend"
+	"compare/launch"
+	"compare/report"
+)
+
+const usage = `usage:
+  compare measure etcd|cassandra FOLDER    FOLDER is what install.sh filled
+  compare measure NAME BINARY              a build of Quorate
+  compare table RESULTS
+  compare plot RESULTS`
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var err error
+	switch args := os.Args[1:]; {
+	case len(args) == 3 && args[0] == "measure":
+		err = measure(ctx, args[1], args[2])
+	case len(args) == 2 && args[0] == "table":
+		err = report.Print(args[1], report.Results.Table)
+	case len(args) == 2 && args[0] == "plot":
+		err = report.Print(args[1], report.Results.Plot)
+	default:
+		log.Fatal(usage)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// measure starts a store on fresh data, runs the suite, and prints one line of JSON.
+func measure(ctx context.Context, name, path string) error {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	system, s := launch.Quorate(path), suite{open: backend.OpenDatastore}
+	switch name {
+	case "etcd":
+		system, s = launch.Etcd(path), suite{open: backend.OpenEtcd}
+	case "cassandra":
+		system, s = launch.Cassandra(path), suite{open: backend.OpenCassandra, onJVM: true}
+	}
+	dir, err := os.MkdirTemp("", "compare-"+name+"-")
+	if err != nil {
+		return err
+	}
+	s.run = report.Run{System: name, Figures: map[string]float64{}}
+	if err := launch.Run(ctx, system, dir, s.measure); err != nil {
+		return fmt.Errorf("%s: %w (its logs are kept in %s)", name, err, dir)
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(s.run); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}

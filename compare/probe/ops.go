@@ -1,0 +1,116 @@
+package probe
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"compare/backend"
+	"compare/wan"
+)
+
+func (p *Probe) newGroup(home int) *group {
+	g := newGroup(fmt.Sprintf("%s-%d", p.runID, len(p.groups)), home)
+	p.groups = append(p.groups, g)
+	return g
+}
+
+// onUsers is a load that gives each operation the region's longest-idle user.
+// If all are busy it adds one, so users never contend and the loop stays open.
+func (p *Probe) onUsers(ctx context.Context, rate float64, d time.Duration, op func(*group) operation) []sample {
+	return p.load(ctx, rate, d, func(region int) (operation, func()) {
+		p.idleMu.Lock()
+		defer p.idleMu.Unlock()
+		var g *group
+		if idle := p.idle[region]; len(idle) > 0 {
+			g, p.idle[region] = idle[0], idle[1:]
+		} else {
+			g = p.newGroup(region)
+		}
+		return op(g), func() {
+			p.idleMu.Lock()
+			defer p.idleMu.Unlock()
+			p.idle[region] = append(p.idle[region], g)
+		}
+	})
+}
+
+// seedUsers makes the users and writes once to each from its home, so that no
+// measured operation is the first in its group.
+func (p *Probe) seedUsers(ctx context.Context) error {
+	const users = 500
+	rate := min(p.Rate, 500)
+	for i := range users {
+		p.idle[i%wan.N] = append(p.idle[i%wan.N], p.newGroup(i%wan.N))
+	}
+	for range 5 { // arrivals are random, so one pass can fall short
+		var fresh int
+		for _, g := range p.groups[:users] {
+			if g.known() == 0 {
+				fresh++
+			}
+		}
+		if fresh == 0 {
+			return nil
+		}
+		p.onUsers(ctx, rate, time.Duration((float64(fresh)/rate+0.3)*1e9), p.readModifyWrite)
+	}
+	return errors.New("could not write to every user")
+}
+
+// away sends each of a user's operations from any region but the user's own.
+func away(op func(*group) operation) func(*group) operation {
+	return func(g *group) operation {
+		region, try := (g.home+1+rand.N(wan.N-1))%wan.N, op(g)
+		return func(ctx context.Context, s *sample) error {
+			s.region = region
+			return try(ctx, s)
+		}
+	}
+}
+
+func (p *Probe) read(g *group) operation {
+	return func(ctx context.Context, s *sample) error {
+		floor := g.known()
+		n, err := p.Clients[s.region].Read(ctx, g.name)
+		if err == nil {
+			p.checks.record(g.observed(floor, n))
+		}
+		return err
+	}
+}
+
+func (p *Probe) readModifyWrite(g *group) operation {
+	return func(ctx context.Context, s *sample) error {
+		floor := g.known()
+		t, err := p.Clients[s.region].Begin(ctx, g.name)
+		if err != nil {
+			return err
+		}
+		p.checks.record(g.observed(floor, t.Counter))
+		item := g.newItem()
+		err = p.Clients[s.region].Commit(ctx, t, item)
+		p.checks.record(g.committed(item.ID, t.Counter, err))
+		return err
+	}
+}
+
+// insertEvent keeps one ID across its tries, so on a retry "exists" is success.
+func (p *Probe) insertEvent(g *group) operation {
+	item := g.newItem()
+	return func(ctx context.Context, s *sample) error {
+		err := p.Clients[s.region].Insert(ctx, g.name, item)
+		if errors.Is(err, backend.ErrExists) {
+			if s.tries == 1 {
+				p.checks.record(fmt.Errorf("%s: exists before it was written", item.ID))
+			}
+			err = nil
+		}
+		if err == nil {
+			g.inserted(item.ID)
+		}
+		return err
+	}
+}

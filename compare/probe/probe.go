@@ -1,0 +1,155 @@
+// Package probe holds the workloads and the checks on their answers.
+package probe
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"compare/backend"
+	"compare/launch"
+	"compare/wan"
+)
+
+// Config is the cluster and the load.
+type Config struct {
+	launch.Cluster
+	Clients  []backend.Client // one per region
+	Rate     float64          // operations per second, all regions together
+	Duration time.Duration    // of the load, or of the fault
+}
+
+// Probe is the state of one run.
+type Probe struct {
+	Config
+	runID  string
+	checks *Checks
+	groups []*group
+
+	idleMu sync.Mutex
+	idle   [wan.N][]*group
+}
+
+// Result holds figures by name.
+type Result map[string]float64
+
+// Workload is one of Probe's exported methods.
+type Workload func(*Probe, context.Context) (Result, error)
+
+// Run runs a workload on new groups and then audits them.
+func Run(ctx context.Context, workload Workload, cfg Config) (Result, *Checks, error) {
+	p := &Probe{Config: cfg, runID: rand.Text()[:8], checks: &Checks{FailedTries: map[string]int{}}}
+	result, err := workload(p, ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	p.audit(ctx)
+	return result, p.checks, ctx.Err()
+}
+
+// Write reads a user's counter at home, then writes it and a message if it is unchanged.
+func (p *Probe) Write(ctx context.Context) (Result, error) { return p.steady(ctx, p.readModifyWrite) }
+
+// Read is a linearizable read of a user's counter at home.
+func (p *Probe) Read(ctx context.Context) (Result, error) { return p.steady(ctx, p.read) }
+
+// WriteAway is Write from the other regions.
+func (p *Probe) WriteAway(ctx context.Context) (Result, error) {
+	return p.steady(ctx, away(p.readModifyWrite))
+}
+
+// ReadAway is Read from the other regions.
+func (p *Probe) ReadAway(ctx context.Context) (Result, error) { return p.steady(ctx, away(p.read)) }
+
+// steady also divides all the CPU time that the servers use meanwhile,
+// background work included, by the operations that succeeded.
+func (p *Probe) steady(ctx context.Context, op func(*group) operation) (Result, error) {
+	if err := p.seedUsers(ctx); err != nil {
+		return nil, err
+	}
+	before, err := p.CPUTime()
+	if err != nil {
+		return nil, err
+	}
+	samples := p.onUsers(ctx, p.Rate, p.Duration, op)
+	after, err := p.CPUTime()
+	result := latencies(samples)
+	succeeded := len(filter(samples, func(s sample) bool { return s.ok }))
+	result["cpu"] = (after - before).Seconds() * 1e6 / float64(max(succeeded, 1))
+	return result, err
+}
+
+// HotEvents has all regions insert different events into one group, each if absent.
+func (p *Probe) HotEvents(ctx context.Context) (Result, error) {
+	g := p.newGroup(0)
+	g.events = true
+	return p.hot(ctx, g, p.insertEvent), nil
+}
+
+// HotCounter has all regions do Write in one group, so that they really conflict.
+func (p *Probe) HotCounter(ctx context.Context) (Result, error) {
+	return p.hot(ctx, p.newGroup(0), p.readModifyWrite), nil
+}
+
+func (p *Probe) hot(ctx context.Context, g *group, op func(*group) operation) Result {
+	samples := p.load(ctx, p.Rate, p.Duration, func(int) (operation, func()) { return op(g), nil })
+	result := latencies(samples)
+	// Goodput leaves out what finishes only after the load has stopped.
+	during := filter(samples, func(s sample) bool { return s.ok && s.end <= p.Duration })
+	result["goodput"] = float64(len(during)) / p.Duration.Seconds()
+	return result
+}
+
+// Dark is Write while the central region is cut off.
+func (p *Probe) Dark(ctx context.Context) (Result, error) {
+	return p.underFault(ctx, wan.Fault{Dark: true})
+}
+
+// Slow is Write while the central region's round trips take 500 ms longer.
+func (p *Probe) Slow(ctx context.Context) (Result, error) {
+	return p.underFault(ctx, wan.Fault{Extra: 500 * time.Millisecond})
+}
+
+// underFault loads all regions. The fault lasts until every operation has ended.
+// The figures are the other regions', from the moment that it begins.
+func (p *Probe) underFault(ctx context.Context, f wan.Fault) (Result, error) {
+	const onset = 2 * time.Second
+	if err := p.seedUsers(ctx); err != nil {
+		return nil, err
+	}
+	fault := time.AfterFunc(onset, func() { p.Relay.SetFault(wan.Central, f) })
+	end := onset + p.Duration
+	samples := p.onUsers(ctx, p.Rate, end, p.readModifyWrite)
+	fault.Stop()
+	p.Relay.SetFault(wan.Central, wan.Fault{})
+
+	inTheDark := func(s sample) bool { return s.region == wan.Central && s.ok && s.due > onset+100*time.Millisecond }
+	if acknowledged := len(filter(samples, inTheDark)); f.Dark && acknowledged > 0 {
+		p.checks.record(fmt.Errorf("the dark region acknowledged %d writes", acknowledged))
+	}
+	others := filter(samples, func(s sample) bool { return s.region != wan.Central && s.end > onset })
+	if len(others) == 0 {
+		return nil, context.Cause(ctx)
+	}
+	result := latencies(others)
+	result["stall"] = millis(longestGap(others, onset, end))
+	return result, nil
+}
+
+// longestGap is the longest stretch of [from, to] in which nothing succeeded.
+func longestGap(samples []sample, from, to time.Duration) (gap time.Duration) {
+	times := []time.Duration{from, to}
+	for _, s := range samples {
+		if s.ok && s.end > from && s.end < to {
+			times = append(times, s.end)
+		}
+	}
+	slices.Sort(times)
+	for i := 1; i < len(times); i++ {
+		gap = max(gap, times[i]-times[i-1])
+	}
+	return gap
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math"
+	"time"
+
+	"compare/backend"
+	"compare/launch"
+	"compare/probe"
+	"compare/report"
+)
+
+// step is one workload. Its figures are named "name.figure", and those of a
+// step with no name are not kept.
+type step struct {
+	name     string
+	workload probe.Workload
+	rate     float64
+	seconds  time.Duration
+}
+
+var (
+	warmUp = []step{{"", (*probe.Probe).Write, 300, 2}}
+	// A JVM compiles as it goes, and collapses if it is loaded at once.
+	warmUpJVM = []step{
+		{"", (*probe.Probe).Write, 100, 5},
+		{"", (*probe.Probe).Write, 300, 10},
+		{"", (*probe.Probe).Write, 500, 35},
+		{"", (*probe.Probe).Read, 1000, 12},
+	}
+	steady = []step{
+		{"write", (*probe.Probe).Write, 300, 8},
+		{"read", (*probe.Probe).Read, 1000, 8},
+		{"write_away", (*probe.Probe).WriteAway, 300, 6},
+		{"read_away", (*probe.Probe).ReadAway, 300, 6},
+	}
+	// Fixed costs hide less at these rates, but five Cassandras on one machine cannot take them.
+	busy = []step{
+		{"write_busy", (*probe.Probe).Write, 2500, 6},
+		{"read_busy", (*probe.Probe).Read, 10000, 6},
+	}
+	// The hot group comes last, since it can leave a backlog.
+	stressed = []step{
+		{"slow", (*probe.Probe).Slow, 300, 10},
+		{"dark", (*probe.Probe).Dark, 300, 10},
+		{"events", (*probe.Probe).HotEvents, 80, 10},
+		{"counter", (*probe.Probe).HotCounter, 80, 10},
+	}
+)
+
+// suite is one round on one store.
+type suite struct {
+	open  backend.Open
+	onJVM bool
+	run   report.Run
+}
+
+func (s *suite) measure(ctx context.Context, cluster launch.Cluster) error {
+	s.keep("relay", probe.Result{"excess": cluster.Relay.Excess(time.Second)})
+	parts := [][]step{warmUp, steady, busy, stressed}
+	if s.onJVM {
+		parts = [][]step{warmUpJVM, steady, stressed}
+	}
+	for _, steps := range parts {
+		for _, step := range steps {
+			if err := s.take(ctx, cluster, step); err != nil {
+				return fmt.Errorf("step %q: %w", step.name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// take opens the store anew, since the step before may have moved etcd's leader.
+func (s *suite) take(ctx context.Context, cluster launch.Cluster, step step) error {
+	var endpoints []backend.Endpoint
+	for i, address := range cluster.Addresses {
+		endpoints = append(endpoints, backend.Endpoint{Addr: address, Netns: cluster.Relay.Netns[i]})
+	}
+	clients, err := s.open(ctx, endpoints)
+	if err != nil {
+		return err
+	}
+	for _, client := range clients {
+		defer client.Close()
+	}
+	config := probe.Config{Cluster: cluster, Clients: clients, Rate: step.rate, Duration: step.seconds * time.Second}
+	result, checks, err := probe.Run(ctx, step.workload, config)
+	if err != nil {
+		return err
+	}
+	s.keep(step.name, result)
+	log.Printf("%s %s at %v/s: %v; %d groups audited; failed tries: %v",
+		s.run.System, step.name, step.rate, result, checks.GroupsAudited, checks.FailedTries)
+	if checks.Violations > 0 || checks.Unauditable > 0 {
+		return fmt.Errorf("%d wrong answers %v, and %d groups could not be read back",
+			checks.Violations, checks.Examples, checks.Unauditable)
+	}
+	return nil
+}
+
+// keep rounds the figures, and files them under the step's name if it has one.
+func (s *suite) keep(name string, result probe.Result) {
+	for figure, value := range result {
+		if result[figure] = math.Round(value*10) / 10; name != "" {
+			s.run.Figures[name+"."+figure] = result[figure]
+		}
+	}
+}
