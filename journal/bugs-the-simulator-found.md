@@ -90,16 +90,21 @@ does not look at how long a read takes. `leases/a_distant_reader_gets_its_lease_
 Each was a failure that, traced to its root, broke no promise. These are all the changes that made a
 check accept something that it had refused.
 
-- It lost a third disk, in three ways: by moving several seats in one instant, by not counting an
-  abandoned replacement that was still running, and by not counting a seat that one had fenced.
+- It lost a third disk, in four ways: by moving several seats in one instant, and by not counting an
+  abandoned replacement that was still running, a seat that one had fenced, or a fence still on its way.
 - It waited for an incarnation that only a wiped disk had ever known.
 - With background catch-up turned off, it demanded no stale groups although a summary had arrived after
   their last use. It now starts its last phase again if anybody asks for a summary during it.
 - It gave recovery 30 s, and a transfer of some 180 pages, one round trip each and done several times,
-  needed just that. The limit is now 30 s and half a second for each page that exists.
+  needed just that. The limit is now 30 s, and half a second for each page that is installed meanwhile.
 - It held a leader to a vote that was synced but never sent, after a crash before the freshness counter
   was raised and a return to a copy of the disk that matched the counter. A vote now counts once the
   counter covers it.
 
-And one made it too kind: a node learned at once that its peer had crashed, even across a cut, and so
+Someone who had not written these changes checked them, and found two of them less strict than they had to
+be. The limit had grown with the pages that existed, whether or not any moved. And a vote that the counter
+had missed in a crash was never counted at all, although the restarted node could speak of it. That one
+was a real hole in the node too: it now raises the counter to its disk's stamp as it starts.
+
+And one mistake made the simulator too kind: a node learned at once that its peer had crashed, even across a cut, and so
 dropped its grants. That hid the case that `RestartAssumesGrants` is for.

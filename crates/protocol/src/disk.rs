@@ -127,6 +127,7 @@ pub struct Saved {
     /// That of the last batch on the disk.
     pub stamp: Stamp,
     /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
+    /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
     pub seats: Vec<(Shard, SeatRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.

@@ -133,6 +133,7 @@ pub struct Drive {
     pub durable: Image,
     /// What leads from `durable` to `visible`.
     pub unsynced: VecDeque<Change>,
+    pub pages_installed: u64,
     exports: BTreeMap<u64, (GroupId, Head, Rows)>,
     next_export: u64,
     /// The rows so far, and the `from` that the next page must have.
@@ -164,7 +165,8 @@ impl Drive {
     }
 
     pub fn restore(&mut self, image: Image) {
-        *self = Drive::new(image, self.shards, self.rows_per_page, self.next_export);
+        let restored = Drive::new(image, self.shards, self.rows_per_page, self.next_export);
+        *self = Drive { pages_installed: self.pages_installed, ..restored };
     }
 
     /// Keeps only the last `keep` entries of each log.
@@ -207,6 +209,7 @@ impl Drive {
         let (mut rows, expected) = staged.unwrap_or_default();
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
         rows.extend_from(&page.rows);
+        self.pages_installed += 1;
         if page.next.is_some() {
             self.staged.insert(group, (rows, page.next.clone()));
         } else {

@@ -1,5 +1,19 @@
 //! Tries to break the protocol: by chance, by script, and by exhaustive search. See `docs/testing.md`.
 
+/// An enum, and the list of its variants.
+macro_rules! listed {
+    ($enum:ident: $($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum $enum {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl $enum {
+            pub const ALL: &[$enum] = &[$($enum::$name,)*];
+        }
+    };
+}
+
 mod disk;
 pub mod model;
 mod names;

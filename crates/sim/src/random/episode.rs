@@ -7,8 +7,8 @@ use super::draw::Draw;
 use crate::names::{Node, Nodes};
 use crate::world::{Cue, Fault, MILLIS, Micros, SECOND, World};
 
-#[derive(Clone, Copy, Debug)]
-pub enum Kind {
+listed! {
+    Kind:
     Isolate,
     Split,
     /// Leaves three regions joined, and few other links, until the next of its kind.
@@ -39,35 +39,6 @@ pub enum Kind {
 impl Kind {
     /// Those that make a node forget something. They are drawn more often.
     pub const FORGETFUL: [Kind; 5] = [Kind::Restart, Kind::Reboot, Kind::OldDisk, Kind::Wipe, Kind::Replace];
-
-    pub const ALL: [Kind; 23] = {
-        use Kind::*;
-        [
-            Isolate,
-            Split,
-            BareMajority,
-            Cut,
-            Mute,
-            Deafen,
-            Clog,
-            Congest,
-            Gap,
-            Reset,
-            Slow,
-            Pause,
-            Drift,
-            Stall,
-            SlowDisk,
-            Trim,
-            Restart,
-            Stop,
-            Reboot,
-            OldDisk,
-            Wipe,
-            Replace,
-            Move,
-        ]
-    };
 }
 
 #[derive(Clone, Copy, Debug)]

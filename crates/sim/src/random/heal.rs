@@ -20,6 +20,25 @@ const LOOK_EVERY: Micros = 50 * MILLIS;
 /// With no requests, disks and bulk lanes must fall silent for this long.
 const SILENCE: Micros = 1500 * MILLIS;
 
+/// It is put off only by pages that really arrive, and by no more of them than there are.
+struct Limit {
+    began: Micros,
+    pages_before: u64,
+}
+
+impl Limit {
+    fn from_now(world: &World) -> Limit {
+        Limit { began: world.now(), pages_before: world.pages_installed() }
+    }
+
+    fn allows(&self, world: &World) -> bool {
+        let rows: usize = world.oracle.logs.values().map(|log| log.rows.0.len()).sum();
+        let pages =
+            (world.pages_installed() - self.pages_before).min((rows / world.setup.rows_per_page) as u64);
+        world.now() < self.began + LIMIT + pages * LIMIT_PER_PAGE
+    }
+}
+
 struct Healing<'a> {
     world: &'a mut World,
     groups: Vec<GroupId>,
@@ -50,9 +69,9 @@ impl Healing<'_> {
 
     fn everything(&mut self) {
         self.repair(Nodes::ALL);
-        let limit = self.limit();
+        let limit = Limit::from_now(self.world);
         while !self.settle() {
-            assert!(self.world.now() < limit, "no rest: seats go on asking for summaries");
+            assert!(limit.allows(self.world), "no rest: seats go on asking for summaries");
         }
     }
 
@@ -83,11 +102,6 @@ impl Healing<'_> {
         }
     }
 
-    fn limit(&self) -> Micros {
-        let rows: usize = self.world.oracle.logs.values().map(|log| log.rows.0.len()).sum();
-        self.world.now() + LIMIT + (rows / self.world.setup.rows_per_page) as Micros * LIMIT_PER_PAGE
-    }
-
     fn pass_time(&mut self) {
         let until = self.world.now() + LOOK_EVERY;
         while self.world.step(until) {}
@@ -95,16 +109,16 @@ impl Healing<'_> {
     }
 
     fn wait(&mut self, what: &str, obstacle: impl Fn(&World) -> Option<String>) {
-        let limit = self.limit();
+        let limit = Limit::from_now(self.world);
         while let Some(obstacle) = obstacle(self.world) {
-            assert!(self.world.now() < limit, "no {what}: {obstacle}");
+            assert!(limit.allows(self.world), "no {what}: {obstacle}");
             self.pass_time();
         }
     }
 
     /// Each of these regions commits to every group, and then reads it. Says whether all did.
     fn serve(&mut self, seats: Seats, excused: impl Fn(&World) -> bool) -> bool {
-        let limit = self.limit();
+        let limit = Limit::from_now(self.world);
         let mut open = Vec::new();
         for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
         {
@@ -118,7 +132,7 @@ impl Healing<'_> {
                 return false;
             }
             assert!(
-                self.world.now() < limit,
+                limit.allows(self.world),
                 "no progress: {ask:?} at {node}, in group {}",
                 group_number(*group)
             );

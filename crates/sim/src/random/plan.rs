@@ -75,7 +75,7 @@ fn pace(random: &mut Rng) -> Pace {
 
 /// A run has only some kinds of fault, so that those meet each other often, and in a few bursts.
 fn episodes(random: &mut Rng, length: Micros) -> Vec<Episode> {
-    let mut kinds: Vec<Kind> = (0..random.usize(1..6)).map(|_| random.one_of(&Kind::ALL)).collect();
+    let mut kinds: Vec<Kind> = (0..random.usize(1..6)).map(|_| random.one_of(Kind::ALL)).collect();
     kinds.extend(random.percent(50).then(|| random.one_of(&Kind::FORGETFUL)));
     let cues: Vec<Cue> = (0..random.usize(1..5)).map(|_| random.one_of(Cue::ALL)).collect();
     let bursts: Vec<Micros> = (0..random.usize(1..8)).map(|_| random.u64(..length)).collect();

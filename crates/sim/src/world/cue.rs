@@ -4,20 +4,8 @@ use std::str::FromStr;
 
 use quorate_protocol::{GroupMessage, Message, ShardMessage};
 
-macro_rules! cues {
-    ($($(#[$doc:meta])* $name:ident,)*) => {
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-        pub enum Cue {
-            $($(#[$doc])* $name,)*
-        }
-
-        impl Cue {
-            pub const ALL: &[Cue] = &[$(Cue::$name,)*];
-        }
-    };
-}
-
-cues! {
+listed! {
+    Cue:
     /// A node has written a vote, and not yet synced it.
     Casts,
     /// It has sent a vote.

@@ -112,10 +112,11 @@ impl World {
 
     pub(super) fn start(&mut self, node: Node) {
         let (settings, seed, now) = (self.setup.settings.clone(), self.random.u64(..), self.now());
-        let machine = self.machine(node);
-        if machine.process.is_some() {
+        if self.host(node).is_some() {
             return;
         }
+        self.catch_counter_up(node);
+        let machine = self.machine(node);
         let saved = machine.drive.durable.saved(machine.counter);
         machine.lives += 1;
         machine.process = Some(Process {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quorate_protocol::{Lane, Message};
+use quorate_protocol::{Lane, Message, ShardMessage};
 
 use super::{Cue, Event, Local, MILLIS, Micros, World};
 use crate::names::{Node, Nodes};
@@ -51,6 +51,9 @@ impl World {
     pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         assert!(from.seat() != to.seat(), "link: {from} sent to its own region");
         self.check_saved(from, &message);
+        if let Message::Shard(shard, ShardMessage::Claim(claim)) = &message {
+            self.announce(*shard, claim.table);
+        }
         let cue = Cue::of_sending(&message);
         self.cues.extend(cue.map(|cue| (cue, from, None)));
         if cue == Some(Cue::Surveys) {

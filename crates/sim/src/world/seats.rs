@@ -3,7 +3,8 @@
 use std::fmt::Debug;
 
 use quorate_protocol::{
-    GroupId, Incarnation, MAJORITY, Mandate, NodeId, Record, SEATS, Seat, Shard, Slot, Standing,
+    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, Record, SEATS, Seat, Shard, Slot, Standing,
+    Table,
 };
 
 use super::{Cue, World};
@@ -20,12 +21,22 @@ pub struct Placement {
     tenant: Node,
     /// Whether that node still has the disk that it had.
     intact: bool,
+    /// The highest incarnation that has been sent to anybody. It may outlive every disk that knew it.
+    announced: Holder,
 }
 
 impl Placement {
     pub fn founding(node: Node) -> Placement {
         let incarnation = Incarnation::default();
-        Placement { mapped: node, mandate: Mandate::Resume, incarnation, tenant: node, intact: true }
+        let announced = Holder { incarnation, node: node.id() };
+        Placement {
+            mapped: node,
+            mandate: Mandate::Resume,
+            incarnation,
+            tenant: node,
+            intact: true,
+            announced,
+        }
     }
 }
 
@@ -69,22 +80,21 @@ impl World {
 
     /// Whether another node has been told to take the seat, is still trying to, or has fenced its tenant.
     fn is_contested(&self, shard: Shard, seat: Seat) -> bool {
-        let Placement { mapped, tenant, incarnation, .. } =
+        let Placement { mapped, tenant, incarnation, announced, .. } =
             self.placements[usize::from(shard.0)][seat.index()];
         let is_rival = |node: Node| {
             let standing = self.host(node).and_then(|host| host.standing(shard));
             node.seat() == seat && node != tenant && matches!(standing, Some(Standing::Recovering { .. }))
         };
-        let knows_of_one = |node: Node| {
-            let stored = || self.disk(node).seats.get(&shard).map(|record| record.table);
-            let holder = self
-                .host(node)
-                .and_then(|host| host.table(shard))
-                .or_else(stored)
-                .and_then(|table| table[seat.index()]);
-            holder.is_some_and(|holder| holder.incarnation > incarnation && holder.node != tenant.id())
-        };
-        mapped != tenant || Nodes::ALL.iter().any(|node| is_rival(node) || knows_of_one(node))
+        let is_fenced = announced.incarnation > incarnation && announced.node != tenant.id();
+        mapped != tenant || is_fenced || Nodes::ALL.iter().any(is_rival)
+    }
+
+    pub(super) fn announce(&mut self, shard: Shard, table: Table) {
+        for (placement, holder) in self.placements[usize::from(shard.0)].iter_mut().zip(table) {
+            placement.announced =
+                holder.map_or(placement.announced, |holder| holder.max(placement.announced));
+        }
     }
 
     /// A seat that is changing nodes counts as a lost disk.

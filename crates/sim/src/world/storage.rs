@@ -7,7 +7,7 @@ use quorate_protocol::{
 };
 
 use super::{Cue, Local, World};
-use crate::disk::{Change, Lent};
+use crate::disk::{Change, Image, Lent};
 use crate::names::{Node, group_number};
 
 /// What the writer does next.
@@ -52,6 +52,23 @@ impl World {
             }
         };
         self.schedule(node, usual, Local::Writer(next));
+    }
+
+    /// A crash between a sync and its raise leaves the counter behind. A node that starts puts that right.
+    pub(super) fn catch_counter_up(&mut self, node: Node) {
+        let machine = self.machine(node);
+        let Image { stamp, groups, .. } = &machine.drive.durable;
+        if machine.counter.is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq) {
+            machine.counter = Some(*stamp);
+            for (id, group) in groups.clone() {
+                self.hold_to(node, &Record::Pledge(id, group.pledge));
+                group.votes.into_values().for_each(|vote| self.hold_to(node, &Record::Vote(id, vote)));
+            }
+        }
+    }
+
+    pub fn pages_installed(&self) -> u64 {
+        self.machines.iter().map(|machine| machine.drive.pages_installed).sum()
     }
 
     /// Once the counter covers a record, the node may act on it, and no older disk may pass for fresh.
