@@ -20,10 +20,13 @@ const RUNTIME_DELAY_FOR_COMMITS: Duration = Duration::from_millis(40);
 const JOB_DELAY: Duration = Duration::from_millis(40);
 /// Above any healthy disk's sync, and below what makes a node count as unwell.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
-/// Bytes that wait for the links to a majority, beyond what the kernel has taken.
-const LINK_BACKLOG: usize = 4 << 20;
+/// For what waits to go to a majority, beyond what the kernel has taken, at a nominal speed.
+const LINK_DELAY: Duration = Duration::from_millis(100);
+const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
 const MOST_REFUSALS_HELD: usize = 65_536;
+const LONGEST_TURN: Duration = Duration::from_millis(500);
+/// For refusals that get no turn. Sent sooner, they would come back and prolong the overload.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(100);
@@ -70,8 +73,9 @@ impl Node {
         let spacing = Duration::from_secs_f64(1.0 / pacer.reads.throughput());
         let turn = {
             let (mut next, now) = (pacer.next_refusal.lock(), Instant::now());
-            *next = (*next + spacing).clamp(now, now + LONGEST_HOLD);
-            *next
+            let has_room = *next < now + LONGEST_TURN;
+            *next = (*next + if has_room { spacing } else { Duration::ZERO }).max(now);
+            if has_room { *next } else { now + LONGEST_HOLD }
         };
         tokio::time::sleep_until(turn.min(deadline - DELIVERY).into()).await;
     }
@@ -99,20 +103,22 @@ impl Node {
     fn adjust_throttles(&self, elapsed: Duration) {
         let (pacer, driver) = (&self.pacer, &self.driver);
         let was_engaged = pacer.is_engaged();
-        let strain =
-            |delay: Option<Duration>, tolerated| delay.map(|delay| delay.div_duration_f64(tolerated));
-        let runtime = pacer.runtime_delay.take();
-        pacer.reads.adjust(strain(runtime, RUNTIME_DELAY_FOR_READS), elapsed);
+        let (runtime, jobs, sync) = (pacer.runtime_delay.take(), driver.job_delay(), driver.sync_delay());
+        let links = Duration::from_secs_f64(driver.majority_backlog() as f64 / LINK_BYTES_PER_SECOND);
+        pacer.reads.adjust(runtime.map(|delay| delay.saturating_sub(RUNTIME_DELAY_FOR_READS)), elapsed);
 
-        let by_cpu = strain(runtime, RUNTIME_DELAY_FOR_COMMITS);
-        let by_jobs = strain(driver.job_delay(), JOB_DELAY);
-        let by_disk = strain(driver.sync_delay(), SYNC_DELAY);
-        let by_links = driver.majority_backlog() as f64 / LINK_BACKLOG as f64;
-        let worst = [by_jobs, by_disk].into_iter().flatten().fold(by_links, f64::max);
-        pacer.commits.adjust(by_cpu.map(|by_cpu| by_cpu.max(worst)), elapsed);
+        let queues = [
+            (runtime, RUNTIME_DELAY_FOR_COMMITS),
+            (jobs, JOB_DELAY),
+            (sync, SYNC_DELAY),
+            (Some(links), LINK_DELAY),
+        ];
+        let excess =
+            queues.into_iter().filter_map(|(delay, tolerated)| Some(delay?.saturating_sub(tolerated))).max();
+        pacer.commits.adjust(runtime.and(excess), elapsed);
         match (was_engaged, pacer.is_engaged()) {
             (false, true) => {
-                tracing::warn!(?runtime, by_jobs, by_disk, by_links, "overloaded: holding requests back")
+                tracing::warn!(?runtime, ?jobs, ?sync, ?links, "overloaded: holding requests back")
             }
             (true, false) => tracing::info!("no longer overloaded"),
             _ => {}

@@ -1,11 +1,13 @@
 //! Starting a node: finding out who it is and what its disk is worth, and setting it going.
 
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{Batch, Host, NodeId, Record, Saved, SeatRecord, Stamp};
 use quorate_storage::Store;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 use crate::admission::Gate;
 use crate::clock::{self, WallClock};
@@ -20,6 +22,9 @@ const OWNER: &str = "owner";
 /// Half of what a link may queue.
 const MOST_BYTES_COMMITTING: usize = 64 << 20;
 const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
+/// A graceful stop takes no longer.
+const LONGEST_HANDOVER: Duration = Duration::from_secs(6);
+const POLL_EVERY: Duration = Duration::from_millis(10);
 const HOUSEKEEPING_EVERY: Duration = Duration::from_millis(500);
 
 pub type StartError = Box<dyn std::error::Error + Send + Sync>;
@@ -28,7 +33,7 @@ impl Node {
     /// `create` counts only at a founder's very first start, and then waits for other founders.
     /// Must be called on a multi-threaded runtime.
     pub async fn start(config: Config, create: bool) -> Result<Arc<Node>, StartError> {
-        let counter = Counter::lock(&config.counter_dir, &config.cluster.id, &config.name)?;
+        let counter = outwait(|| Counter::lock(&config.counter_dir, &config.cluster.id, &config.name))?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
         let (store, mut saved) = disk::open(&config).await?;
@@ -73,7 +78,7 @@ impl Node {
         // A transaction that a wrong clock has stamped as old would be answered "outcome unknown".
         let began = Instant::now();
         while !node.clock.is_settled() && began.elapsed() < LONGEST_WAIT_FOR_CLOCKS {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(POLL_EVERY).await;
         }
         Ok(node)
     }
@@ -129,12 +134,28 @@ impl Node {
 }
 
 /// With a long backlog, for when a whole region connects at once.
-pub fn listen(address: std::net::SocketAddr) -> std::io::Result<TcpListener> {
-    let explain = |error| std::io::Error::other(format!("{address}: {error}"));
-    let socket =
-        if address.is_ipv4() { tokio::net::TcpSocket::new_v4() } else { tokio::net::TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address).and_then(|()| socket.listen(4096)).map_err(explain)
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let listener = outwait(|| {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(4096)
+    });
+    listener.map_err(|error| io::Error::other(format!("{address}: {error}")))
+}
+
+/// Takes something that the process before this one may hold for a moment longer.
+fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    let is_held = |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::ResourceBusy);
+    loop {
+        match take() {
+            Err(error) if is_held(&error) && began.elapsed() < LONGEST_HANDOVER => {
+                std::thread::sleep(POLL_EVERY)
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Voting with another node's disk would count that disk twice.

@@ -15,7 +15,13 @@ use tokio::sync::oneshot;
 /// A hiccup should delay requests, not fail them.
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// How much unused allowance is kept, in seconds of the rate.
-const BURST: f64 = 0.02;
+const BURST: f64 = 0.05;
+/// With a tenth of a second of excess delay, the rate is 40% below the capacity, and the estimate of
+/// the capacity falls by 30% a second. With none it grows by half in a second.
+const QUICK_CUT: f64 = 4.0;
+const LASTING_CUT: f64 = 3.0;
+const GROWTH: f64 = 0.4;
+const WORST: Duration = Duration::from_millis(500);
 
 /// The shortest wait in some queue lately. A burst leaves it low; only a queue that never empties
 /// raises it.
@@ -49,11 +55,14 @@ pub struct Throttle {
 
 #[derive(Default)]
 struct State {
+    /// What the node is thought to manage each second, and what it now lets in.
+    capacity: f64,
     rate: f64,
     /// What has passed each second, smoothed.
     throughput: f64,
     allowance: f64,
-    was_strained: bool,
+    /// One long delay is a hiccup, so the smaller of the last two counts.
+    last_excess: Duration,
     /// Bounded by the requests that the node admits at all.
     waiting: VecDeque<Waiter>,
 }
@@ -118,23 +127,28 @@ impl Throttle {
         while state.waiting.pop_front_if(|waiter| now > waiter.since + LONGEST_WAIT).is_some() {}
     }
 
-    /// `strain` is the standing delay as a multiple of what is tolerated, if it is known.
-    pub fn adjust(&self, strain: Option<f64>, elapsed: Duration) {
+    /// `excess` is by how much the standing delay exceeds what is tolerated, if it is known.
+    ///
+    /// Less work shows in the queues only a round trip later, so cutting until they shrink would cut
+    /// far too much. Most of the cut is therefore in proportion to the delay, and goes with it.
+    pub fn adjust(&self, excess: Option<Duration>, elapsed: Duration) {
         let mut state = self.state.lock();
-        let passed = self.spent.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+        let elapsed = elapsed.as_secs_f64();
+        let passed = self.spent.swap(0, Relaxed) as f64 / elapsed;
         state.throughput += (passed - state.throughput) / 4.0;
-        let Some(strain) = strain else { return };
-        let was_strained = std::mem::replace(&mut state.was_strained, strain > 1.0);
-        if strain > 1.0 && was_strained {
-            let from = if self.is_engaged.swap(true, Relaxed) { state.rate } else { f64::MAX };
-            let cut = if strain > 4.0 { 0.8 } else { 0.93 };
-            state.rate = (from.min(state.throughput) * cut).max(self.least_rate);
-        } else if strain <= 1.0 && self.is_engaged() {
-            state.rate *= if strain < 0.1 { 1.08 } else { 1.02 };
-            if state.waiting.is_empty() && state.rate > 3.0 * state.throughput {
-                self.is_engaged.store(false, Relaxed);
-            }
+        let Some(latest) = excess else { return };
+        let excess = latest.min(std::mem::replace(&mut state.last_excess, latest)).min(WORST).as_secs_f64();
+        if excess > 0.0 {
+            let known = if self.is_engaged.swap(true, Relaxed) { state.capacity } else { f64::MAX };
+            let plausible = known.min(state.throughput * (1.0 + QUICK_CUT * excess));
+            state.capacity = plausible / (1.0 + LASTING_CUT * excess * elapsed.min(0.1));
+        } else if self.is_engaged() {
+            state.capacity *= 1.0 + GROWTH * elapsed;
+            let is_needed = !state.waiting.is_empty() || state.capacity < 1.5 * state.throughput;
+            self.is_engaged.store(is_needed, Relaxed);
         }
+        state.capacity = state.capacity.max(self.least_rate);
+        state.rate = (state.capacity / (1.0 + QUICK_CUT * excess)).max(self.least_rate);
     }
 }
 
@@ -148,16 +162,16 @@ mod tests {
 
     fn strained() -> Throttle {
         let throttle = Throttle::new(10.0);
-        (0..2).for_each(|_| throttle.adjust(Some(9.0), STEP));
+        (0..2).for_each(|_| throttle.adjust(Some(WORST), STEP));
         throttle
     }
 
     #[test]
     fn one_long_delay_is_no_overload() {
         let throttle = Throttle::new(10.0);
-        [Some(900.0), None, Some(0.5), Some(900.0)]
+        [Some(WORST), None, Some(Duration::ZERO), Some(WORST)]
             .into_iter()
-            .for_each(|strain| throttle.adjust(strain, STEP));
+            .for_each(|excess| throttle.adjust(excess, STEP));
         assert_eq!(throttle.pass(1).now_or_never(), Some(true));
     }
 
@@ -174,7 +188,7 @@ mod tests {
     fn the_limit_goes_once_the_queues_are_short() {
         let throttle = strained();
         assert!(throttle.is_engaged());
-        throttle.adjust(Some(0.0), STEP);
+        throttle.adjust(Some(Duration::ZERO), STEP);
         assert!(!throttle.is_engaged());
     }
 }

@@ -13,6 +13,10 @@ use tracing_subscriber::EnvFilter;
 /// Reads that wait for the disk, at once.
 const BLOCKING_THREADS: usize = 32;
 
+/// A busy thread looks at the sockets this often. A client connection's turn can take milliseconds, and
+/// with the default of 61 a node under load answered pings so late that it lost its leases.
+const TASKS_BETWEEN_POLLS: u32 = 5;
+
 /// Run one node of a cluster.
 ///
 /// It recovers by itself from an old, empty or damaged data folder. SIGTERM stops it gracefully.
@@ -47,6 +51,7 @@ pub fn run(args: &Args) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.runtime_threads())
         .max_blocking_threads(BLOCKING_THREADS)
+        .event_interval(TASKS_BETWEEN_POLLS)
         .thread_name("quorate-io")
         .enable_all()
         .build()

@@ -39,7 +39,7 @@ pub async fn converse(
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");
-    let hybrid = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "hybrid");
+    let hybrid = !std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "inline");
     poll_fn(|cx| {
         turn.begin();
         // This also writes out the answers so far. Each new answer wakes us to do that.
@@ -51,7 +51,8 @@ pub async fn converse(
                 let dispatcher = dispatcher.clone();
                 tokio::spawn(async move { call(&dispatcher, request, respond).await });
             } else {
-                calls.push(call(&dispatcher, request, respond));
+                // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
+                calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
             }
         }
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}

@@ -13,8 +13,6 @@ use crate::{ClusterMap, Error, Node, Place};
 
 const EVERY: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A claim holds up the shard's moves in other regions, and each costs a transaction.
-const MOST_CLAIMS: usize = 16;
 
 impl Node {
     pub(crate) async fn keep_seats(self: Arc<Self>) {
@@ -127,12 +125,11 @@ impl ClusterMap {
             .shards()
             .filter(|&shard| place(shard).incoming.is_some() && !is_lost(shard, me.seat))
             .count();
-        let ours = self.shards().filter(|&shard| place(shard).incoming == Some(me.number)).count();
 
         let rebuilds = due().filter(move |&shard| is_lost(shard, me.seat));
         let moves = due().filter(move |&shard| Seat::ALL.into_iter().all(|seat| is_quiet(shard, seat)));
         let moves = moves.take(usize::from(self.moves_at_once).saturating_sub(moving));
-        rebuilds.chain(moves).take(MOST_CLAIMS.max(self.places.len() / 32).saturating_sub(ours))
+        rebuilds.chain(moves)
     }
 }
 

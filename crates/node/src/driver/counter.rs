@@ -30,9 +30,10 @@ impl Counter {
         options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
         let file = options.open(&path).map_err(explain)?;
         file.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => {
-                io::Error::other(format!("{node} is already running on this machine"))
-            }
+            TryLockError::WouldBlock => io::Error::new(
+                io::ErrorKind::ResourceBusy,
+                format!("{node} is already running on this machine"),
+            ),
             TryLockError::Error(error) => explain(error),
         })?;
         Ok(Counter { file, boot: std::fs::read_to_string("/proc/sys/kernel/random/boot_id")? })
