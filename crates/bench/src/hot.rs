@@ -67,7 +67,8 @@ pub async fn run(crew: &Crew, seed: u32, style: Style, schedule: &Schedule, cloc
             .context("cannot create the calendar")?;
         calendar.offer(seed).await?;
         calendar.worker.drain().await?;
-        calendar.audit().await.context("the audit could not be finished")
+        calendar.worker.note_audit(calendar.audit().await);
+        Ok(())
     };
     crew.run(schedule, clock, job).await
 }
@@ -189,11 +190,11 @@ impl Calendar {
         }
     }
 
-    async fn audit(&self) -> Result<(), Status> {
+    async fn audit(&self) -> Result<()> {
         let mut session = self.worker.patient_session(Region::UsEast);
         if self.style != Style::Events {
             self.worker.record.borrow_mut().audited += 1;
-            return self.read_counter(&mut session).await;
+            return Ok(self.read_counter(&mut session).await?);
         }
         let mut present = rustc_hash::FxHashSet::default();
         let all = Query::new(self.root.clone(), "Event");

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use quorate_bench::Benchmark;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -41,12 +41,7 @@ pub async fn run(args: Args) -> Result<()> {
     if let Some(path) = &args.html {
         std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    ensure!(
-        report.wrong_answers == 0,
-        "{} answers were wrong, or could not be audited",
-        report.wrong_answers
-    );
-    Ok(())
+    report.verdict()
 }
 
 /// Reports get passed around, so a token is left out, and so are long lists of addresses or files.

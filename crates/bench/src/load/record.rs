@@ -26,6 +26,8 @@ pub struct Record {
     pub wrong_examples: Vec<String>,
     /// Entities that were read back after the run.
     pub audited: u64,
+    /// Why some could not be.
+    pub audit_failure: Option<String>,
     /// What the load cost the workers themselves.
     pub client_cpu: Duration,
 }
@@ -82,6 +84,7 @@ impl Record {
         self.wrong_examples.extend(other.wrong_examples);
         self.wrong_examples.truncate(WRONG_EXAMPLES);
         self.audited += other.audited;
+        self.audit_failure = self.audit_failure.take().or(other.audit_failure);
         self.client_cpu += other.client_cpu;
     }
 

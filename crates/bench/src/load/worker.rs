@@ -196,6 +196,11 @@ impl Worker {
         Session::new(&self.client, origin, 0, std::time::Instant::now() + 12 * PATIENCE)
     }
 
+    /// An audit that cannot be finished fails the run, but what was measured is still reported.
+    pub fn note_audit(&self, audit: Result<()>) {
+        self.record.borrow_mut().audit_failure = audit.err().map(|error| format!("{error:#}"));
+    }
+
     /// Notes the aborts and errors that an operation met on its way.
     pub fn note_setbacks(&self, due: Due, origin: Region, session: &Session) {
         let mut record = self.record.borrow_mut();

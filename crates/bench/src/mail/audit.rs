@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::iter;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use futures_util::future::try_join_all;
 use quorate_lab::Region;
 
@@ -27,7 +27,7 @@ impl Mailer {
     /// Audits one in `every` users.
     pub(super) async fn audit(&self, every: usize) -> Result<()> {
         let regions = Region::ALL.map(|home| self.audit_users_of(home, every));
-        try_join_all(regions).await.context("the audit could not be finished").map(drop)
+        try_join_all(regions).await.map(drop)
     }
 
     async fn audit_users_of(&self, home: Region, every: usize) -> Result<()> {

@@ -128,10 +128,7 @@ impl Mail {
             async move {
                 offered.await?;
                 mailer.worker.drain().await?;
-                // What was measured is still worth reporting.
-                if let Err(error) = mailer.audit(every).await {
-                    mailer.worker.record.borrow_mut().wrong(format!("{error:#}"));
-                }
+                mailer.worker.note_audit(mailer.audit(every).await);
                 Ok(())
             }
         };

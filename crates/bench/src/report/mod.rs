@@ -7,6 +7,7 @@ mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use anyhow::{Result, bail, ensure};
 use quorate_lab::Region;
 use serde::{Serialize, Serializer};
 
@@ -19,10 +20,11 @@ pub struct Report {
     format: u32,
     pub command: String,
     seed: u32,
-    pub wrong_answers: u64,
+    wrong_answers: u64,
     wrong_examples: Vec<String>,
     /// Entities read back after the run.
     audited: u64,
+    audit_failure: Option<String>,
     failed_calls: BTreeMap<String, FailedCalls>,
     pub(crate) figures: Figures,
     pub(crate) phases: Vec<PhaseReport>,
@@ -138,6 +140,7 @@ impl Report {
         self.wrong_answers += record.wrong_answers;
         self.wrong_examples.extend(record.wrong_examples.iter().cloned());
         self.audited += record.audited;
+        self.audit_failure = self.audit_failure.take().or(record.audit_failure.clone());
         for (code, (count, example)) in record.errors.clone() {
             self.failed_calls.entry(code).or_insert(FailedCalls { count: 0, example }).count += count;
         }
@@ -160,6 +163,15 @@ impl Report {
 
     fn series(&self, measure: Measure, region: Region) -> impl Iterator<Item = &Point> {
         self.timeline.iter().filter(move |point| (point.measure, point.region) == (measure, region))
+    }
+
+    /// Whether the cluster was shown to have kept its promises.
+    pub fn verdict(&self) -> Result<()> {
+        ensure!(self.wrong_answers == 0, "{} answers were wrong", self.wrong_answers);
+        match &self.audit_failure {
+            Some(why) => bail!("no answer was wrong, but the audit could not be finished: {why}"),
+            None => Ok(()),
+        }
     }
 
     pub fn json(&self) -> String {

@@ -32,6 +32,9 @@ impl Display for Report {
         for (code, calls) in &self.failed_calls {
             writeln!(f, "{} calls failed with {code}, such as: {}", calls.count, calls.example)?;
         }
+        if let Some(why) = &self.audit_failure {
+            writeln!(f, "THE AUDIT IS INCOMPLETE: {why}")?;
+        }
         for example in &self.wrong_examples {
             writeln!(f, "WRONG: {example}")?;
         }
