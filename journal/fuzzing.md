@@ -1,0 +1,20 @@
+# What fuzzing found
+
+Three targets (`fuzz/README.md`). The first two mix valid inputs from the tests' generators into libFuzzer's
+mutations. The third runs five real hosts and spoils their messages on the way, so that a spoiled message meets a
+host that is in the middle of something.
+
+`requests` and `stored` found nothing. `peers` found three things, all of which take a member that sends a
+well-formed lie. That is outside the fault model, but a node should not die of it where that is cheap to avoid.
+
+| Found | Effect | Now |
+|---|---|---|
+| A pong that answers a ping from the future | A lease without end, and a loop of resends | Ignored; a test in `link.rs` |
+| An incarnation counter at its highest value | An overflow, and so a panic | The seat stays in recovery; `fuzz/regressions` |
+| A vote, or a promise, that names a slot far beyond the log's end | The next leader fills every slot up to it, and runs out of memory | **Not fixed.** A stale seat rightly votes far beyond what it has applied, so we know of no safe bound. The target withholds this lie |
+
+A wrong guess on the way: after the last of these was withheld, the same input still ran out of memory, and we
+widened the filter without looking. The second cause was the pong.
+
+No link has a checksum of its own. With TLS that is TLS's job; without it, TCP's 16 bits are all that stands between
+a damaged frame and such a lie.
