@@ -27,9 +27,9 @@ use crate::questions::Question;
 use crate::request::Miss;
 use crate::{ClusterMap, Config, Consistency, Error, Permit, Pin, Pinning, Service, disk};
 
-/// Long enough for the farthest peer to hear that we have resigned.
-const FAREWELL: Duration = Duration::from_millis(300);
-const LONGEST_DRAIN: Duration = Duration::from_secs(5);
+/// Long enough for peers to hear that we have resigned, and for short transactions to commit.
+const FAREWELL: Duration = Duration::from_secs(1);
+const LONGEST_DRAIN: Duration = Duration::from_millis(4500);
 
 type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
@@ -58,7 +58,9 @@ pub struct Node {
     pub(crate) handlers: RwLock<HashMap<Service, Handler>>,
     /// Changes from one node take turns, instead of aborting each other.
     pub(crate) changing_map: tokio::sync::Mutex<()>,
+    /// Its seats take no new work. Then, once it is closed, neither does its client port.
     pub(crate) stopping: AtomicBool,
+    pub(crate) closed: AtomicBool,
 }
 
 impl Node {
@@ -90,6 +92,9 @@ impl Node {
 
     /// Call once for each client request, with its size, and hold the permit until it is answered.
     pub fn admit(&self, bytes: usize) -> Result<Permit, Error> {
+        if self.closed.load(Relaxed) {
+            return Err(Error::Unavailable { why: format!("{} is stopping", self.config.name), sent: false });
+        }
         self.clients.admit(bytes).ok_or_else(|| self.overloaded(self.id, false))
     }
 
@@ -251,11 +256,13 @@ impl Node {
         linked.or_else(|| self.distances.lock()[region.index()]).unwrap_or(Duration::MAX)
     }
 
-    /// Gives up leases, and returns once the requests in progress are answered.
+    /// Gives up leases, passes requests to other regions for a moment, then refuses new ones, and
+    /// returns once those in progress are answered.
     pub async fn stop(&self) {
         self.stopping.store(true, Relaxed);
         self.driver.act(|host, now| host.resign(now));
         sleep(FAREWELL).await;
+        self.closed.store(true, Relaxed);
         let drained = async {
             while self.clients.in_progress() + self.forwarded.in_progress() > 0 {
                 sleep(Duration::from_millis(1)).await;

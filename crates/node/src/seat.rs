@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use quorate_storage::{Error, Reach, Store, View};
 
 use crate::pacer::COMMIT_COST;
 use crate::request::Miss;
+use crate::throttle::Throttle;
 use crate::{Consistency, Node, Pin, Pinning};
 
 /// How much a read may do on a thread that others are waiting for, in bytes: about 200 µs.
@@ -31,9 +33,7 @@ impl Node {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
             return Ok((self.evaluate(group, Ok(view), read).await?.0, Some(pin)));
         }
-        if !self.pacer.reads.pass(1).await {
-            return Err(Miss::Overloaded);
-        }
+        self.enter(&self.pacer.reads, 1).await?;
         let shard = self.shard_of(group);
         let tenure = self.driver.tenure(shard);
         let freshness = match how {
@@ -64,9 +64,7 @@ impl Node {
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn) -> Result<Bytes, Miss> {
         let _room = self.committing.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
-        if !self.pacer.commits.pass(COMMIT_COST + txn.body.len() as u64).await {
-            return Err(Miss::Overloaded);
-        }
+        self.enter(&self.pacer.commits, COMMIT_COST + txn.body.len() as u64).await?;
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => {
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
@@ -77,6 +75,13 @@ impl Node {
             }
             refusal => Err(refusal.into()),
         }
+    }
+
+    async fn enter(&self, throttle: &Throttle, cost: u64) -> Result<(), Miss> {
+        if self.stopping.load(Relaxed) {
+            return Err(Miss::Elsewhere);
+        }
+        throttle.pass(cost).await.then_some(()).ok_or(Miss::Overloaded)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.

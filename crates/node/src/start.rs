@@ -80,6 +80,11 @@ impl Node {
         while !node.clock.is_settled() && began.elapsed() < LONGEST_WAIT_FOR_CLOCKS {
             tokio::time::sleep(POLL_EVERY).await;
         }
+        if !node.clock.is_settled() {
+            tracing::warn!(
+                "too few regions answer, so transactions are stamped by this machine's clock alone"
+            );
+        }
         Ok(node)
     }
 
@@ -108,6 +113,7 @@ impl Node {
             handlers: Default::default(),
             changing_map: Default::default(),
             stopping: false.into(),
+            closed: false.into(),
             config,
             store,
             driver,

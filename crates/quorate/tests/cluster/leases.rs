@@ -8,6 +8,8 @@ use quorate_lab::Region::{UsEast, UsWest};
 use quorate_lab::{DemoOptions, Fault, Region};
 use tempfile::TempDir;
 
+use crate::client::pb::read_options::ConsistencyType;
+use crate::client::{key, upsert};
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -99,6 +101,39 @@ async fn a_holders_wall_clock_moves_by_hours() {
         assert_ne!(hour_at(&rig, HOLDER), hour_at(&rig, UsEast), "the clock was not moved");
     })
     .await;
+}
+
+/// A transaction stamped hours ago would be too old for its outcome to be known.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly() {
+    let clock = FakeClock::new();
+    let rig = Rig::start_with(|options| clock.give_to("us-west-1", options)).await;
+    let version = async |region, id| {
+        let reply = rig.client(region).commit(None, vec![upsert(key(&[("Stamp", id)]))]).await;
+        reply.map(|reply| reply.mutation_results[0].version)
+    };
+    let before = version(UsEast, 1).await.unwrap();
+    rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
+    clock.set("-7h");
+    rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
+    let after = version(HOLDER, 2).await.unwrap();
+    let gave_up =
+        std::fs::read_to_string(&rig.node(HOLDER).log).unwrap().contains("by this machine's clock alone");
+    assert!(after > before || gave_up);
+}
+
+/// When us-east acknowledges, us-west has voted, and needs 27 ms more to learn of it. A single read of
+/// another key may skip that write, but not a read that fixes a transaction's snapshot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transactions_later_reads_are_as_current_as_its_first() {
+    let rig = Rig::start_with(|options| options.readers = Some("all".into())).await;
+    let (writer, reader) = (rig.client(UsEast), rig.client(HOLDER));
+    for mark in 1..=20 {
+        writer.mark(1, mark).await.unwrap();
+        let within = ConsistencyType::Transaction(reader.begin().await.unwrap());
+        reader.lookup(within.clone(), vec![key(&[("Tally", 1), ("Unrelated", 1)])]).await.unwrap();
+        assert_eq!(reader.lookup(within, vec![key(&[("Tally", 1), ("Mark", mark)])]).await.unwrap().len(), 1);
+    }
 }
 
 /// libfaketime, told the offset through a file.
