@@ -27,7 +27,7 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    dispatcher: std::sync::Arc<Dispatcher>,
+    dispatcher: &Dispatcher,
 ) -> Result<(), h2::Error> {
     let turn = Turn::default();
     let handshake = h2::server::Builder::new()
@@ -38,8 +38,6 @@ pub async fn converse(
         .handshake(Backpressure::new(socket, &turn));
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
-    let spawn = std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "spawn");
-    let hybrid = !std::env::var("QUORATE_TRIAL").is_ok_and(|trial| trial == "inline");
     poll_fn(|cx| {
         turn.begin();
         // This also writes out the answers so far. Each new answer wakes us to do that.
@@ -47,13 +45,7 @@ pub async fn converse(
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            if spawn || hybrid && turn.is_over() {
-                let dispatcher = dispatcher.clone();
-                tokio::spawn(async move { call(&dispatcher, request, respond).await });
-            } else {
-                // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
-                calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
-            }
+            calls.push(call(dispatcher, request, respond));
         }
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
         Poll::Pending

@@ -10,7 +10,6 @@ mod http2;
 mod rest;
 mod settle;
 pub mod tls;
-mod trial;
 
 use std::convert::Infallible;
 use std::io;
@@ -37,6 +36,7 @@ use connections::Connections;
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
+use settle::settle;
 
 const MOST_CONNECTIONS: u64 = 8192;
 const MOST_HEADER_BYTES: usize = 16 << 10;
@@ -126,15 +126,8 @@ async fn converse(
     is_http2: bool,
     dispatcher: Dispatcher,
 ) {
-    let dispatcher = Arc::new(dispatcher);
-    let trial = std::env::var("QUORATE_TRIAL").unwrap_or_default();
-    if is_http2 && (trial == "hyper" || trial == "tonic") {
-        return trial::converse(socket, dispatcher, trial == "tonic").await;
-    }
-    let broken = if is_http2 && (trial == "settle" || trial == "hybrid") {
-        settle::settle(http2::converse(socket, dispatcher)).await.err().map(|error| error.to_string())
-    } else if is_http2 {
-        http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
+    let broken = if is_http2 {
+        settle(http2::converse(socket, &dispatcher)).await.err().map(|error| error.to_string())
     } else {
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
         let conversation = http1::Builder::new()

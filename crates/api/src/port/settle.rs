@@ -54,3 +54,36 @@ pub async fn settle<F: Future>(future: F) -> F::Output {
     })
     .await
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    struct Count(AtomicUsize);
+
+    impl Wake for Count {
+        fn wake(self: Arc<Self>) {
+            self.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    #[test]
+    fn only_wake_ups_from_outside_or_without_end_reach_the_runtime() {
+        for (own_wake_ups, passed_on) in [(MOST_POLLS - 1, 0), (usize::MAX, 1)] {
+            let (count, kept) = (Arc::new(Count(0.into())), AtomicWaker::new());
+            let mut left = 0..own_wake_ups;
+            let future = pin!(settle(poll_fn(|cx| {
+                kept.register(cx.waker());
+                left.next().inspect(|_| cx.waker().wake_by_ref());
+                Poll::<()>::Pending
+            })));
+            assert!(future.poll(&mut Context::from_waker(&count.clone().into())).is_pending());
+            assert_eq!(count.0.load(Relaxed), passed_on);
+            kept.wake();
+            assert_eq!(count.0.load(Relaxed), passed_on + 1);
+        }
+    }
+}
