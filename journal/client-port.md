@@ -23,8 +23,8 @@ included, for each of `mail`'s current reads. Each figure is the range of three 
 | hyper, our framing | 167 to 182 | 96 to 97 | 48 to 52 | 33 to 37 |
 | h2, a task for each call | 165 to 175 | 94 to 96 | 56 to 65 | 33 to 48 |
 | h2, calls in the connection's task | 178 to 196 | 86 to 90 | 22 to 33 | 31 to 47 |
-| **the same, polled again in place** | 156 to 164 | **76 to 77** | **20 to 22** | 46 to 51 |
-| that, with a task each while there is a backlog | 141 to 161 | 77 | 54 to 64 | 41 to 48 |
+| the same, polled again in place | 156 to 164 | 76 to 77 | 20 to 22 | 46 to 51 |
+| **that, with a task each while there is a backlog** | 141 to 161 | 77 | 54 to 64 | 41 to 48 |
 
 In the first two columns p99 was 0.9 to 1.4 ms for all. In the third none kept up, and the one thread of the load
 generator was near its own limit, so trust its CPU figures more than its rates.
@@ -35,9 +35,11 @@ worst of all. Queuing an answer wakes the connection's own task, which tokio tak
 another thread. `settle.rs` absorbs those wake-ups. The same read costs 160 µs or 20, depending only on how many
 arrive together, so a figure for CPU means nothing without its rate.
 
-**The price.** One connection uses at most one core, about 50,000 reads a second, and a slow call delays the others
-on its connection. Spreading a backlog over threads was meant to lift that limit; it cost 2.7 times as much and did
-no more. A runtime for each thread (commit `5b96ace`) saved another 5%, and was dropped for its uneven threads.
+**The choice** is the last row, although the one above it is 2.7 times cheaper under a backlog, and by this table
+alone had won. It leaves the backlog in the socket, where admission cannot see it. With five nodes on three cores
+at twice their capacity and clients that retry, that gave 8,000 operations a second and no recovery, against 13,000
+with the backlog in tasks (both without polling in place). A slow call still delays the others on its connection.
+A runtime for each thread (commit `5b96ace`) saved another 5%, and was dropped for its uneven threads.
 
 ## TLS and tokens
 
@@ -48,7 +50,8 @@ on the last version in the table: 528, 532 and 529 µs of server CPU an operatio
 ## Hostile connections
 
 One node with two threads served 2,000 reads a second while it was attacked for 10 s. The machine was shared and
-busy; with no attack, p99 was 0.9 to 4.4 ms and the node's peak memory about 160 MB. One or two runs each.
+busy; with no attack, p99 was 0.9 to 4.4 ms and the node's peak memory about 160 MB. One or two runs each,
+on the last version but one.
 
 | Attack | Reads' p99 | Failed calls | Peak memory |
 |---|---|---|---|

@@ -22,6 +22,11 @@ impl Turn {
     pub fn begin(&self) {
         self.0.store(0, Relaxed);
     }
+
+    /// The ration is used up, so more requests are probably waiting.
+    pub fn is_over(&self) -> bool {
+        self.0.load(Relaxed) >= RATION
+    }
 }
 
 pub struct Backpressure<'a, S> {
@@ -46,7 +51,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
             // One task both reads and writes, and the write that is stuck will wake it.
             return Poll::Pending;
         }
-        if self.turn.0.load(Relaxed) >= RATION {
+        if self.turn.is_over() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }

@@ -1,9 +1,10 @@
 //! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
-//! journal/client-port.md compares this with a task for each call, hyper and tonic.
+//! Only a backlog is spread over tasks. journal/client-port.md compares this with hyper and tonic.
 
 use std::future::poll_fn;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -27,7 +28,7 @@ const CONNECTION_WINDOW: u32 = 4 << 20;
 
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    dispatcher: &Dispatcher,
+    dispatcher: Arc<Dispatcher>,
 ) -> Result<(), h2::Error> {
     let turn = Turn::default();
     let handshake = h2::server::Builder::new()
@@ -45,7 +46,14 @@ pub async fn converse(
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            calls.push(call(dispatcher, request, respond));
+            if turn.is_over() {
+                // A backlog left in the socket is hidden from admission, which then sheds nothing.
+                let dispatcher = dispatcher.clone();
+                tokio::spawn(async move { call(&dispatcher, request, respond).await });
+            } else {
+                // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
+                calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
+            }
         }
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
         Poll::Pending
