@@ -62,6 +62,9 @@ on the last version but one.
 | the same, hanging up after 100 senseless calls, and pausing after each 8 KiB | 1,384 ms | 1,689 | 563 MB |
 | the same, with that pause lasting until the task's next turn | **4.4 ms** | 0 | 166 MB |
 
+On the final version, with the attacks in turn on one node, p99 was 3.1 ms with none, 4.1 with the connections that never
+read, 2.6 with idle ones and 6.7 with endless bodies. No call failed, and memory peaked at 491 MB.
+
 We did not find the cause of the 538 ms, and did not see it again. The first fix for the last attack failed because
 h2 reads the socket again for every request that it hands over, so a pause that ended at the next read was none.
 
