@@ -72,6 +72,7 @@ events! {
     Elsewhere "sent_elsewhere",
     TimedOut "timed_out",
     Shed "shed",
+    Swamped "message_dropped_while_swamped",
     Forwarded "forwarded",
     Relayed "relayed",
     Resent "transaction_resent",

@@ -31,6 +31,8 @@ pub struct Settings {
     pub patience: Duration,
     /// Settled groups that stay in memory, with what is known of who uses them.
     pub cached_groups: usize,
+    /// With this many groups under way, a node takes on no more for its peers.
+    pub busy_groups: usize,
     /// Slots that a leader keeps in flight in one group.
     pub pipeline: u64,
     /// Transactions in one entry.
@@ -57,6 +59,7 @@ impl Default for Settings {
             suspect_after: Duration::from_millis(350),
             patience: Duration::from_secs(4),
             cached_groups: 131_072,
+            busy_groups: 24_576,
             pipeline: 64,
             batch: 256,
             queue: 2048,

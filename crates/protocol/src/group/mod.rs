@@ -92,7 +92,7 @@ pub(crate) struct Group {
     catch_up: CatchUp,
     /// When a slot was last released, or there was last nothing to wait for.
     progressed: Instant,
-    next_review: Instant,
+    pub next_review: Instant,
 }
 
 impl Group {
@@ -147,12 +147,7 @@ impl Group {
         self.state.head.applied
     }
 
-    /// Clients need a quick failover. Nobody else minds being looked at less often.
-    pub fn needs_poll(&self, now: Instant) -> bool {
-        self.has_clients() || self.next_review <= now
-    }
-
-    fn has_clients(&self) -> bool {
+    pub fn has_clients(&self) -> bool {
         !self.queue.is_empty() || !self.reads.is_empty()
     }
 

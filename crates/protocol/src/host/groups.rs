@@ -8,10 +8,11 @@ use crate::context::Cx;
 use crate::group::{Group, Input};
 use crate::job::Work;
 use crate::report::Event;
-use crate::{Answer, GroupId, Instant, Report, Seats, Shard, Slot, Standing, Stored};
+use crate::{Answer, GroupId, GroupMessage, Instant, NodeId, Report, Seats, Shard, Slot, Standing, Stored};
 
 /// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
 const TURN_SECONDS: usize = 600;
+const MOST_POLLED: usize = 1024;
 const HOT_REPORTED: usize = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -137,11 +138,44 @@ impl Host {
         }
     }
 
+    /// A node with too many groups under way takes on no more for its peers. It keeps only a mark of
+    /// what it hears, and catches up later. Peers send again what they still need.
+    pub(super) fn hear(&mut self, peer: NodeId, id: GroupId, message: GroupMessage) {
+        let shard = id.shard(self.env.settings.shards);
+        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.seat) == Some(peer));
+        let Some(replica) = replica else { return };
+        replica.heard_news = true;
+        let Groups { busy, loading, .. } = &self.groups;
+        let has_room = busy.len() + loading.len() < self.env.settings.busy_groups;
+        if has_room || busy.contains_key(&id) || loading.contains_key(&id) {
+            return self.enter(id, Input::Message(peer, message));
+        }
+        self.env.count(Event::Swamped);
+        if let GroupMessage::Vote { slot, .. } = message {
+            replica.mark(id, slot);
+            replica.has_dropped_votes = true;
+            self.restless.insert(shard);
+        }
+    }
+
+    /// Takes only so many at a time, those that have waited longest, or a backlog would leave time for
+    /// nothing but polling it. Clients need a quick failover, so their groups are polled more often.
     pub(super) fn poll_groups(&mut self) {
-        let now = self.env.now;
-        let due: Vec<GroupId> =
-            self.groups.busy.iter().filter(|(_, group)| group.needs_poll(now)).map(|(&id, _)| id).collect();
-        due.into_iter().for_each(|id| self.enter(id, Input::Poll));
+        let (mut with_clients, mut without) = (Vec::new(), Vec::new());
+        for (&id, group) in &self.groups.busy {
+            if group.has_clients() {
+                with_clients.push((group.next_review, id));
+            } else if group.next_review <= self.env.now {
+                without.push((group.next_review, id));
+            }
+        }
+        for mut due in [with_clients, without] {
+            if due.len() > MOST_POLLED {
+                due.select_nth_unstable(MOST_POLLED);
+                due.truncate(MOST_POLLED);
+            }
+            due.into_iter().for_each(|(_, id)| self.enter(id, Input::Poll));
+        }
     }
 
     /// Makes a shard's groups forget what they have heard from seats that have changed hands.

@@ -132,13 +132,7 @@ impl Host {
             Message::Shard(shard, message) => {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))
             }
-            Message::Group(group, message) => {
-                let replica = self.replicas.get_mut(&group.shard(self.env.settings.shards));
-                if let Some(replica) = replica.filter(|replica| replica.peer(peer.seat) == Some(peer)) {
-                    replica.heard_news = true;
-                    self.enter(group, Input::Message(peer, message));
-                }
-            }
+            Message::Group(group, message) => self.hear(peer, group, message),
             Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
             Message::Supply { goods, background } => {
                 self.env.backlog.on_supply(now, peer, size_of_all(&goods), background);

@@ -10,8 +10,8 @@ use crate::{GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, Shard,
 
 /// Keeps one call short, however large the window is.
 const ADMITTED_PER_POLL: usize = 1024;
-/// Recovery goes on even where the operator has turned catch-up off.
-const LEAST_RECOVERY_WINDOW: usize = 16;
+/// A node recovers, and makes up for votes that it dropped, even if the operator has turned catch-up off.
+const LEAST_WINDOW: usize = 16;
 
 impl Host {
     pub fn standing(&self, shard: Shard) -> Option<Standing> {
@@ -120,7 +120,8 @@ impl Host {
     /// The next group of the shard to catch up, if the window has room.
     fn next_stale(&mut self, shard: Shard) -> Option<(GroupId, Input)> {
         let replica = self.replicas.get_mut(&shard)?;
-        let least = if replica.is_good() { 0 } else { LEAST_RECOVERY_WINDOW };
+        replica.has_dropped_votes &= !replica.marks.is_empty();
+        let least = if replica.is_good() && !replica.has_dropped_votes { 0 } else { LEAST_WINDOW };
         if self.env.backlog.admitted.len() >= self.env.settings.catch_up_window.max(least) {
             None
         } else if let Some((group, stored)) = replica.copies.pop_front() {

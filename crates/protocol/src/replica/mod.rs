@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
     pub marks: BTreeMap<GroupId, Slot>,
+    /// Some of the marks stand for votes that this node was too busy to take.
+    pub has_dropped_votes: bool,
     /// What peers hold of some groups, still to be merged into this seat's own.
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
@@ -71,6 +73,7 @@ impl Replica {
             checkpoint: None,
             heard_news: false,
             marks: BTreeMap::new(),
+            has_dropped_votes: false,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
             recovery: None,
@@ -317,6 +320,11 @@ impl Replica {
 
     fn is_alive(&self, life: u64) -> bool {
         (life == self.life || Rule::PeerKeepsItsLife.is_off()) && self.standing != Standing::Superseded
+    }
+
+    pub fn mark(&mut self, group: GroupId, slot: Slot) {
+        let mark = self.marks.entry(group).or_default();
+        *mark = slot.max(*mark);
     }
 
     /// How many of the shard's groups are known to be behind.

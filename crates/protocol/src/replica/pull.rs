@@ -135,8 +135,7 @@ impl Replica {
             }
             Items::Summary(items) => {
                 for (group, slot) in items.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
-                    let mark = self.marks.entry(group).or_default();
-                    *mark = slot.max(*mark);
+                    self.mark(group, slot);
                 }
             }
         }

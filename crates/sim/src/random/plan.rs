@@ -53,6 +53,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         suspect_after: usual.suspect_after,
         patience: random.one_of(&[usual.patience, usual.patience, Duration::from_millis(1500)]),
         cached_groups: random.one_of(&[0, 1, usual.cached_groups, usual.cached_groups]),
+        busy_groups: random.one_of(&[1, usual.busy_groups, usual.busy_groups, usual.busy_groups]),
         pipeline: random.one_of(&[1, 2, 4, usual.pipeline]),
         batch: random.one_of(&[1, 2, usual.batch]),
         queue: random.one_of(&[2, 8, usual.queue, usual.queue]),
