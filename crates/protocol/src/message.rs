@@ -191,6 +191,17 @@ pub enum GroupMessage {
     },
 }
 
+impl GroupMessage {
+    /// Whether the sender may be unable to go on without an answer.
+    pub(crate) fn is_request(&self) -> bool {
+        use GroupMessage::{Accept, Fill, Forward, Prepare, Vote};
+        matches!(
+            self,
+            Prepare { .. } | Vote { entry: Some(_), .. } | Accept { .. } | Forward { .. } | Fill { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Want {
     pub group: GroupId,

@@ -13,6 +13,8 @@ use crate::{Answer, GroupId, GroupMessage, Instant, NodeId, Report, Seats, Shard
 /// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
 const TURN_SECONDS: usize = 600;
 const MOST_POLLED: usize = 1024;
+/// Without a few, nodes that are full of different groups could wait for each other for ever.
+const OVER_LIMIT_PER_POLL: usize = 4;
 const HOT_REPORTED: usize = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -22,6 +24,8 @@ pub(super) struct Groups {
     loading: FxHashMap<GroupId, Vec<Input>>,
     /// It may also hold an old copy of a busy group.
     cache: Cache,
+    /// Groups taken on since the last poll, although there was no room.
+    over_limit: usize,
 }
 
 impl Groups {
@@ -145,9 +149,13 @@ impl Host {
         let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.seat) == Some(peer));
         let Some(replica) = replica else { return };
         replica.heard_news = true;
-        let Groups { busy, loading, .. } = &self.groups;
+        let Groups { busy, loading, over_limit, .. } = &mut self.groups;
         let has_room = busy.len() + loading.len() < self.env.settings.busy_groups;
         if has_room || busy.contains_key(&id) || loading.contains_key(&id) {
+            return self.enter(id, Input::Message(peer, message));
+        }
+        if *over_limit < OVER_LIMIT_PER_POLL && message.is_request() {
+            *over_limit += 1;
             return self.enter(id, Input::Message(peer, message));
         }
         self.env.count(Event::Swamped);
@@ -161,6 +169,7 @@ impl Host {
     /// Takes only so many at a time, those that have waited longest, or a backlog would leave time for
     /// nothing but polling it. Clients need a quick failover, so their groups are polled more often.
     pub(super) fn poll_groups(&mut self) {
+        self.groups.over_limit = 0;
         let (mut with_clients, mut without) = (Vec::new(), Vec::new());
         for (&id, group) in &self.groups.busy {
             if group.has_clients() {
