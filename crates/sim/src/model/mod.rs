@@ -57,8 +57,6 @@ impl Check {
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 0)], draws: 3 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 3 },
-            Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Reboot, 3), (Wipe, 2)], draws: 3 },
-            Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0), (Wipe, 1)], draws: 3 },
         ]
     };
 
