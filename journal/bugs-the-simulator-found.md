@@ -67,7 +67,13 @@ peer looking fine, and the group's clients were sent elsewhere all that time. A 
 fetch for 10 s is now given up on. The first fix could choose the same peer again for ever, because its
 first page, which travels in the stream, counted as progress. `catch_up/a_stuck_transfer_goes_to_another_peer`
 
-**10. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
+**10. One node that could not send stopped a group for ever** (1 seed in 240,000). It alone had applied a
+slot, and its disk then hung. It still answered Prepare, quickly, with "applied up to there". So each new
+leader left the slot alone and tried to fetch it, although the other three had the votes to decide it
+again. A Prepare in a stalled group now waits for all promises, and uses the majority that is furthest
+behind. `health/a_slot_that_cannot_be_fetched_is_decided_again`
+
+**11. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
 
 ## What the protocol cannot do by itself
 

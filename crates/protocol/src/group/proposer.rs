@@ -10,6 +10,7 @@ use crate::{Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, SEATS, Seats
 
 /// A link loses nothing while it is up, but a peer may have declined to answer.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
+const CHOOSE_WITHIN: Duration = Duration::from_millis(500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
@@ -39,6 +40,29 @@ struct Campaign {
     promises: [Option<Promised>; SEATS],
     began: Instant,
     sent: Option<Sent>,
+    /// The group has got nowhere, perhaps because a peer promises a slot as applied and cannot send it.
+    is_choosy: bool,
+}
+
+impl Campaign {
+    /// Whether it has the promises that it needs. A choosy one keeps the majority that is furthest behind,
+    /// whose votes let it decide again what the others would have to send.
+    /// Script: health/a_slot_that_cannot_be_fetched_is_decided_again
+    fn is_won(&mut self, cx: &Cx) -> bool {
+        let count = self.promises.iter().flatten().count() + 1;
+        if count < MAJORITY || !self.is_choosy {
+            return count >= MAJORITY;
+        }
+        if count < cx.reachable().count() && cx.now().since(self.began) < CHOOSE_WITHIN {
+            return false;
+        }
+        for _ in MAJORITY..count {
+            let applied =
+                |promised: &&mut Option<Promised>| promised.as_ref().map(|promised| promised.applied);
+            self.promises.iter_mut().max_by_key(applied).and_then(Option::take);
+        }
+        true
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -104,7 +128,7 @@ impl Proposer {
 impl Group {
     /// Prepare need not wait for this seat's own promise: its first votes follow that to the disk.
     pub(super) fn campaign(&mut self, cx: &mut Cx) {
-        let old = self.state.leader;
+        let (old, is_choosy) = (self.state.leader, self.is_stalled(cx));
         cx.env.count(if old.round > 0 && old.seat != cx.seat() { Event::Takeover } else { Event::Campaign });
         let ballot = Ballot {
             round: old.round.saturating_add(1),
@@ -116,8 +140,13 @@ impl Group {
         self.save_pledge(cx);
         self.progressed = cx.now();
         self.proposer.attempts += 1;
-        self.proposer.campaign =
-            Some(Box::new(Campaign { ballot, promises: Default::default(), began: cx.now(), sent: None }));
+        self.proposer.campaign = Some(Box::new(Campaign {
+            ballot,
+            promises: Default::default(),
+            began: cx.now(),
+            sent: None,
+            is_choosy,
+        }));
         self.advance_campaign(cx, true);
     }
 
@@ -129,7 +158,7 @@ impl Group {
 
     pub(super) fn advance_campaign(&mut self, cx: &mut Cx, is_needed: bool) {
         let Some(mut campaign) = self.proposer.campaign.take() else { return };
-        if campaign.promises.iter().flatten().count() + 1 >= MAJORITY {
+        if campaign.is_won(cx) {
             return self.take_office(cx, *campaign);
         }
         let due = due(campaign.sent, cx);

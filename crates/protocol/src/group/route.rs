@@ -95,7 +95,7 @@ impl Group {
             .map(Route::Via)
     }
 
-    fn is_stalled(&self, cx: &Cx) -> bool {
+    pub(super) fn is_stalled(&self, cx: &Cx) -> bool {
         // The clock stops when the last client gives up, so it has to run out before that.
         let stalled = STALLED.min(cx.env.settings.patience / 2);
         // Seats lose patience one after the other.
