@@ -150,6 +150,8 @@ fn database() -> Result<rocksdb::Options> {
     options.set_bytes_per_sync(MIB as u64 / 2);
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_enable_write_thread_adaptive_yield(false);
+    // Waking each writer of a group to insert its own few rows costs more than inserting them.
+    options.set_allow_concurrent_memtable_write(false);
     options.set_log_level(LogLevel::Warn);
     options.set_keep_log_file_num(2);
     options.set_max_log_file_size(4 * MIB);

@@ -13,17 +13,19 @@ use crate::clock;
 
 /// Enough to give way to requests, and not so much that a lock of the store's is held for long.
 const BACKGROUND_NICENESS: i32 = 5;
+/// More of them queue for the store's one writer, and together get less done.
+const MOST_JOB_THREADS: usize = 4;
 
 impl Driver {
     /// `width` is the number of the runtime's threads. Jobs wait for the disk, so they get more.
     pub fn start(self: &Arc<Self>, counter: Counter, width: usize) -> io::Result<()> {
         let driver = self.clone();
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
-        for _ in 0..2 * width {
+        for _ in 0..(2 * width).min(MOST_JOB_THREADS) {
             let driver = self.clone();
             Builder::new().name("quorate-jobs".into()).spawn(move || driver.run_foreground())?;
         }
-        for _ in 0..width {
+        for _ in 0..width.min(MOST_JOB_THREADS) {
             let (driver, runtime) = (self.clone(), Handle::current());
             Builder::new().name("quorate-bulk".into()).spawn(move || driver.run_background(&runtime))?;
         }

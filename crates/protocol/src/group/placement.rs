@@ -15,7 +15,7 @@ use crate::{
 
 /// A seat reports after three plain reads, where a read for update counts as half of one.
 const REPORT_AT: u8 = 6;
-/// A reader that has been silent for this many requests of other seats is dropped.
+/// A reader is dropped once it has been silent for this many requests for each other reader.
 const SILENT: u8 = 24;
 /// A reader is dropped when writes have lost this many milliseconds more than its reads have gained.
 const DEBT_MS: i16 = 2000;
@@ -116,7 +116,7 @@ impl Group {
             let before = if usage.streak.0 == seat { usage.streak.1 } else { 0 };
             usage.streak = (seat, before.saturating_add(for_update));
             if usage.streak.1 >= SILENT {
-                usage.hear_from(seat, SILENT);
+                usage.hear_from(seat, u8::MAX);
                 usage.credit_ms[seat.index()] = DEBT_MS;
             }
         }
@@ -178,6 +178,7 @@ impl Group {
             return self.first_readers(cx, cx.seat());
         }
         let (usage, readers) = (&self.state.usage, self.planned_readers());
+        let silent = SILENT * readers.count().saturating_sub(1).max(1) as u8;
         let is_wanted = |&seat: &Seat| {
             let credit = usage.credit_ms[seat.index()];
             let pays = if readers.contains(seat) {
@@ -186,7 +187,7 @@ impl Group {
             } else {
                 credit > 0 && round_trips_of(cx, seat).is_some()
             };
-            (pays && usage.silence[seat.index()] < SILENT) || (seat == cx.seat() && usage.is_hot(cx.now()))
+            (pays && usage.silence[seat.index()] < silent) || (seat == cx.seat() && usage.is_hot(cx.now()))
         };
         Seats::ALL.iter().filter(is_wanted).collect()
     }
