@@ -39,6 +39,8 @@ pub struct Config {
     pub threads: Option<usize>,
     pub indexes: Option<PathBuf>,
     pub advertise: Option<String>,
+    #[serde(default)]
+    pub stream_congestion: Congestion,
     pub wan_proxy: Option<SocketAddr>,
     /// Set only by `quorate demo`: the socket that the console's buttons talk to.
     pub demo_control: Option<PathBuf>,
@@ -84,6 +86,15 @@ pub struct ClientSecurity {
     pub cert: PathBuf,
     pub key: PathBuf,
     pub root_token_hash: String,
+}
+
+/// TCP's congestion control. journal/links.md compares the two.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Congestion {
+    #[default]
+    Bbr,
+    Cubic,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -18,7 +18,7 @@ use tokio_rustls::TlsStream;
 use super::frame::{Connection, decode};
 use super::socket;
 use super::tls::{Tls, check_owner};
-use crate::{Config, Member};
+use crate::{Config, Congestion, Member};
 
 /// Opens every connection. Its last byte is the version of everything that follows.
 const PREAMBLE: [u8; 8] = *b"quorate\x01";
@@ -95,6 +95,7 @@ pub struct Transport {
     me: Identity,
     shape: Shape,
     proxy: Option<SocketAddr>,
+    stream_congestion: Congestion,
     tls: Option<Tls>,
 }
 
@@ -117,6 +118,7 @@ impl Transport {
                 shards: cluster.shards,
             },
             proxy: config.wan_proxy,
+            stream_congestion: config.stream_congestion,
             tls: config.tls.as_ref().map(|files| Tls::new(files, &cluster.id, &config.name)).transpose()?,
         })
     }
@@ -170,7 +172,7 @@ impl Transport {
             Some(tls) => Opened::secure(tls.connect(socket).await?, handle),
             None => Opened::plain(socket, handle),
         };
-        opened.tune_for(&purpose);
+        self.tune(&opened, &purpose);
         let sent = Instant::now();
         let hello =
             Hello { preamble: PREAMBLE, cluster: self.shape.clone(), from: self.me.clone(), to, purpose };
@@ -197,8 +199,17 @@ impl Transport {
         let welcome: Welcome = hello.as_ref().map(|_| self.me.clone()).map_err(ToString::to_string);
         opened.connection.send(&welcome).await?;
         let Hello { from, purpose, .. } = hello?;
-        opened.tune_for(&purpose);
+        self.tune(&opened, &purpose);
         Ok(Accepted { connection: opened.connection, from, purpose })
+    }
+
+    fn tune(&self, opened: &Opened, purpose: &Purpose) {
+        let algorithm = match purpose {
+            Purpose::Stream => self.stream_congestion,
+            Purpose::Bulk { .. } => Congestion::Bbr,
+            _ => return,
+        };
+        socket::set_congestion(&(&opened.socket).into(), algorithm);
     }
 
     fn check(&self, frame: &[u8]) -> io::Result<Hello> {
@@ -239,12 +250,6 @@ impl Opened {
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
         let (reader, writer) = tokio::io::split(stream);
         Opened { connection: Connection::new(Box::new(reader), Box::new(writer)), certificate, socket }
-    }
-
-    fn tune_for(&self, purpose: &Purpose) {
-        if matches!(purpose, Purpose::Bulk { .. }) {
-            socket::tolerate_loss(&(&self.socket).into());
-        }
     }
 }
 

@@ -8,6 +8,8 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio_socks::tcp::Socks5Stream;
 
+use crate::config::Congestion;
+
 pub async fn connect(address: &str, proxy: Option<SocketAddr>) -> io::Result<TcpStream> {
     let Some(proxy) = proxy else { return tune(TcpStream::connect(address).await?) };
     let socket = tune(TcpStream::connect(proxy).await?)?;
@@ -22,12 +24,13 @@ pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-/// Asks for BBR, whose rate does not collapse when a long path loses one packet in a hundred.
-/// A kernel that lacks it keeps its default. On loopback its pacing would only cost timers.
-pub fn tolerate_loss(socket: &SockRef) {
+/// A kernel that lacks the algorithm keeps its default, and so does loopback, which loses nothing.
+pub fn set_congestion(socket: &SockRef, algorithm: Congestion) {
     let remote = socket.peer_addr().ok().and_then(|address| address.as_socket());
     if remote.is_some_and(|address| !address.ip().is_loopback()) {
-        #[cfg(target_os = "linux")]
-        let _ = socket.set_tcp_congestion(b"bbr");
+        let _ = socket.set_tcp_congestion(match algorithm {
+            Congestion::Bbr => b"bbr",
+            Congestion::Cubic => b"cubic",
+        });
     }
 }

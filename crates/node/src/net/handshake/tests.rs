@@ -18,6 +18,7 @@ fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
         me: Identity { name: name.into(), id: Some(NodeId { seat: Seat::ALL[0], number: 0 }) },
         shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1 },
         proxy: None,
+        stream_congestion: Congestion::Bbr,
         tls: tls.map(|files| Tls::new(files, cluster, name).unwrap()),
     }
 }
