@@ -24,6 +24,11 @@ const SYNC_DELAY: Duration = Duration::from_millis(100);
 const LINK_DELAY: Duration = Duration::from_millis(100);
 const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
+/// Catching up gives way before any client does: at this share of the delays above.
+const CATCH_UP_SHARE: u32 = 8;
+/// The least window for it, and what it gains at each adjustment while the queues are short.
+const CATCH_UP_STEP: usize = 128;
+
 const MOST_REFUSALS_HELD: usize = 65_536;
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// For refusals that get no turn. Sent sooner, they would come back and prolong the overload.
@@ -84,6 +89,8 @@ impl Node {
     pub(crate) fn pace(self: Arc<Self>, runtime: &Handle) {
         let Pacer { reads, commits, .. } = &self.pacer;
         let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
+        let widest = self.config.settings().catch_up_window;
+        let mut window = widest;
         loop {
             let is_busy = reads.is_busy() || commits.is_busy();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
@@ -93,14 +100,20 @@ impl Node {
                 runtime.spawn(async move { node.pacer.runtime_delay.observe(now.elapsed()) });
             }
             if now >= adjusted + ADJUST_EVERY {
-                self.adjust_throttles(now - std::mem::replace(&mut adjusted, now));
+                let is_strained = self.adjust_throttles(now - std::mem::replace(&mut adjusted, now));
+                let wanted = if is_strained { window * 3 / 4 } else { window + CATCH_UP_STEP };
+                let wanted = wanted.max(CATCH_UP_STEP).min(widest);
+                if std::mem::replace(&mut window, wanted) != wanted {
+                    self.driver.act(|host, _| host.set_catch_up_window(wanted));
+                }
             }
             [reads, commits].iter().for_each(|throttle| throttle.release(now, now - ticked));
             ticked = now;
         }
     }
 
-    fn adjust_throttles(&self, elapsed: Duration) {
+    /// Returns whether a queue has begun to stand.
+    fn adjust_throttles(&self, elapsed: Duration) -> bool {
         let (pacer, driver) = (&self.pacer, &self.driver);
         let was_engaged = pacer.is_engaged();
         let (runtime, jobs, sync) = (pacer.runtime_delay.take(), driver.job_delay(), driver.sync_delay());
@@ -123,5 +136,6 @@ impl Node {
             (true, false) => tracing::info!("no longer overloaded"),
             _ => {}
         }
+        queues.into_iter().any(|(delay, tolerated)| delay > Some(tolerated / CATCH_UP_SHARE))
     }
 }

@@ -5,14 +5,11 @@ use std::sync::Arc;
 use std::thread::Builder;
 use std::time::Instant;
 
-use quorate_protocol::Batch;
-use tokio::runtime::Handle;
+use quorate_protocol::{Batch, Job};
 
-use super::{Counter, Driver};
+use super::{Counter, Driver, Pool};
 use crate::clock;
 
-/// Enough to give way to requests, and not so much that a lock of the store's is held for long.
-const BACKGROUND_NICENESS: i32 = 5;
 /// More of them queue for the store's one writer, and together get less done.
 const MOST_JOB_THREADS: usize = 4;
 
@@ -23,11 +20,11 @@ impl Driver {
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
         for _ in 0..(2 * width).min(MOST_JOB_THREADS) {
             let driver = self.clone();
-            Builder::new().name("quorate-jobs".into()).spawn(move || driver.run_foreground())?;
+            Builder::new().name("quorate-jobs".into()).spawn(move || driver.run_jobs(&driver.foreground))?;
         }
         for _ in 0..width.min(MOST_JOB_THREADS) {
-            let (driver, runtime) = (self.clone(), Handle::current());
-            Builder::new().name("quorate-bulk".into()).spawn(move || driver.run_background(&runtime))?;
+            let driver = self.clone();
+            Builder::new().name("quorate-bulk".into()).spawn(move || driver.run_jobs(&driver.background))?;
         }
         tokio::spawn(self.clone().keep_time());
         Ok(())
@@ -67,22 +64,11 @@ impl Driver {
         }
     }
 
-    fn run_foreground(&self) {
+    /// Background jobs run at the same priority: one that was preempted in the store would hold up all.
+    fn run_jobs(&self, pool: &Pool<Job>) {
         while !self.is_halted() {
-            match self.foreground.take().run(&*self.store) {
+            match pool.take().run(&*self.store) {
                 Ok(done) => self.act(|host, now| host.done(now, done)),
-                Err(error) => self.halt(error),
-            }
-        }
-    }
-
-    fn run_background(self: Arc<Self>, runtime: &Handle) {
-        let _ = rustix::process::nice(BACKGROUND_NICENESS);
-        while !self.is_halted() {
-            let driver = self.clone();
-            match self.background.take().run(&*self.store) {
-                // This thread is the first to be preempted, so it must never hold the protocol's lock.
-                Ok(done) => drop(runtime.spawn(async move { driver.act(|host, now| host.done(now, done)) })),
                 Err(error) => self.halt(error),
             }
         }

@@ -266,6 +266,10 @@ impl Host {
         self.env.settings.catch_up_budget = bytes_per_second;
     }
 
+    pub fn set_catch_up_window(&mut self, groups: usize) {
+        self.env.settings.catch_up_window = groups;
+    }
+
     /// The round trip to a node of that region, if one can be heard.
     pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
         self.env.links.round_trip(now, seat)
