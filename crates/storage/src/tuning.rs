@@ -104,6 +104,10 @@ impl Tuning {
         options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
         options.set_blob_cache(&self.cache);
+        // A deleted body is seen to be garbage only when compaction brings the deletion to its
+        // reference. References are small, so upper levels of the usual size would hide gigabytes.
+        options.set_level_zero_file_num_compaction_trigger(2);
+        options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
         options.set_enable_blob_gc(true);
         options.set_blob_gc_force_threshold(0.3);
     }
