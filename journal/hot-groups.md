@@ -31,7 +31,8 @@ its own clients, and backs off at random when it is outbid.
   checked: a group counts as hot only when it *applies* 32 transactions in 1.5 s, so this one never does, and its leader
   stays in eu-east, where the benchmark creates it and a slot takes 95 ms.
 - **Batching is the step that matters**: 500 times the goodput. Its ceiling is 256 transactions a round trip.
-- **Pipelining removes that ceiling**, and the wait for the slot ahead. At 80 a second it is not needed. At 5,000 it
+- **Pipelining removes that ceiling**, and the wait for the slot ahead (a mean commit call of 86 ms against 107, at
+  1,000 a second). At 80 a second it is not needed. At 5,000 it
   is the difference between a p99 of 0.36 s and 1.7 s.
 
 Beyond its ceiling each design keeps most of its goodput, as the queue is bounded and the excess is shed.

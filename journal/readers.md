@@ -53,7 +53,7 @@ stay off unless asked for, because a transaction that does not commit may then h
 We had expected `adaptive` to drift to `all` there. In 30 s it does not, presumably because most groups get too few
 requests to learn from. A database whose clients roam should say `--readers all`.
 
-**`none` is slowest at everything in calm weather**, but has no lease to wait out, so its worst write at the onset of a
+**`none` has the slowest reads, and writes as slow as `all`**, but has no lease to wait out, so its worst write at the onset of a
 fault is the lowest. It is for those who will not trust a clock's rate.
 
 ## What a fault costs afterwards
@@ -65,4 +65,4 @@ The first runs with each region in turn found two faults of `adaptive`, at acaa5
 a home write over the floor, from 2 s into a slow region, was 9 ms in the first turn and up to 81 ms in later ones: groups
 taken over during one fault were still away from home in the next. And with the link between us-east and us-central cut,
 us-central had no lease for as long as the cut lasted (home reads: 98 ms). Now a returning reader takes its groups back,
-and a cut link costs a reader only the groups that are led at the other end. `docs/results.md` has the figures since.
+and a cut link costs a reader only the few groups that had to wait it out. `docs/results.md` has the figures since.
