@@ -13,9 +13,14 @@ use tokio::sync::Notify;
 const HEADER: usize = 4;
 /// What may arrive before the sender has said who it is.
 const LARGEST_GREETING: usize = 4 << 10;
-const LARGEST_FRAME: usize = 64 << 20;
+const LARGEST_CALL: usize = 64 << 20;
+/// A link refuses nothing that a header can express. All of a group's undecided votes travel in one
+/// message, and one that was refused would be asked for again for ever.
+const LARGEST_MESSAGE: usize = u32::MAX as usize - 1;
 /// Bytes that may wait for one connection. A peer that is further behind is cut off.
 const LARGEST_BACKLOG: usize = 128 << 20;
+/// No frame counts for more than this, so that one alone never makes a peer look far behind.
+const HEAVIEST_FRAME: usize = LARGEST_BACKLOG / 4;
 /// A buffer that a burst has grown past this is given back.
 const KEPT_BUFFER: usize = 256 << 10;
 const READ_SIZE: usize = 32 << 10;
@@ -61,9 +66,13 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    /// Allows frames of full size, once the peer is known.
+    /// Allows calls of full size, once the peer is known.
     pub fn trust(&mut self) {
-        self.largest = LARGEST_FRAME;
+        self.largest = LARGEST_CALL;
+    }
+
+    pub fn allow_messages(&mut self) {
+        self.largest = LARGEST_MESSAGE;
     }
 
     /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
@@ -110,10 +119,17 @@ impl Inbox {
 /// Frames on their way to one connection. Senders never wait.
 #[derive(Default)]
 pub struct Outbox {
-    queue: Mutex<Vec<u8>>,
+    queue: Mutex<Frames>,
     /// Queued, or being written. Past the limit it never falls, so that no later frame hides a loss.
     backlog: AtomicUsize,
     ready: Notify,
+}
+
+#[derive(Default)]
+struct Frames {
+    bytes: Vec<u8>,
+    /// Their share of the backlog.
+    weight: usize,
 }
 
 impl Outbox {
@@ -130,9 +146,11 @@ impl Outbox {
         if self.overflowed() {
             return false;
         }
-        let before = queue.len();
-        encode(value, &mut queue);
-        self.backlog.fetch_add(queue.len() - before, Relaxed);
+        let before = queue.bytes.len();
+        encode(value, &mut queue.bytes);
+        let weight = (queue.bytes.len() - before).min(HEAVIEST_FRAME);
+        queue.weight += weight;
+        self.backlog.fetch_add(weight, Relaxed);
         before == 0
     }
 
@@ -150,20 +168,21 @@ impl Outbox {
 
     /// Writes until something goes wrong.
     pub async fn pump(&self, mut writer: Writer) -> io::Result<()> {
-        let mut writing = Vec::new();
+        let mut writing = Frames::default();
         loop {
             self.ready.notified().await;
             // Tasks that are ready to run may have more for this connection.
             tokio::task::yield_now().await;
             std::mem::swap(&mut writing, &mut self.queue.lock());
-            writer.write_all(&writing).await?;
+            writer.write_all(&writing.bytes).await?;
             writer.flush().await?;
-            let lower = |backlog| (backlog <= LARGEST_BACKLOG).then(|| backlog - writing.len());
+            let lower = |backlog| (backlog <= LARGEST_BACKLOG).then(|| backlog - writing.weight);
             if self.backlog.fetch_update(Relaxed, Relaxed, lower).is_err() {
                 return Err(io::Error::other("too much was waiting to be sent"));
             }
-            writing.clear();
-            writing.shrink_to(KEPT_BUFFER);
+            writing.weight = 0;
+            writing.bytes.clear();
+            writing.bytes.shrink_to(KEPT_BUFFER);
         }
     }
 }
@@ -195,6 +214,21 @@ mod tests {
         let (mut writer, mut inbox) = pipe();
         writer.write_all(b"GET /").await.unwrap();
         assert_eq!(inbox.frame().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
+    async fn a_link_carries_a_message_that_is_larger_than_any_backlog() {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let mut inbox = Connection::new(Box::new(far), Box::new(tokio::io::sink())).inbox;
+        inbox.allow_messages();
+        let outbox = Outbox::default();
+        outbox.send(&Bytes::from(vec![0; LARGEST_BACKLOG + 1]));
+        outbox.send(&"next");
+        let read = async {
+            assert!(inbox.frame().await.unwrap().len() > LARGEST_BACKLOG);
+            assert_eq!(inbox.next::<String>().await.unwrap(), "next");
+        };
+        tokio::select! { () = read => {}, end = outbox.pump(Box::new(near)) => panic!("{end:?}") }
     }
 
     #[tokio::test]

@@ -170,7 +170,8 @@ impl Links {
     }
 
     fn run(self: &Arc<Self>, link: &mut Link, connection: Connection, bulk: Option<usize>) {
-        let Connection { inbox, writer } = connection;
+        let Connection { mut inbox, writer } = connection;
+        inbox.allow_messages();
         let session = link.session.clone();
         self.spawn(link, listen(self.driver.clone(), session.clone(), inbox, bulk.is_none()));
         self.spawn(link, async move {

@@ -18,6 +18,14 @@ use crate::rig::{Rig, eventually};
 const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
 const EUROPE: [Region; 2] = [EuWest, EuEast];
 
+/// Random, so that it does not compress.
+fn put_noise(group: i64, part: i64, size: usize) -> pb::Mutation {
+    let bytes = pb::value::ValueType::BlobValue(rand::random_iter::<u8>().take(size).collect());
+    let body = pb::Value { value_type: Some(bytes), exclude_from_indexes: true, meaning: 0 };
+    let key = Some(key(&[("Idle", group), ("Part", part)]));
+    write(pb::Entity { key, properties: [("body".into(), body)].into() })
+}
+
 /// Beside the load's busy groups there are idle ones, of which one takes several pages to transfer.
 async fn under_load() -> (Rig, Load) {
     let rig = Rig::with_few_shards().await;
@@ -26,11 +34,7 @@ async fn under_load() -> (Rig, Load) {
     for (group, part, size) in
         (1..=5).map(|part| (1, part, 500_000)).chain((2..=100).map(|group| (group, 1, 2000)))
     {
-        let bytes = pb::value::ValueType::BlobValue(rand::random_iter::<u8>().take(size).collect());
-        let body = pb::Value { value_type: Some(bytes), exclude_from_indexes: true, meaning: 0 };
-        let key = Some(key(&[("Idle", group), ("Part", part)]));
-        let (client, put) =
-            (client.clone(), write(pb::Entity { key, properties: [("body".into(), body)].into() }));
+        let (client, put) = (client.clone(), put_noise(group, part, size));
         preload.spawn(async move { while client.commit(None, vec![put.clone()]).await.is_err() {} });
     }
     tokio::time::timeout(crate::rig::PATIENCE, preload.join_all()).await.unwrap();
@@ -52,6 +56,17 @@ async fn to_nodes(rig: &Rig, regions: &[Region], fault: fn(String) -> Fault) {
 
 async fn kill(rig: &Rig, region: Region) {
     to_nodes(rig, &[region], |node| Fault::Kill { node }).await;
+}
+
+/// As far as a node can tell: it loses its freshness counter.
+async fn cut_power(rig: &Rig, region: Region) {
+    kill(rig, region).await;
+    let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
+    for file in fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains(&config.name) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
 }
 
 async fn darken(rig: &Rig, regions: &[Region]) {
@@ -118,18 +133,34 @@ async fn a_node_returns_with_an_older_folder_with_and_without_its_witnesses() {
 async fn a_rebooted_node_with_too_few_peers_waits_until_an_operator_vouches_for_it() {
     let (rig, mut load) = under_load().await;
     darken(&rig, &EUROPE).await;
-    kill(&rig, UsEast).await;
-    let config = quorate_node::Config::load(&rig.node(UsEast).config).unwrap();
-    for file in fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().contains(&config.name) {
-            fs::remove_file(file.path()).unwrap();
-        }
-    }
+    cut_power(&rig, UsEast).await;
     comes_back_and_waits(&rig, &load).await;
 
-    assert!(rig.command(&format!("vouch {}", config.name)).contains("back in good standing"));
+    assert!(rig.command(&format!("vouch {}", rig.name(UsEast))).contains("back in good standing"));
     load.progress_in(&AMERICA).await;
     ends_whole(&rig, load).await;
+}
+
+/// A group's undecided votes travel in one message, and here every node needs that message.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_power_fails_everywhere_while_80_mb_of_one_group_are_undecided() {
+    let rig = Rig::with_few_shards().await;
+    let largest: Vec<_> = (1..=10).map(|part| put_noise(1, part, 1_000_000)).collect();
+    let first = async || rig.client(UsEast).commit(None, vec![put_noise(1, 1, 1)]).await.is_ok();
+    eventually("us-east leads the group", first).await;
+    to_nodes(&rig, &[UsWest, EuWest, EuEast], |node| Fault::Stall { node }).await;
+    let mut commits = JoinSet::new();
+    for region in [UsEast, UsCentral].repeat(4) {
+        let (client, mutations) = (rig.client(region), largest.clone());
+        commits.spawn(async move { client.commit(None, mutations).await.unwrap_err() });
+    }
+    commits.join_all().await;
+    for region in Region::ALL {
+        cut_power(&rig, region).await;
+    }
+    rig.mend().await;
+    eventually("the group can be written", first).await;
+    eventually("verify passes", async || rig.try_command("verify").status.success()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
