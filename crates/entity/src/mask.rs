@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -94,9 +95,9 @@ fn make_entity(value: &mut pb::Value) -> &mut Properties {
     }
 }
 
-/// The properties that a read returns, or that a mutation writes.
+/// The properties that a read returns, or that a mutation writes. A lookup's thousand groups share one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Mask(Vec<PropertyPath>);
+pub struct Mask(Arc<[PropertyPath]>);
 
 impl Mask {
     const MOST_PATHS: usize = 1000;
@@ -122,4 +123,15 @@ pub fn masked<'a>(mask: Option<&Mask>, row: &'a [u8]) -> Result<Cow<'a, [u8]>, C
     let mut part = pb::Entity { key: whole.key.take(), properties: Properties::new() };
     mask.copy(&whole, &mut part);
     Ok(Cow::Owned(Stored::encode(&part.encode_to_vec(), stored.version, stored.created()?).into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clone_takes_no_memory() {
+        let mask = Mask::parse(Some(pb::PropertyMask { paths: vec!["a.b".into()] })).unwrap().unwrap();
+        assert_eq!(mask.clone().0.as_ptr(), mask.0.as_ptr());
+    }
 }

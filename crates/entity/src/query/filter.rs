@@ -12,6 +12,8 @@ use crate::{Invalid, Scope, layout, ordered, pb, value};
 const MOST_CLAUSES: usize = 30;
 const MOST_CONDITIONS: usize = 100;
 const MOST_NOT_IN: usize = 10;
+/// Each clause has its own copy of a value, so this counts what they multiply out to.
+const MOST_OPERAND_BYTES: usize = 8 << 20;
 
 /// One comparison. `test` is `None` for an ancestor.
 #[derive(Clone)]
@@ -36,16 +38,15 @@ pub(super) fn parse(scope: Scope, filter: Option<pb::Filter>) -> Result<(pb::Key
             && alternatives.iter().all(|terms| terms.iter().any(|term| term.test.is_none())),
         "a query can have only one ancestor, which must apply to every branch of an OR"
     );
-    let mut clauses = Vec::with_capacity(alternatives.len());
+    let (mut clauses, mut bytes) = (Vec::with_capacity(alternatives.len()), 0);
     for terms in &alternatives {
         let mut clause = Clause::new();
         for term in terms {
             if let Some(test) = term.test {
-                clause.push(Condition {
-                    property: term.property.to_owned(),
-                    test,
-                    value: term.operand(ancestor)?,
-                });
+                let value = term.operand(ancestor)?;
+                bytes += value.len();
+                require!(bytes <= MOST_OPERAND_BYTES, "the values in a query's filters are too long");
+                clause.push(Condition { property: term.property.to_owned(), test, value });
             }
         }
         // Some clients list their filters in a different order each time, and cursors must not mind.

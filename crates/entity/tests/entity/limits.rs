@@ -94,6 +94,7 @@ fn malformed_and_unsupported_queries_are_told_apart() {
         query("User", "K", vec![], &[]),
         query("User/ada", "", vec![], &["a"]),
         filtered(vec![one_of("a"), one_of("b")]),
+        filtered(vec![one_of("a"), filter("b", Op::Equal, text(&"x".repeat(2 << 20)))]),
         filtered(vec![filter("a", Op::In, array([]))]),
         filtered(vec![filter("a", Op::Equal, array([int(1)]))]),
         filtered(vec![filter("__key__", Op::Equal, int(1))]),

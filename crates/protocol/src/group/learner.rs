@@ -139,6 +139,11 @@ impl Learner {
         self.slots.iter().filter_map(vote).collect()
     }
 
+    /// The size of their entries.
+    pub fn own_bytes(&self) -> usize {
+        self.slots.values().filter_map(|instance| instance.entry(instance.own?)).map(Entry::size).sum()
+    }
+
     pub fn voters(&self, slot: Slot, ballot: Ballot) -> Seats {
         let mut tallies = self.slots.get(&slot).into_iter().flat_map(|instance| &instance.tallies);
         tallies.find(|tally| tally.ballot == ballot).map_or(Seats::NONE, Tally::voters)

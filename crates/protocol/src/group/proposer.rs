@@ -15,6 +15,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
 const SPACING: Duration = Duration::from_millis(3);
+/// No slot is begun while this much is in flight. A promise carries all of it in the stream, ahead of
+/// the pings, and if that took seconds, every campaign would set off the next.
+const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Proposer {
@@ -209,7 +212,10 @@ impl Group {
             let in_flight = last.since(self.applied());
             let is_filling = self.proposer.fill_to > last;
             let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
-            if in_flight >= cx.env.settings.pipeline || (is_crowded && !is_filling) {
+            if in_flight >= cx.env.settings.pipeline
+                || (is_crowded && !is_filling)
+                || (in_flight > 0 && self.learner.own_bytes() >= BYTES_IN_FLIGHT)
+            {
                 return;
             }
             let (txns, origin) = self.take_batch(cx);

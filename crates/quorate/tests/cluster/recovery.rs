@@ -141,9 +141,9 @@ async fn a_rebooted_node_with_too_few_peers_waits_until_an_operator_vouches_for_
     ends_whole(&rig, load).await;
 }
 
-/// A group's undecided votes travel in one message, and here every node needs that message.
+/// A group's undecided votes travel in one message, in recovery and in every campaign.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_power_fails_everywhere_while_80_mb_of_one_group_are_undecided() {
+async fn the_power_fails_everywhere_while_80_mb_wait_in_one_group() {
     let rig = Rig::with_few_shards().await;
     let largest: Vec<_> = (1..=10).map(|part| put_noise(1, part, 1_000_000)).collect();
     let first = async || rig.client(UsEast).commit(None, vec![put_noise(1, 1, 1)]).await.is_ok();
