@@ -73,7 +73,17 @@ leader left the slot alone and tried to fetch it, although the other three had t
 again. A Prepare in a stalled group now waits for all promises, and uses the majority that is furthest
 behind. `health/a_slot_that_cannot_be_fetched_is_decided_again`
 
-**11. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
+**11. A node lost its lease for ever to a grudge** (2 seeds in 600,000). A penalty is served only while the
+peer is seen to be healthy. After a move, the node that had shunned it shared no shard with it, and so had
+no link: it renewed the penalty for ever, and their common peers took its word. A penalty now runs out once
+there has been no link for 10 s. `leases/a_penalty_ends_without_a_link`
+
+**12. Transactions went round between two leaders for ever** (1 seed in 600,000), long after their clients had
+gone. With a backlog, each handed its queue to the other, which gave every copy fresh patience and counted
+it as a write from over there, and so invited the first one back. A forward now carries what is left of its
+client's patience. This one has no script; the demand that all work ends is what guards it.
+
+**13. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
 
 ## What the protocol cannot do by itself
 

@@ -5,7 +5,7 @@ it: switch off one safety rule, and count the seeds that fail. The first version
 for 1 to 6 s and checked only agreement, reads and the durability of entries. Of 29 rules, 11 could be
 switched off with no failure in 6,000 seeds.
 
-**What we tried, in two steps.** Failures in the seeds that were run; a sweep stopped at about four.
+**What we tried.** Failures in the seeds that were run; a sweep stopped at about four.
 
 | Without | First version | With the changes below |
 |---|---|---|
@@ -33,7 +33,9 @@ needs three or four things inside one round trip. We wrote a script for every ru
 one break a promise. The exception is `MoveNeedsFourGood`, which only keeps a margin.
 
 A script proves one schedule, and a real bug is likely to be near it and not on it. So scripts are also
-played with chance added. @SHAKE@
+played with chance added. For each of the 28 rules that guard a promise, about three of the first 700
+shaken scripts failed without it. Plain random runs missed six of the 28 in 30,000 seeds each. The table is
+in `docs/testing.md`. Shaking has not found a real bug so far; the random runs found nearly all of them.
 
 **Stateright on the real crate?** Not tried: a host holds clocks, ping rounds and a random generator, so
 no two states are equal. Three small models instead. The recovery model had 2.5 million states for two

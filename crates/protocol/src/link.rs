@@ -12,6 +12,7 @@ use crate::{Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy
 const PING_SPACING: Duration = Duration::from_millis(2);
 /// A peer whose pongs still arrive this often is reachable, however late they are.
 const SILENCE: Duration = Duration::from_secs(1);
+const ESTRANGED_AFTER: Duration = Duration::from_secs(10);
 /// The share of a node's slots that may wait for a reader behind a cut link.
 const TOLERATED_ONE_IN: u32 = 5;
 
@@ -258,7 +259,8 @@ impl Env {
                 self.out.notices.push(Notice::Health { peer, healthy });
             }
             // A node that is unwell itself finds everybody unhealthy, which says nothing of them.
-            if well && !healthy {
+            // Nor does the silence of one that it no longer links to, whose penalty would never end.
+            if well && !healthy && now.since(link.last_ping) < ESTRANGED_AFTER {
                 link.lease.seen_unhealthy(now);
             }
         }

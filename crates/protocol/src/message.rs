@@ -162,6 +162,8 @@ pub enum GroupMessage {
         txn: Txn,
         leader: Ballot,
         serial: u32,
+        /// What is left of its client's patience. Peers that pass it back and forth must not renew that.
+        patience_ms: u32,
     },
     /// Answers `Forward`.
     Outcome {

@@ -170,7 +170,7 @@ impl Group {
             Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
             Input::Commit(ticket, txn) => {
                 self.state.turns.note_try();
-                self.on_txn(cx, Asker::Client(ticket), txn);
+                self.on_txn(cx, Asker::Client(ticket), txn, cx.env.settings.patience);
             }
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
@@ -199,9 +199,10 @@ impl Group {
             GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
-            GroupMessage::Forward { txn, leader, serial } => {
+            GroupMessage::Forward { txn, leader, serial, patience_ms } => {
                 self.hear_ballot(cx, leader);
-                self.on_txn(cx, Asker::Peer(peer, serial), txn);
+                let patience = Duration::from_millis(patience_ms.into()).min(cx.env.settings.patience);
+                self.on_txn(cx, Asker::Peer(peer, serial), txn, patience);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
             GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),

@@ -107,14 +107,14 @@ impl Asker {
 }
 
 impl Group {
-    pub(super) fn on_txn(&mut self, cx: &mut Cx, asker: Asker, txn: Txn) {
+    pub(super) fn on_txn(&mut self, cx: &mut Cx, asker: Asker, txn: Txn, patience: Duration) {
         if let Asker::Client(ticket) = asker
             && (!cx.replica.is_good() || self.catch_up.is_transferring())
         {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
-        let expires = cx.now() + cx.env.settings.patience;
+        let expires = cx.now() + patience;
         let queue = &mut self.queue;
         if let Some(pending) = queue.pending.get_mut(&txn.id) {
             // A peer's resends must not keep a client, or each other, waiting for ever.
@@ -216,7 +216,12 @@ impl Group {
                 peer,
                 Message::Group(
                     self.id,
-                    GroupMessage::Forward { txn: pending.txn.clone(), leader, serial: pending.serial },
+                    GroupMessage::Forward {
+                        txn: pending.txn.clone(),
+                        leader,
+                        serial: pending.serial,
+                        patience_ms: pending.expires.since(cx.now()).as_millis() as u32,
+                    },
                 ),
             );
         }
