@@ -63,13 +63,19 @@ These four need races a few messages wide. A pass here says nothing about them: 
    fault at all. A read may skip writes in flight that do not touch it. A transaction's first read did so, and
    then pinned that state for reads of *other* keys. A read-write transaction was saved by its commit's
    validation; a read-only one just gave an old answer. Neither the simulator, which has no entities, nor `mail`,
-   whose transactions read once, could see it. A read that pins a state now skips nothing.
+   whose transactions read once, could see it. A read that pins a state now skips nothing. Test:
+   `leases::a_transactions_later_reads_are_as_current_as_its_first`.
 2. **`cluster add --new` failed on a busy machine**, because it gave the order before the new node had joined.
 3. **After a restart, a node with a slow wall clock could not commit.** On real machines, with one clock two
    hours behind, transactions 0.2 s old were answered `UNKNOWN`, "too old for its outcome to be known". The node
-   had handed out ids before it had heard the other regions' clocks. It now waits for two of them.
+   had handed out ids before it had heard the other regions' clocks. It now waits for two of them. Test:
+   `leases::a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly`.
 
-No check was loosened for any of these.
+No check was loosened for any of these. The check itself was wrong once: it stalled the disk of a node that
+was still starting, and failed when the demo refused. It now repeats that order until it takes effect.
+
+It **missed** a bug that [a review](bugs-found-by-review.md) found: over 64 MiB of undecided votes in one group
+kept a cluster from restarting. Its largest commits are 600 KB.
 
 ## Wrong guesses
 

@@ -23,8 +23,8 @@ var faults = []fault{
 	{"one-way", 4, func(s *Storms) bool { return s.cut("--one-way") }},
 	{"split", 2, (*Storms).split},
 	{"loss", 1, (*Storms).loss},
-	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, s.freezing("pause")) }},
-	{"stall", 2, func(s *Storms) bool { return s.onNodes(1, s.freezing("stall")) }},
+	{"pause", 5, func(s *Storms) bool { return s.onNodes(1, s.pause) }},
+	{"stall", 2, func(s *Storms) bool { return s.onNodes(1, s.stall) }},
 	{"stop", 2, func(s *Storms) bool { return s.onNodes(1, s.stopGracefully) }},
 	{"kill", 4, func(s *Storms) bool { return s.onNodes(1, s.crash) }},
 	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
@@ -91,12 +91,27 @@ func (s *Storms) loss() bool {
 // harm is done to one node, and undone after a time or when the storm is calmed.
 type harm func(m *member, lasts time.Duration)
 
-func (s *Storms) freezing(fault string) harm {
-	return func(m *member, lasts time.Duration) {
-		s.inject(fault, m.Name)
-		sleep(lasts, s.calmed)
-		s.inject("resume", m.Name)
+func (s *Storms) pause(m *member, lasts time.Duration) {
+	s.inject("pause", m.Name)
+	s.resumeAfter(m, lasts)
+}
+
+// stall keeps trying, because a node that has just started has no disk writer
+// to stall yet. It must have one by the time that it should be ready.
+func (s *Storms) stall(m *member, lasts time.Duration) {
+	err := s.demo.Command("fault", "stall", m.Name)
+	for deadline := time.Now().Add(recoveryLimit); err != nil && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Millisecond)
+		err = s.demo.Command("fault", "stall", m.Name)
 	}
+	s.note("stall %s", m.Name)
+	s.fail(err)
+	s.resumeAfter(m, lasts)
+}
+
+func (s *Storms) resumeAfter(m *member, lasts time.Duration) {
+	sleep(lasts, s.calmed)
+	s.inject("resume", m.Name)
 }
 
 func (s *Storms) crash(m *member, lasts time.Duration) {
