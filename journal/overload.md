@@ -15,7 +15,15 @@ They carry about 12,000 operations a second. The clients retry every refusal for
 | The same, with refusals paced | 8,700 | normal within 5 s |
 | Proportional cuts, all calls inside their connection's task | 5,200 to 7,100 | no recovery in 5 s |
 | ...without tokio's budget, sockets polled often | 8,000 | p99 4 s after 5 s |
-| ...and a backlog handed to the runtime (chosen) | 13,100 (writes: 84% of their best) | p99 408 ms after 5 s |
+| ...and a backlog handed to the runtime  | 13,100 (writes: 84% of their best) | p99 408 ms after 5 s |
+
+**That last row was a lucky run.** The same binary later gave 8,600 at about 2.2 times its capacity. With the client
+port's final form it gave 3,500 to 7,400 in four runs, and after a connection's turn was limited to 300 µs, the
+tolerated delay doubled and held refusals sent closer to their deadline, 7,300 and 11,400, in runs where the nodes
+carried about 9,500 with a p99 of a second or worse. Five to eight seconds after the overload nothing failed, but write
+p99 was still 1.4 to 1.7 s. So the collapse is gone, and the targets (85% of the best goodput, normal latency within
+5 s) are **not** shown. The final version has not been measured on a quiet machine. A refused call seems to cost
+some 45 µs, a sixth of an average operation, and that alone would put the ceiling near 80%.
 
 **Refusing is not free.** With the rate limit alone, the nodes spent all three cores on 140,000 refusals a second,
 nine for each operation. Now an overloaded node sends no more refusals than answers, and holds the rest until their

@@ -15,8 +15,8 @@ const ADJUST_EVERY: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// Reads give way first. That also holds back transactions at their start, when least is wasted.
-const RUNTIME_DELAY_FOR_READS: Duration = Duration::from_millis(10);
-const RUNTIME_DELAY_FOR_COMMITS: Duration = Duration::from_millis(40);
+const RUNTIME_DELAY_FOR_READS: Duration = Duration::from_millis(20);
+const RUNTIME_DELAY_FOR_COMMITS: Duration = Duration::from_millis(60);
 const JOB_DELAY: Duration = Duration::from_millis(40);
 /// Above any healthy disk's sync, and below what makes a node count as unwell.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
@@ -34,7 +34,7 @@ const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// For refusals that get no turn. Sent sooner, they would come back and prolong the overload.
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 /// Time for a refusal to reach a client before it gives up by itself.
-const DELIVERY: Duration = Duration::from_millis(100);
+const DELIVERY: Duration = Duration::from_millis(20);
 
 /// A commit costs as much as this many bytes, on top of its own.
 pub const COMMIT_COST: u64 = 8 << 10;

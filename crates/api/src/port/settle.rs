@@ -9,11 +9,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::AcqRel;
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
 
 use futures_util::task::AtomicWaker;
 
 /// After this many polls in a row, other tasks get their turn.
 const MOST_POLLS: usize = 4;
+/// And after this long, since a busy connection would otherwise keep pings and votes waiting.
+const LONGEST: Duration = Duration::from_micros(300);
 
 const POLLING: u8 = 1;
 const WOKEN: u8 = 2;
@@ -37,12 +40,17 @@ impl Wake for Relay {
 }
 
 /// Runs `future`. If it is woken while it is being polled, it is polled again on the spot.
-pub async fn settle<F: Future>(future: F) -> F::Output {
+pub fn settle<F: Future>(future: F) -> impl Future<Output = F::Output> {
+    settle_within(LONGEST, future)
+}
+
+async fn settle_within<F: Future>(longest: Duration, future: F) -> F::Output {
     let (mut future, relay) = (pin!(future), Arc::new(Relay::default()));
     let waker = Waker::from(relay.clone());
     poll_fn(|cx| {
         relay.task.register(cx.waker());
-        for _ in 0..MOST_POLLS {
+        let began = Instant::now();
+        for _ in (0..MOST_POLLS).take_while(|&polls| polls == 0 || began.elapsed() < longest) {
             relay.state.swap(POLLING, AcqRel);
             let polled = future.as_mut().poll(&mut Context::from_waker(&waker));
             if polled.is_ready() || relay.state.swap(0, AcqRel) & WOKEN == 0 {
@@ -75,11 +83,14 @@ mod tests {
         for (own_wake_ups, passed_on) in [(MOST_POLLS - 1, 0), (usize::MAX, 1)] {
             let (count, kept) = (Arc::new(Count(0.into())), AtomicWaker::new());
             let mut left = 0..own_wake_ups;
-            let future = pin!(settle(poll_fn(|cx| {
-                kept.register(cx.waker());
-                left.next().inspect(|_| cx.waker().wake_by_ref());
-                Poll::<()>::Pending
-            })));
+            let future = pin!(settle_within(
+                Duration::MAX,
+                poll_fn(|cx| {
+                    kept.register(cx.waker());
+                    left.next().inspect(|_| cx.waker().wake_by_ref());
+                    Poll::<()>::Pending
+                })
+            ));
             assert!(future.poll(&mut Context::from_waker(&count.clone().into())).is_pending());
             assert_eq!(count.0.load(Relaxed), passed_on);
             kept.wake();
