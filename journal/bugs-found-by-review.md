@@ -36,7 +36,36 @@ looks dead and another seat campaigns, which asks for the same promises again.
 The price is that one group takes about 8 MiB, or one larger commit, for each round trip.
 Test: `recovery::the_power_fails_everywhere_while_80_mb_wait_in_one_group`.
 
-## 3. One lookup could exhaust a node's memory
+## 3. Large commits collapsed a healthy cluster
+
+Found while measuring that price. Clients sent commits of random bytes in a closed loop to the demo, on
+a machine that was busy with other work, so the rates are rough. Each figure is one run, in MB/s
+acknowledged, and each table's rows ran one after the other on one cluster.
+
+| One group, from two regions | Fix 1 alone | With fix 2 |
+|---|---|---|
+| 4 clients, 10 MB each | 4 | 29 |
+| then 8 clients | 0 | 27 |
+| then 16 clients, 1 MB each | 0 | 64 |
+
+So the bound cost nothing, but more clients still brought the collapse back, and it outlasted them. The likely
+cause: the protocol's time-outs run on pongs, which travel in the stream, so they do not see a queue on the
+bulk connections, and entries that are only waiting there are sent again. A node admitted 64 MiB of commits.
+Now it admits 12 MiB of those that travel in bulk, which is what three connections carry in a round trip,
+and refuses the rest with a retryable error. Small commits are counted apart.
+
+| From five regions | 64 MiB | 12 MiB for all commits | **12 MiB for large ones** |
+|---|---|---|---|
+| 8 clients, 10 MB each, 8 groups | 17 | 45 | 15 |
+| then 100 clients, 1 MB each, 100 groups | 9 | 23 | 10 |
+| then the same in one group | **0** | 54 | 29 |
+| then only 4 clients | **0** | 38 | 27 |
+
+For these commits the last two columns are the same code, so they show the noise. The zeros are gone,
+but the first two rows prove no gain, and commits there still time out. **This is a mitigation.** The cure
+is time-outs that know how far the bulk connections have got.
+
+## 4. One lookup could exhaust a node's memory
 
 A lookup's property mask was copied for each of up to 1,000 groups, twice. A request of 713 kB raised a
 node's peak memory from 41 MB to 1,620 MB, and requests may be 14 times as large. The groups now share

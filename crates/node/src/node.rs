@@ -48,6 +48,9 @@ pub struct Node {
     pub(crate) pacer: Pacer,
     /// Commits at this node's own seats, each of which may be in all its links' queues.
     pub(crate) committing: Arc<Gate>,
+    /// Those of more than `large_entry` bytes are counted apart, so that they keep no small one out.
+    pub(crate) committing_large: Arc<Gate>,
+    pub(crate) large_entry: usize,
     /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
     /// fill up with requests that wait for each other.
     pub(crate) clients: Arc<Gate>,

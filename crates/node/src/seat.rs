@@ -63,7 +63,8 @@ impl Node {
     }
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn) -> Result<Bytes, Miss> {
-        let _room = self.committing.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
+        let gate = if txn.body.len() > self.large_entry { &self.committing_large } else { &self.committing };
+        let _room = gate.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
         self.enter(&self.pacer.commits, COMMIT_COST + txn.body.len() as u64).await?;
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => {

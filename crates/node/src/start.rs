@@ -21,6 +21,9 @@ use crate::{ClusterMap, Config, Node, disk};
 const OWNER: &str = "owner";
 /// Half of what a link may queue.
 const MOST_BYTES_COMMITTING: usize = 64 << 20;
+/// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
+/// there, so it would take a long one for a loss, and send everything again.
+const MOST_BYTES_IN_BULK: usize = 12 << 20;
 const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
 /// A graceful stop takes no longer.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(6);
@@ -107,6 +110,8 @@ impl Node {
             forwarded: gate(config.max_requests),
             stalled: gate(config.max_requests.div_ceil(4)),
             committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
+            committing_large: Gate::new(usize::MAX, MOST_BYTES_IN_BULK),
+            large_entry: config.settings().large_entry,
             pacer: Default::default(),
             pins: Default::default(),
             distances: Default::default(),

@@ -154,7 +154,8 @@ async fn the_power_fails_everywhere_while_80_mb_wait_in_one_group() {
         let (client, mutations) = (rig.client(region), largest.clone());
         commits.spawn(async move { client.commit(None, mutations).await.unwrap_err() });
     }
-    commits.join_all().await;
+    let refusals = commits.join_all().await;
+    assert!(refusals.iter().any(|refusal| refusal.message().contains("too many requests")), "{refusals:?}");
     for region in Region::ALL {
         cut_power(&rig, region).await;
     }
