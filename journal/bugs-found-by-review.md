@@ -34,7 +34,8 @@ looks dead and another seat campaigns, which asks for the same promises again.
 | **A leader begins no slot while 8 MiB are in flight** | Chosen. It only proposes later, so safety is untouched |
 
 The price is that one group takes about 8 MiB, or one larger commit, for each round trip.
-Test: `recovery::the_power_fails_everywhere_while_80_mb_wait_in_one_group`.
+Test: `recovery::the_power_fails_everywhere_while_80_mb_wait_in_one_group`. It failed before fix 1, and
+with fix 1 alone. Since fix 3 most of its commits are refused, so it would probably not notice this bound going.
 
 ## 3. Large commits collapsed a healthy cluster
 
