@@ -31,6 +31,12 @@ deadline, ten seconds at most. Up to twice its capacity in *calls*, a refusal st
 that a request may wait for its turn, newest first, so that a hiccup delays and does not fail. Beyond that we chose
 goodput over a quick error.
 
+That was later undone: the hold is now **one second** at most. A region that came back to a full machine showed a write
+p99 of 7 s, which we put down to held refusals. In one pair of runs side by side, on eight cores each, at twice a load
+that already saturated them, goodput was 23,400 operations a second with one second and 17,000 with ten (23,800 and 23,000
+before the overload; the rate of writes fell by a third and by half). Neither was back to normal 5 s later, since the load
+that remained left nothing over for the clients' backlog.
+
 **Cutting until the queue shrinks cuts far too much.** Our first controller took 7 to 20% off every 50 ms. A commit
 reaches the job queues a round trip after it is admitted, so it went on cutting: on 32 cores, 5,062 writes a second
 offered gave 2,329. Now most of the cut is in proportion to the delay, and goes when the delay does.

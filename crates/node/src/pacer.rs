@@ -32,7 +32,7 @@ const CATCH_UP_STEP: usize = 128;
 const MOST_REFUSALS_HELD: usize = 65_536;
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// For refusals that get no turn. Sent sooner, they would come back and prolong the overload.
-const LONGEST_HOLD: Duration = Duration::from_secs(10);
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(20);
 
