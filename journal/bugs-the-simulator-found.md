@@ -83,7 +83,11 @@ gone. With a backlog, each handed its queue to the other, which gave every copy 
 it as a write from over there, and so invited the first one back. A forward now carries what is left of its
 client's patience. This one has no script; the demand that all work ends is what guards it.
 
-**13. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
+**13. A seat kept fetching from the one peer that could not send** (1 seed in 400,000). Each promise said "I am
+further on", and that hint overrode the rotation among peers. A peer that has left a fetch unanswered now
+gives no hints until there is progress. `catch_up/a_mute_peer_gives_no_hints`
+
+**14. The cache of groups stayed over its size** until the next request. It now also shrinks once a second.
 
 ## What the protocol cannot do by itself
 

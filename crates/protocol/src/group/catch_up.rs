@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{Goods, Instant, Message, NodeId, Page, Slot, Want};
+use crate::{Goods, Instant, Message, NodeId, Page, Seats, Slot, Want};
 
 /// Votes should have released a slot well within this.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -25,6 +25,8 @@ pub(super) struct CatchUp {
     not_before: Instant,
     /// A peer that has said that it is further on.
     hint: Option<NodeId>,
+    /// Seats that have left a fetch unanswered since the last progress. Their hints are ignored.
+    mute: Seats,
     transfer: Option<Transfer>,
     /// Waits for the disk.
     page: Option<Box<Page>>,
@@ -63,6 +65,7 @@ impl Group {
         self.progressed = cx.now();
         self.proposer.note_progress(cx.now());
         self.catch_up.misses = 0;
+        self.catch_up.mute = Seats::NONE;
         self.catch_up.not_before = Instant::default();
         let released = self.learner.released.applied;
         self.catch_up.transfer.take_if(|transfer| transfer.upto <= released);
@@ -119,6 +122,7 @@ impl Group {
             return true;
         }
         self.catch_up.asked = None;
+        self.catch_up.mute = self.catch_up.mute.with(asked.peer.seat);
         self.catch_up.misses += 1;
         false
     }
@@ -126,7 +130,10 @@ impl Group {
     fn choose_source(&mut self, cx: &Cx) -> Option<NodeId> {
         let catch_up = &mut self.catch_up;
         catch_up.transfer.take_if(|transfer| !cx.env.is_reachable(transfer.peer));
-        let hint = catch_up.hint.take().filter(|&peer| cx.env.is_reachable(peer));
+        let hint = catch_up
+            .hint
+            .take()
+            .filter(|&peer| cx.env.is_reachable(peer) && !catch_up.mute.contains(peer.seat));
         catch_up.transfer.as_ref().map(|transfer| transfer.peer).or(hint).or_else(|| {
             let sources = cx.replica.sources(cx.env);
             sources.get(catch_up.misses as usize % sources.len().max(1)).copied()
@@ -169,10 +176,12 @@ impl Group {
             self.catch_up.transfer =
                 page.next.clone().map(|next| Transfer { peer, next, upto: page.head.applied });
             // A peer that sends the first pages and never the last must not be the next one asked again.
-            let misses = if page.next.is_some() { self.catch_up.misses } else { 0 };
+            let (failures, is_last) = ((self.catch_up.misses, self.catch_up.mute), page.next.is_none());
             self.catch_up.page = Some(page);
             self.note_progress(cx);
-            self.catch_up.misses = misses;
+            if !is_last {
+                (self.catch_up.misses, self.catch_up.mute) = failures;
+            }
         }
     }
 
