@@ -81,8 +81,10 @@ impl Template {
 
     fn membership(&self, node: &NodeInfo) -> Table {
         if !self.founders.iter().any(|founder| founder.name == node.name) {
-            let neighbours = self.founders.iter().filter(|founder| founder.region == node.region);
-            let seeds: Vec<_> = neighbours.take(3).map(|founder| founder.peer.as_str()).collect();
+            // A wiped node joins again, and by then any of them may have been replaced.
+            let mut founders: Vec<_> = self.founders.iter().collect();
+            founders.sort_by_key(|founder| founder.region != node.region);
+            let seeds: Vec<_> = founders.iter().map(|founder| founder.peer.as_str()).collect();
             return toml! { seeds = seeds };
         }
         let describe = |founder: &NodeInfo| {
