@@ -18,3 +18,6 @@ widened the filter without looking. The second cause was the pong.
 
 No link has a checksum of its own. With TLS that is TLS's job; without it, TCP's 16 bits are all that stands between
 a damaged frame and such a lie.
+
+After the last fix, four processes (one `requests`, one `stored`, two `peers`) ran for 40 minutes at `9a0dd5e` and for
+20 more at `d91afbe`, with no crash. In the first 40 minutes they tried 40 million, 16 million and 1.6 million inputs.
