@@ -37,7 +37,10 @@ pays a WAN round trip for weeks.
 
 ## Larger runs
 
-`docs/results.md` has 500,000 stale groups on one machine, and 20 minutes dark on real ones.
+`docs/results.md` has 500,000 stale groups on one machine, and 20 minutes dark on real ones. The second
+shows that this is not finished: the region shed a third of its writes for 30 s. Catch-up began with the first page
+of a summary and then crowded out the later pages, and until those arrive every read goes to another region. The next
+things to try are to fetch nothing in the background until two summaries are whole, and to start the window narrow.
 
 ## At the customer's peak
 
