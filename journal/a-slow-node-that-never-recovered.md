@@ -3,8 +3,8 @@
 ## The problem
 
 In the first preload on real machines, two of ten nodes stopped serving and stayed so after the load
-had ended. Each used one core, and its links came and went every few seconds. Their machines had lost
-a third of their CPU time to other tenants.
+had ended. Each used one core, and its links came and went every few seconds. In the next run, some of these
+machines were losing a third of their CPU time to other tenants.
 
 A profile showed only `Group::advance`, and the metrics showed 173,398 groups under way. A follower
 votes as fast as its peers propose, since a majority does not wait for it, and nothing bounded the

@@ -9,7 +9,7 @@ a second. Profiles were flat: no function above 5% but the kernel's task switch,
 On an 8-core virtual machine at 600 writes a second, the runtime's threads slept and woke about eight
 times for each operation, and the writer six times for each sync. Half of all CPU time was in the
 kernel. The cost falls as the load rises and work comes in batches: 660 µs an operation at 600 writes a
-second, about 450 at 1,000, and 242 at 2,000. What is left then is mostly cache misses in RocksDB
+second, about 450 at 1,000, and 242 at 2,000 (on two machines, and the last with two threads instead of four). What is left then is mostly cache misses in RocksDB
 (`storage-engine.md`). The protocol crate is about 3% and the entity crate under 2%.
 
 ## Trials
