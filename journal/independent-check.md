@@ -72,10 +72,13 @@ These four need races a few messages wide. A pass here says nothing about them: 
    `leases::a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly`.
 4. **A node that the demo had added could not rejoin**, once it was wiped and its only seed had been replaced. It now
    has every founder as a seed. Only this check covers that.
-5. **Open: a move's last step counts as a lost disk.** With two real losses in that second, the shard stops for good.
-6. **Open: `cluster replace`, and then a reboot of all other regions,** leaves shards waiting for each other.
-   [guarantees.md](../docs/guarantees.md#results) has both. Each came once in 3.7 hours of storms, in the last
-   examination, and in none of the hour or so of shorter runs before it.
+5. **A move's last step counted as a lost disk.** With two real losses in that second, the shard stopped for good.
+   Script: `recovery/a_move_is_no_lost_disk`.
+6. **`cluster replace`, and then a reboot of all other regions,** left shards waiting for each other. Test:
+   `membership::all_other_regions_reboot_before_an_heir_has_its_seats`.
+
+Each of the last two came once in 3.7 hours of storms, and in none of the hour or so of shorter runs before that.
+[Their fixes](a-move-is-not-a-lost-disk.md) have a page of their own.
 
 No check was loosened for any of these. The check itself was wrong once: it stalled the disk of a node that
 was still starting, and failed when the demo refused. It now repeats that order until it takes effect.
@@ -87,7 +90,7 @@ kept a cluster from restarting. Its largest commits are 600 KB.
 
 - That random faults would find the wrong answers. The only one came from the variety of the *clients*. Faults found
   only ways to get stuck, three of them where a change of nodes met a lost disk or a reboot.
-- That short runs on each new commit were enough, and the long one a formality. It found two bugs, too late to fix.
+- That short runs on each new commit were enough, and the long one a formality. It found two bugs.
 - That 1% loss would show only in the tail. At 2,000 writes a second it raised the home commit's *median* from 13
   to 34 ms over the floor. The likely reason, not tested: a link is one busy TCP stream, so it is nearly always
   waiting for some lost packet, with every group's votes behind it.

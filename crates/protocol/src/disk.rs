@@ -69,6 +69,15 @@ pub enum Standing {
     Superseded,
 }
 
+/// A seat's votes stay on the old node's disk while it moves, so a move need not count as a lost disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Handover {
+    /// This node has been superseded, and still has all that it had.
+    Left,
+    /// This node is moving in, and nobody has voted in the seat since that one did.
+    From(NodeId),
+}
+
 /// Everything that a peer voted on up to `seq`, under `incarnation`, is known here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
@@ -80,6 +89,7 @@ pub struct Cursor {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SeatRecord {
     pub standing: Standing,
+    pub handover: Option<Handover>,
     pub table: Table,
     /// These never pass a slot that has not been applied here.
     pub cursors: [Option<Cursor>; SEATS],
@@ -89,7 +99,7 @@ impl SeatRecord {
     /// A seat of a cluster that is being created, which is an explicit act.
     pub fn founding(nodes: [NodeId; SEATS]) -> SeatRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        SeatRecord { standing: Standing::Good, table, cursors: [None; SEATS] }
+        SeatRecord { standing: Standing::Good, handover: None, table, cursors: [None; SEATS] }
     }
 }
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Entry, GroupId, Instant, NodeId, Page, SEATS, Seq, Shard, Slot, Standing, Stored, Table, Txn,
-    TxnId, Vote,
+    Ballot, Entry, GroupId, Handover, Instant, NodeId, Page, SEATS, Seq, Shard, Slot, Standing, Stored,
+    Table, Txn, TxnId, Vote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -82,6 +82,7 @@ pub enum ShardMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
     pub standing: Standing,
+    pub handover: Option<Handover>,
     pub table: Table,
     /// Drawn whenever the node starts or enters recovery. While it lasts, the disk loses nothing.
     pub life: u64,

@@ -96,6 +96,7 @@ events! {
     CursorSaved "cursor_saved",
     RecoveryFromThree "recovery_from_three",
     RecoveryFromAll "recovery_from_all_four",
+    RecoveryFromPredecessor "recovery_from_a_predecessor",
     RecoveryRestarted "recovery_restarted",
     Recovered "recovered",
     VoteCopied "vote_copied",

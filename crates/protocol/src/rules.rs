@@ -50,6 +50,8 @@ rules! {
     RefuseThreeBlank,
     /// A seat moves only while the other four are in good standing.
     MoveNeedsFourGood,
+    /// Recovery from all four also copies from a node that a seat is moving away from.
+    AskThePredecessor,
     /// An incarnation has a random part.
     IncarnationNonce,
     /// Recovery copies only once its incarnation is recorded everywhere that it copies from.

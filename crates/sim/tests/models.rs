@@ -17,7 +17,7 @@ fn each_model_fails_without_any_one_of_its_rules() {
     let leases =
         [NoGap, ReadersOfEarlierSlots, WaitOut, GrantsAsOfSending, RestartAssumesGrants, StillReader];
     let copying = [ThreeGoodOrAllFour, RecordBeforeCopy, CopyPromises, CopyVotes, PeerKeepsItsLife];
-    let fencing = [IncarnationNonce, TableFirst, IgnoreSuperseded, ForgetSuperseded];
+    let fencing = [AskThePredecessor, IncarnationNonce, TableFirst, IgnoreSuperseded, ForgetSuperseded];
     let is_agreement: fn(&&Check) -> bool = |check| matches!(check, Check::Agreement { .. });
     let is_leases: fn(&&Check) -> bool = |check| matches!(check, Check::Leases { .. });
     let is_recovery: fn(&&Check) -> bool = |check| matches!(check, Check::Recovery { .. });

@@ -33,6 +33,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RefuseThreeBlank => ("traps/12_five_moves_at_once", LOST),
         // It only keeps a margin: without it the move goes ahead, and no promise is broken yet.
         MoveNeedsFourGood => ("recovery/a_move_waits_for_the_other_four", None),
+        AskThePredecessor => ("recovery/a_move_is_no_lost_disk", LOST),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
         CopyPromises => ("recovery/a_recovered_seat_speaks_for_its_lost_votes", LOST),

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use quorate_protocol::{Host, Mandate, NodeId, Seat, Shard, Standing};
 
-use crate::{ClusterMap, Error, Node, Place};
+use crate::{ClusterMap, Error, Node, Place, SYSTEM_GROUP};
 
 const EVERY: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -21,6 +21,7 @@ impl Node {
             let map = self.map();
             if let Err(error) = self.follow(&map).await {
                 tracing::debug!(%error, "cannot change the map now");
+                self.help_the_map_back();
             }
             if let Some(address) = &new_address
                 && self.enrol(&self.config.name, self.id.seat, address).await.is_ok()
@@ -50,7 +51,8 @@ impl Node {
                     // Also when the seat is moving away, since a move waits for a healthy shard.
                     host.acquire(now, shard, map.holders(shard), Mandate::Resume);
                 } else if place.rightful() != me.number {
-                    unwanted.extend((standing.is_some() && place.holder != me.number).then_some(shard));
+                    let is_ours = place.holder == me.number || map.heir(shard, me.seat) == me;
+                    unwanted.extend((standing.is_some() && !is_ours).then_some(shard));
                 } else {
                     match mandate(host, map, shard, me) {
                         Some(Mandate::Resume) => {
@@ -82,6 +84,19 @@ impl Node {
         });
         Ok(())
     }
+
+    /// The map's own shard may be unable to recover until this node sits in it. So there, a copy of the
+    /// map that may be stale is enough to displace a dead node, though never one that lives.
+    fn help_the_map_back(&self) {
+        let (map, shard) = (self.map(), self.shard_of(SYSTEM_GROUP));
+        if map.heir(shard, self.id.seat) == self.id {
+            self.driver.act(|host, now| {
+                let against_the_dead =
+                    mandate(host, &map, shard, self.id).filter(|it| matches!(it, Mandate::Replace(_)));
+                host.acquire(now, shard, map.holders(shard), against_the_dead.unwrap_or(Mandate::Resume));
+            });
+        }
+    }
 }
 
 /// On what authority the rightful node may take a seat. `None` if another process with our own id
@@ -99,6 +114,13 @@ fn mandate(host: &Host, map: &ClusterMap, shard: Shard, me: NodeId) -> Option<Ma
 }
 
 impl ClusterMap {
+    /// The rightful node, or the one that is to claim the seat from it because it is dead.
+    fn heir(&self, shard: Shard, seat: Seat) -> NodeId {
+        let place = self.place(shard, seat);
+        let rightful = NodeId { seat, number: place.rightful() };
+        if self.is_dead(rightful) { NodeId { seat, number: place.wanted } } else { rightful }
+    }
+
     /// Records the moves that have finished, and claims the next.
     fn advance(&mut self, me: NodeId, arrived: &[Shard]) {
         for &shard in arrived {

@@ -28,6 +28,7 @@ impl Host {
         self.begin(now);
         let blank = SeatRecord {
             standing: Standing::Recovering { blank: true },
+            handover: None,
             table: [None; SEATS],
             cursors: [None; SEATS],
         };

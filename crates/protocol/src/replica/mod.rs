@@ -1,5 +1,6 @@
 //! One node's seat in one shard: its standing, and which nodes count as the other four.
 
+mod handover;
 mod pull;
 mod recovery;
 mod stream;
@@ -17,15 +18,16 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Grants, GroupId, Incarnation, Instant, Items, LONGEST_LEASE, Lane, Message, NodeId,
-    Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage, Slot,
-    Standing, Stored, Survey, Table,
+    Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, Message,
+    NodeId, Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage,
+    Slot, Standing, Stored, Survey, Table,
 };
 
 #[derive(Clone, Debug)]
 pub(crate) struct Replica {
     pub shard: Shard,
     pub standing: Standing,
+    handover: Option<Handover>,
     pub table: Table,
     life: u64,
     /// The shard map's row. It says whom to ask while the table is empty or out of date.
@@ -61,6 +63,7 @@ impl Replica {
         let mut replica = Replica {
             shard,
             standing: record.standing,
+            handover: record.handover,
             table: record.table,
             life: env.random.draw(),
             hints: None,
@@ -116,12 +119,15 @@ impl Replica {
     /// The nodes that it needs links to.
     pub fn contacts(&self, me: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let holders = self.table.iter().flatten().map(|holder| holder.node);
-        holders.chain(self.hints.iter().flatten().copied()).filter(move |node| node.seat != me.seat)
+        let others = self.hints.iter().flatten().copied().chain(self.predecessors());
+        holders.chain(others).filter(move |node| node.seat != me.seat)
     }
 
     /// The nodes that may have released entries, the likeliest to answer soon first.
     pub fn sources(&self, env: &Env) -> Vec<NodeId> {
-        let claims = self.claims.iter().filter(|(_, claim)| claim.standing != Standing::Superseded);
+        let claims = self.claims.iter().filter(|&(&node, claim)| {
+            claim.standing != Standing::Superseded || self.is_predecessor(node, claim)
+        });
         let mut sources: Vec<_> = claims.filter(|(node, _)| env.is_reachable(**node)).collect();
         sources.sort_by_key(|&(&node, claim)| {
             let round_trip = env.links.get(node).and_then(|link| link.round_trip());
@@ -187,6 +193,7 @@ impl Replica {
         if is_new {
             self.tell(env, peer, self.claim());
         }
+        self.greet_predecessors(env);
         self.choose_peers(env);
     }
 
@@ -205,7 +212,7 @@ impl Replica {
         }
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.seat) && !Rule::StopWhenSuperseded.is_off() {
-            self.stand(env, Standing::Superseded);
+            self.give_way(env);
         }
         // An attempt that this node has forgotten may have drawn the higher incarnation. Nobody else will come.
         let is_named = newer.contains(env.me.seat) && self.holder(env.me.seat) == Some(env.me);
@@ -218,7 +225,12 @@ impl Replica {
         }
     }
 
-    fn stand(&mut self, env: &mut Env, standing: Standing) {
+    fn give_way(&mut self, env: &mut Env) {
+        let is_whole = matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
+        self.stand(env, Standing::Superseded, is_whole.then_some(Handover::Left));
+    }
+
+    fn stand(&mut self, env: &mut Env, standing: Standing, handover: Option<Handover>) {
         if standing == Standing::Superseded {
             env.count(Event::Superseded);
             self.recovery = None;
@@ -228,7 +240,7 @@ impl Replica {
             self.barriers.clear();
             self.drop_goals(env);
         }
-        self.standing = standing;
+        (self.standing, self.handover) = (standing, handover);
         self.replaced = self.replaced.with(env.me.seat);
         self.save(env);
         self.announce(env);
@@ -239,8 +251,9 @@ impl Replica {
     /// Tells the peers that this node is about to delete the shard.
     pub fn retire(&mut self, env: &mut Env) {
         if self.standing != Standing::Superseded {
-            self.stand(env, Standing::Superseded);
+            self.stand(env, Standing::Superseded, None);
         }
+        self.set_handover(env, None);
     }
 
     fn drop_goals(&mut self, env: &mut Env) {
@@ -261,7 +274,8 @@ impl Replica {
     }
 
     fn claim(&self) -> ShardMessage {
-        ShardMessage::Claim(Box::new(Claim { standing: self.standing, table: self.table, life: self.life }))
+        let &Replica { standing, handover, table, life, .. } = self;
+        ShardMessage::Claim(Box::new(Claim { standing, handover, table, life }))
     }
 
     fn announce(&self, env: &mut Env) {
@@ -276,12 +290,13 @@ impl Replica {
     }
 
     fn record(&self) -> Record {
-        let standing = if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
-            Standing::Good
+        let (standing, handover) = if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
+            (Standing::Good, None)
         } else {
-            self.standing
+            (self.standing, self.handover)
         };
-        Record::Seat(self.shard, SeatRecord { standing, table: self.table, cursors: self.saved_cursors })
+        let (table, cursors) = (self.table, self.saved_cursors);
+        Record::Seat(self.shard, SeatRecord { standing, handover, table, cursors })
     }
 
     fn save(&self, env: &mut Env) {
@@ -319,7 +334,8 @@ impl Replica {
     }
 
     fn is_alive(&self, life: u64) -> bool {
-        (life == self.life || Rule::PeerKeepsItsLife.is_off()) && self.standing != Standing::Superseded
+        let has_data = self.standing != Standing::Superseded || self.handover == Some(Handover::Left);
+        has_data && (life == self.life || Rule::PeerKeepsItsLife.is_off())
     }
 
     pub fn mark(&mut self, group: GroupId, slot: Slot) {

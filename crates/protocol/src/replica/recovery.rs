@@ -13,7 +13,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope, Seat, Seq,
+    Claim, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope, Seat, Seq,
     ShardMessage, Standing,
 };
 
@@ -43,7 +43,7 @@ impl Mandate {
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
     mandate: Mandate,
-    /// Until this write is durable, the disk may still show a shard that was deleted.
+    /// Until this write is durable, the disk may show a shard that was deleted, or lack a handover.
     begins_after: Seq,
     /// The first, long copy is behind it.
     warm: bool,
@@ -77,6 +77,7 @@ struct Counted {
     node: NodeId,
     life: u64,
     good: bool,
+    handover: Option<Handover>,
     recorded: bool,
     /// The link has been down, so a request or its answer may be lost.
     interrupted: bool,
@@ -85,7 +86,13 @@ struct Counted {
 impl Counted {
     fn new(node: NodeId, claim: &Claim) -> Counted {
         let good = claim.standing == Standing::Good;
-        Counted { node, life: claim.life, good, recorded: false, interrupted: false }
+        let &Claim { life, handover, .. } = claim;
+        Counted { node, life, good, handover, recorded: false, interrupted: false }
+    }
+
+    /// It has no seat any more, and stands behind a counted node that is moving in.
+    fn is_predecessor(&self) -> bool {
+        self.handover == Some(Handover::Left)
     }
 }
 
@@ -120,6 +127,12 @@ impl Recovery {
 impl Replica {
     pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
         let has_new_hints = self.hints.replace(nodes) != Some(nodes);
+        if let Some(Handover::From(node)) = self.handover
+            && !(mandate == Mandate::Move(node) || (mandate == Mandate::Resume && nodes.contains(&node)))
+        {
+            // It has died, or this disk is from before the end of the move. Nobody must wait for it.
+            self.set_handover(env, None);
+        }
         let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
@@ -135,7 +148,7 @@ impl Replica {
     pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate, blank: bool) {
         self.life = env.random.draw();
         self.recovery = Some(Recovery::new(env, mandate));
-        self.stand(env, Standing::Recovering { blank });
+        self.stand(env, Standing::Recovering { blank }, None);
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
@@ -169,7 +182,7 @@ impl Replica {
     pub(super) fn advance_recovery(&mut self, env: &mut Env) {
         let Some(mut recovery) = self.recovery.take() else { return };
         if self.holder(env.me.seat).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
-            return self.stand(env, Standing::Superseded);
+            return self.give_way(env);
         }
         if !recovery.is_ending() && !self.still_stands(env, &recovery) {
             env.count(Event::RecoveryRestarted);
@@ -228,9 +241,18 @@ impl Replica {
 
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Ok(counted) = self.choose_counted(env, recovery.mandate) else { return };
+        if let Some(holder) = self.holder(env.me.seat).filter(|&holder| holder != env.me) {
+            let handover = (recovery.mandate == Mandate::Move(holder)).then_some(Handover::From(holder));
+            if self.set_handover(env, handover) {
+                recovery.begins_after = env.writer.open();
+                return;
+            }
+        }
         let Some(counter) = self.incarnation(env.me.seat).counter.checked_add(1) else { return };
         env.count(if counted.iter().all(|peer| peer.good) {
             Event::RecoveryFromThree
+        } else if counted.iter().any(Counted::is_predecessor) {
+            Event::RecoveryFromPredecessor
         } else {
             Event::RecoveryFromAll
         });
@@ -266,8 +288,6 @@ impl Replica {
         let candidates: Vec<_> = env.me.seat.others().filter_map(|seat| self.candidate(env, seat)).collect();
         let all: Vec<Counted> = candidates.iter().map(|&(node, claim)| Counted::new(node, claim)).collect();
         let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
-        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
-        let blank = candidates.iter().filter(|(_, claim)| is_blank(claim.standing)).count();
         let is_fencing_a_live_node =
             matches!(mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
         if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
@@ -286,13 +306,35 @@ impl Replica {
                 all.len(),
                 good.len()
             ))
-        } else if blank + usize::from(is_blank(self.standing)) >= MAJORITY && !Rule::RefuseThreeBlank.is_off()
-        {
-            Err("a disk with the data: three of the five are empty, so some of it may be on none of them"
-                .into())
+        } else if self.is_moving_in() {
+            Err(format!("three other seats in good standing, since it is moving in: {} are", good.len()))
         } else {
-            Ok(all)
+            self.with_enough_disks(env, all)
         }
+    }
+
+    /// Adds to all four peers the predecessors of those that are moving in.
+    fn with_enough_disks(&self, env: &Env, mut counted: Vec<Counted>) -> Result<Vec<Counted>, String> {
+        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
+        let claims: Vec<&Claim> = counted.iter().map(|peer| &self.claims[&peer.node]).collect();
+        let mut blank = usize::from(is_blank(self.standing));
+        for claim in claims.into_iter().filter(|claim| is_blank(claim.standing)) {
+            let Some(node) = claim.predecessor() else {
+                blank += 1;
+                continue;
+            };
+            match self.claims.get(&node).filter(|_| env.is_reachable(node)) {
+                Some(left) if self.is_predecessor(node, left) => counted.push(Counted::new(node, left)),
+                Some(emptied) if emptied.standing == Standing::Superseded => blank += 1,
+                _ => return Err("a node that another seat is moving away from, which has its votes".into()),
+            }
+        }
+        if blank >= MAJORITY && !Rule::RefuseThreeBlank.is_off() {
+            let why =
+                "a disk with the data: three of the five are empty, so some of it may be on none of them";
+            return Err(why.into());
+        }
+        Ok(counted)
     }
 
     fn claim_of(&self, peer: &Counted) -> Option<&Claim> {
@@ -303,7 +345,7 @@ impl Replica {
     fn counts_only_holders(&self, recovery: &Recovery) -> bool {
         let is_holder =
             |peer: &Counted| self.claim_of(peer).is_some_and(|claim| self.is_current(peer.node, claim));
-        recovery.counted.iter().all(is_holder)
+        recovery.counted.iter().all(|peer| peer.is_predecessor() || is_holder(peer))
     }
 
     /// An attempt stands while its incarnation is the newest, and its peers are who they were.
@@ -312,9 +354,9 @@ impl Replica {
             let is_chosen = || self.candidate(env, peer.node.seat).is_none_or(|(node, _)| node == peer.node);
             !peer.interrupted
                 && self.claim_of(peer).is_some_and(|claim| match claim.standing {
-                    Standing::Superseded => false,
+                    Standing::Superseded => peer.is_predecessor() && self.is_predecessor(peer.node, claim),
                     Standing::Good => self.is_current(peer.node, claim),
-                    Standing::Recovering { .. } => is_chosen(),
+                    Standing::Recovering { .. } => claim.handover == peer.handover && is_chosen(),
                 })
         };
         recovery.drawn.is_none_or(|drawn| self.table[env.me.seat.index()] == Some(drawn))
@@ -332,7 +374,7 @@ impl Replica {
     pub fn reinstate(&mut self, env: &mut Env, token: u64) {
         if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
             env.count(Event::Recovered);
-            self.stand(env, Standing::Good);
+            self.stand(env, Standing::Good, None);
         }
     }
 

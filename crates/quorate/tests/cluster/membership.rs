@@ -13,6 +13,7 @@ use quorate_node::{Config, Progress, Role};
 
 use crate::load::Load;
 use crate::operator::SHARDS;
+use crate::recovery::cut_power;
 use crate::rig::{BINARY, Rig, eventually};
 
 impl Rig {
@@ -121,6 +122,28 @@ async fn a_region_whose_only_node_is_lost_gets_a_new_one() {
 
     rig.cluster("replace eu-east-2 --with eu-east-1");
     assert_eq!(share(&rig.settles().await, "eu-east-1"), (Role::Active, SHARDS.into()));
+    load.finish(&rig).await;
+}
+
+/// The rebooted seats need the heir in the map's shard, and the heir could once sit only on the map's word.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_other_regions_reboot_before_an_heir_has_its_seats() {
+    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    let load = Load::start(&rig).await;
+    let (dead, heir) = (|| "eu-east-1".to_string(), || "eu-east-2".to_string());
+    rig.inject(Fault::Wipe { node: dead() }).await;
+    rig.inject(Fault::Kill { node: heir() }).await;
+    rig.cluster("replace eu-east-1 --no-wait");
+    let others = Region::ALL.into_iter().filter(|&region| region != EuEast);
+    for region in others.clone() {
+        cut_power(&rig, region).await;
+    }
+    for node in others.map(|region| rig.name(region)).chain([heir()]) {
+        rig.inject(Fault::Start { node }).await;
+    }
+    assert_eq!(share(&rig.settles().await, &heir()), (Role::Active, SHARDS.into()));
+    // The load's clients in that region know only this node, which now passes their requests on.
+    rig.inject(Fault::Start { node: dead() }).await;
     load.finish(&rig).await;
 }
 

@@ -59,7 +59,7 @@ async fn kill(rig: &Rig, region: Region) {
 }
 
 /// As far as a node can tell: it loses its freshness counter.
-async fn cut_power(rig: &Rig, region: Region) {
+pub async fn cut_power(rig: &Rig, region: Region) {
     kill(rig, region).await;
     let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
     for file in fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {

@@ -39,6 +39,7 @@ impl Check {
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 2 },
+            Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Wipe, 2)], draws: 2 },
         ]
     };
 
@@ -57,6 +58,7 @@ impl Check {
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 0)], draws: 3 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 3 },
+            Check::Recovery { mishaps: &[(Move, 0), (Wipe, 1), (Wipe, 2)], draws: 3 },
         ]
     };
 

@@ -28,6 +28,8 @@ pub enum Mishap {
     Wipe,
     /// Another node begins to recover the seat, and the old one runs on.
     Replace,
+    /// The same, but the old node's disk does not count as lost.
+    Move,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -63,6 +65,8 @@ struct Node {
     table: Table,
     /// By deed.
     holds: [bool; 2],
+    /// The node that it is moving in after.
+    predecessor: Option<usize>,
     attempt: Option<Attempt>,
 }
 
@@ -128,7 +132,7 @@ fn members(set: u8) -> impl Iterator<Item = usize> + Clone {
 impl Node {
     fn new(seat: usize, number: u8, standing: Standing) -> Node {
         let (own, table, holds) = Default::default();
-        Node { seat: seat as u8, number, standing, own, table, holds, attempt: None }
+        Node { seat: seat as u8, number, standing, own, table, holds, predecessor: None, attempt: None }
     }
 
     fn seat(&self) -> usize {
@@ -176,7 +180,10 @@ impl Recovery {
         node.table = std::array::from_fn(|seat| node.table[seat].max(table[seat]));
         let superseded = node.table[node.seat()] > node.own;
         if superseded && node.standing == Standing::Good && self.keeps(Rule::StopWhenSuperseded) {
-            *node = Node::new(node.seat(), node.number, Standing::Superseded);
+            // What it holds matters only to a move, and would multiply the states.
+            let has_moves = self.mishaps.iter().any(|(mishap, _)| matches!(mishap, Mishap::Move));
+            let holds = node.holds.map(|holds| holds && has_moves);
+            *node = Node { holds, ..Node::new(node.seat(), node.number, Standing::Superseded) };
         }
         let zombie = |(claim, newest): (&Option<Holder>, Holder)| claim.is_some_and(|claim| claim < newest);
         let counts_a_zombie =
@@ -204,7 +211,9 @@ impl Recovery {
         let enough = match count {
             MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
             _ => {
-                count == SEATS - 1 && peers.filter(|peer| peer.standing == Standing::Good).count() < MAJORITY
+                count == SEATS - 1
+                    && peers.filter(|peer| peer.standing == Standing::Good).count() < MAJORITY
+                    && state.nodes[node].predecessor.is_none()
             }
         };
         enough && seats.count_ones() as usize == count + 1
@@ -221,7 +230,20 @@ impl Recovery {
         (drawer.own, drawer.table[seat], drawer.attempt) = (own, own, Some(attempt));
         members(counted).for_each(|peer| self.hear(state, node, peer));
         state.draws += 1;
+        if counted.count_ones() as usize > MAJORITY {
+            members(counted).try_for_each(|peer| self.ask_predecessor(state, node, peer))?;
+        }
         state.nodes[node].attempt.map(drop)
+    }
+
+    /// It must have stopped, so that it gains nothing after the copy.
+    fn ask_predecessor(&self, state: &mut State, node: usize, heir: usize) -> Option<()> {
+        let Node { predecessor: Some(old), table, .. } = state.nodes[heir] else { return Some(()) };
+        self.merge(&mut state.nodes[old], table);
+        let Node { standing, holds, .. } = state.nodes[old];
+        let node = &mut state.nodes[node];
+        node.holds = [0, 1].map(|deed| node.holds[deed] || holds[deed]);
+        (standing == Standing::Superseded).then_some(())
     }
 
     fn suffer(&self, state: &mut State) -> Option<()> {
@@ -236,12 +258,18 @@ impl Recovery {
             }
             Mishap::Wipe => state.nodes[index] = Node::new(seat, old.number, Standing::Recovering),
             Mishap::Replace => state.nodes.push(Node::new(seat, old.number + 1, Standing::Recovering)),
+            Mishap::Move => {
+                let predecessor = self.keeps(Rule::AskThePredecessor).then_some(index);
+                state
+                    .nodes
+                    .push(Node { predecessor, ..Node::new(seat, old.number + 1, Standing::Recovering) });
+            }
         }
-        if !matches!(mishap, Mishap::Replace) && self.keeps(Rule::PeerKeepsItsLife) {
+        if matches!(mishap, Mishap::Reboot | Mishap::Wipe) && self.keeps(Rule::PeerKeepsItsLife) {
             let attempts = state.nodes.iter_mut().filter_map(|node| node.attempt.as_mut());
             attempts.for_each(|attempt| attempt.reborn |= attempt.counted & (1 << index));
         }
-        state.lost[seat] |= !matches!(mishap, Mishap::Reboot);
+        state.lost[seat] |= matches!(mishap, Mishap::Wipe | Mishap::Replace);
         (state.lost.iter().filter(|lost| **lost).count() <= SEATS - MAJORITY).then_some(())
     }
 
@@ -286,7 +314,7 @@ impl Recovery {
             node.table[peer.seat()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
         };
         let named = members(node.attempt?.counted).all(|peer| is_named(&state.nodes[peer]));
-        state.nodes[index] = Node { standing: Standing::Good, attempt: None, ..node };
+        state.nodes[index] = Node { standing: Standing::Good, predecessor: None, attempt: None, ..node };
         let mut rivals = state.nodes.iter().filter(|rival| rival.seat == node.seat);
         state.lost[node.seat()] &= rivals.any(|rival| rival.number > node.number || rival.own > node.own);
         (named || !self.keeps(Rule::IgnoreSuperseded)).then_some(())

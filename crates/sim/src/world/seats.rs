@@ -21,6 +21,8 @@ pub struct Placement {
     tenant: Node,
     /// Whether that node still has the disk that it had.
     intact: bool,
+    /// The seat is moving away from the tenant, and nothing else has happened to either node's disk.
+    handing_over: bool,
     /// The highest incarnation that has been sent to anybody. It may outlive every disk that knew it.
     announced: Holder,
 }
@@ -35,6 +37,7 @@ impl Placement {
             incarnation,
             tenant: node,
             intact: true,
+            handing_over: false,
             announced,
         }
     }
@@ -97,8 +100,12 @@ impl World {
         }
     }
 
-    /// A seat that is changing nodes counts as a lost disk.
+    /// A seat that is changing nodes counts as a lost disk, unless that is one plain move.
     fn is_lost(&self, shard: Shard, seat: Seat) -> bool {
+        !self.placements[usize::from(shard.0)][seat.index()].handing_over && self.is_vacant(shard, seat)
+    }
+
+    fn is_vacant(&self, shard: Shard, seat: Seat) -> bool {
         let Placement { tenant, intact, .. } = self.placements[usize::from(shard.0)][seat.index()];
         let stored = || self.disk(tenant).seats.get(&shard).map(|record| record.standing);
         let standing = self.host(tenant).and_then(|host| host.standing(shard)).or_else(stored);
@@ -125,23 +132,33 @@ impl World {
     }
 
     pub(super) fn lose_disk(&mut self, node: Node) {
-        let held = self.placements.iter_mut().flatten().filter(|placement| placement.tenant == node);
-        held.for_each(|placement| placement.intact = false);
+        for placement in self.placements.iter_mut().flatten() {
+            placement.intact &= placement.tenant != node;
+            placement.handing_over &= placement.tenant != node && placement.mapped != node;
+        }
     }
 
     /// Whether an operator could truthfully say that this disk holds every vote that it sent.
     pub(super) fn is_intact(&self, node: Node) -> bool {
         self.disk(node).seats.keys().all(|shard| {
             let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
-            placement.tenant == node && !self.is_lost(*shard, node.seat())
+            placement.tenant == node && !self.is_vacant(*shard, node.seat())
         })
     }
 
     pub(super) fn reassign(&mut self, shard: Shard, to: Node, mandate: fn(NodeId) -> Mandate) {
-        let placement = self.placement(shard, to.seat());
-        if placement.mapped != to {
-            (placement.mandate, placement.mapped) = (mandate(placement.mapped.id()), to);
+        let from = self.node_for(shard, to.seat());
+        if from == to {
+            return;
         }
+        let mandate = mandate(from.id());
+        let is_move = matches!(mandate, Mandate::Move(_));
+        let is_plain = is_move && self.may_move(shard, to.seat()) && !self.is_vacant(shard, to.seat());
+        for other in &mut self.placements[usize::from(shard.0)] {
+            other.handing_over &= !is_move;
+        }
+        let placement = self.placement(shard, to.seat());
+        (placement.mandate, placement.mapped, placement.handing_over) = (mandate, to, is_plain);
     }
 
     /// Nodes take the seats that the map gives them, and delete the shards that others have taken over.
@@ -170,8 +187,9 @@ impl World {
         let has_seat = |node: NodeId| {
             self.host(node.into()).and_then(|host| host.standing(shard)) == Some(Standing::Good)
         };
-        match self.placements[usize::from(shard.0)][seat.index()].mandate {
-            Mandate::Move(node) if !has_seat(node) => Mandate::Replace(node),
+        let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][seat.index()];
+        match mandate {
+            Mandate::Move(node) if !handing_over && !has_seat(node) => Mandate::Replace(node),
             mandate => mandate,
         }
     }
@@ -211,6 +229,7 @@ impl World {
         let (new, old) = ((incarnation, node), (placement.incarnation, placement.tenant));
         if new > old || (new == old && !placement.intact) {
             (placement.incarnation, placement.tenant, placement.intact) = (incarnation, node, true);
+            placement.handing_over &= placement.mapped != node;
             self.cues.push((Cue::Recovers, node, None));
             self.check_shard(shard);
         }
