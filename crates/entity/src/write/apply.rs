@@ -12,7 +12,7 @@ use super::overlay::Overlay;
 use super::{Committed, Outcome};
 use crate::head::{Head, UNWRITTEN};
 use crate::query::Searcher;
-use crate::{Catalog, Changes, Index, Rows, index, layout};
+use crate::{Catalog, Changes, Index, Invalid, Rows, index, layout};
 
 #[derive(Debug, Default)]
 pub struct Applied {
@@ -57,7 +57,11 @@ struct Group<'a, R> {
 impl<R: Rows> Group<'_, R> {
     /// Decides the first copy of a transaction, and gives later ones its outcome.
     fn once(&mut self, txn: &Txn) -> Result<Bytes, R::Error> {
-        let Body { begun, work } = Body::decode(txn)?;
+        // Every replica has the same bytes. Were this an error, it would stop them all, for good.
+        let Some(Body { begun, work }) = Body::decode(txn) else {
+            let why = "the transaction was garbled inside the cluster, which is a bug: nothing was written";
+            return Ok(Outcome::Invalid(Invalid::Argument(why.into())).encode());
+        };
         if let Some(outcome) = self.head.ledger.recall(&self.rows, txn.id, begun)? {
             return Ok(outcome);
         }

@@ -5,8 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
 use super::packing::{pack, unpack};
-use crate::{Corrupt, Observed, head, layout};
+use crate::{Observed, head, layout};
 
+/// A replica refuses a transaction in any other format. So a release that adds one must not write it
+/// while an older release is in the cluster, or the two would decide differently.
 const FORMAT: u8 = 1;
 
 /// Stamps are microseconds since 1970.
@@ -59,10 +61,9 @@ impl Commit {
 }
 
 impl Body {
-    /// A replica that cannot read a transaction stops applying that group. Were it to refuse the
-    /// transaction instead, it would part from the replicas that run a newer release.
-    pub fn decode(txn: &Txn) -> Result<Body, Corrupt> {
-        const WHAT: &str = "a transaction in the log";
-        head::decode(FORMAT, &unpack(&txn.body).ok_or(Corrupt(WHAT))?, WHAT)
+    /// `None` if it is garbage, which only a faulty node sends.
+    pub fn decode(txn: &Txn) -> Option<Body> {
+        let body: Body = head::decode(FORMAT, &unpack(&txn.body)?, "a transaction").ok()?;
+        body.work.iter().flat_map(|work| &work.changes).all(Change::is_well_formed).then_some(body)
     }
 }

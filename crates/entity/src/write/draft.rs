@@ -58,20 +58,18 @@ impl<'a> Draft<'a> {
             change.precondition.filter(|&precondition| !holds(precondition, current, head))
         {
             if precondition.fatal {
-                return Ok(Err(Outcome::Conflict { key: change.describe()? }));
+                return Ok(Err(Outcome::Conflict { key: change.describe() }));
             }
             let ages = current.map(|current| (age(created), age(current.version)));
             return Ok(Ok(Effect { ages, conflict: true, transformed: Vec::new() }));
         }
         let mut effect = Effect::default();
         let after = match (change.verb, current) {
-            (Verb::Insert, Some(_)) => return Ok(Err(Outcome::AlreadyExists { key: change.describe()? })),
-            (Verb::Update, None) => return Ok(Err(Outcome::NotFound { key: change.describe()? })),
+            (Verb::Insert, Some(_)) => return Ok(Err(Outcome::AlreadyExists { key: change.describe() })),
+            (Verb::Update, None) => return Ok(Err(Outcome::NotFound { key: change.describe() })),
             (Verb::Delete, None) => return Ok(Ok(effect)),
             (Verb::Delete, Some(_)) => None,
-            _ if change.mask.is_none() && change.transforms.is_empty() => {
-                Some(Stored::encode(&change.entity, self.version, created))
-            }
+            _ if change.is_verbatim() => Some(Stored::encode(&change.entity, self.version, created)),
             _ => match self.edit(change, current, &mut effect)? {
                 Ok(entity) => Some(Stored::encode(&entity, self.version, created)),
                 Err(invalid) => return Ok(Err(Outcome::Invalid(invalid))),

@@ -13,7 +13,7 @@ use crate::pb::key::path_element::IdType;
 use crate::pb::mutation::{
     ConflictDetectionStrategy as Detection, ConflictResolutionStrategy as Resolution, Operation,
 };
-use crate::{Corrupt, Invalid, Scope, describe, group_of, layout, pb, stored, value};
+use crate::{Invalid, Scope, describe, group_of, layout, pb, stored, value};
 
 const MOST_TRANSFORMS: usize = 500;
 
@@ -111,7 +111,7 @@ impl Mutation {
         let mut last = HashMap::with_capacity(mutations.len());
         for Mutation { group, change, .. } in mutations {
             let Some(before) = last.insert((group, &change.row), change.verb) else { continue };
-            let key = || change.describe().unwrap_or_default();
+            let key = || change.describe();
             require!(transactional, "a commit outside a transaction has two mutations of {}", key());
             let impossible = match change.verb {
                 Verb::Insert => before != Verb::Delete,
@@ -125,8 +125,20 @@ impl Mutation {
 }
 
 impl Change {
-    pub fn describe(&self) -> Result<String, Corrupt> {
-        Ok(stored::decode(&self.entity)?.key.as_ref().map(describe).unwrap_or_default())
+    pub fn describe(&self) -> String {
+        let key = stored::decode(&self.entity).ok().and_then(|entity| entity.key);
+        key.as_ref().map(describe).unwrap_or_default()
+    }
+
+    /// Whether it can be decided. An entity that is stored as it is goes unread, and so unchecked.
+    pub fn is_well_formed(&self) -> bool {
+        layout::split_entity_row(&self.row).is_ok()
+            && (self.is_verbatim() || stored::decode(&self.entity).is_ok())
+            && self.transforms.iter().all(|transform| transform.operand().is_ok())
+    }
+
+    pub fn is_verbatim(&self) -> bool {
+        self.mask.is_none() && self.transforms.is_empty()
     }
 }
 

@@ -26,7 +26,7 @@ pub enum Outcome {
     Conflict {
         key: String,
     },
-    /// A mask or a transform would have taken an entity beyond a limit.
+    /// A mask or a transform would have taken an entity beyond a limit, or the transaction is garbage.
     Invalid(Invalid),
     Cancelled,
     /// It is older than the outcomes that the group keeps. This copy had no effect; an earlier one may have.

@@ -61,9 +61,13 @@ impl Transform {
         matches!(self.action, Action::Append | Action::Remove).then_some(self.operand.len())
     }
 
+    pub fn operand(&self) -> Result<pb::Value, Corrupt> {
+        pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))
+    }
+
     /// Returns the transform's result.
     pub fn apply(&self, entity: &mut pb::Entity, now: u64) -> Result<pb::Value, Corrupt> {
-        let operand = pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))?;
+        let operand = self.operand()?;
         let value = self.path.entry(entity);
         let result = match (self.action, number(value), number(&operand)) {
             (Action::Append | Action::Remove, ..) => {

@@ -106,3 +106,22 @@ fn random_copies_and_clocks_count_once_however_entries_are_batched() {
         assert!(together.rows == singly.rows, "seed {seed}");
     }
 }
+
+#[test]
+fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
+    let mut replica = Replica::default();
+    let whole = count(0, 0).body;
+    let cut = (0..whole.len()).map(|length| whole.slice(..length));
+    for body in cut.chain([vec![0x7f; 40].into(), vec![0x80; 40].into()]) {
+        let outcomes = replica.apply(&[Txn { body, ..count(0, 0) }]);
+        assert!(matches!(outcomes[..], [Outcome::Invalid(_)]), "{outcomes:?}");
+    }
+    replica.apply(&[count(0, 0)]);
+    assert_eq!(total(&replica), Some(int(1)));
+
+    for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let mut body = whole.to_vec();
+        body[at] ^= 1 << bit;
+        replica.clone().apply(&[Txn { body: body.into(), ..count(1, 0) }, count(2, 0)]);
+    }
+}
