@@ -62,6 +62,11 @@ pub fn split_entity_row(row: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     }
 }
 
+/// Whether it is one of the two rows that most writes to a group touch: the head, and the root entity.
+pub fn is_busy(row: &[u8]) -> bool {
+    row == HEAD || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
+}
+
 pub fn index_prefix(number: u32) -> Vec<u8> {
     let mut row = Vec::with_capacity(64);
     row.push(INDEX);

@@ -24,6 +24,9 @@ pub trait Rows {
 /// Rows to put (`Some`) and to delete (`None`), all in one atomic write.
 pub type Changes = BTreeMap<Vec<u8>, Option<Bytes>>;
 
+/// One of [`Changes`], borrowed.
+pub type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
+
 /// A group held in memory, for tests and tools.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MemoryRows(pub BTreeMap<Vec<u8>, Bytes>);
@@ -60,6 +63,33 @@ pub(crate) fn within<'a, V>(
 ) -> impl Iterator<Item = (&'a Vec<u8>, &'a V)> + use<'a, V> {
     let mut entries = map.range::<[u8], _>((Included(range.start), Excluded(range.end)));
     std::iter::from_fn(move || if reverse { entries.next_back() } else { entries.next() })
+}
+
+/// Visits what `scan` finds, as it would be after `changes`, which come in the order of the scan.
+pub fn scan_changed<'a, E>(
+    changes: impl Iterator<Item = RowChange<'a>>,
+    reverse: bool,
+    visit: &mut Visit<'_>,
+    scan: impl FnOnce(&mut Visit<'_>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut changes = changes.peekable();
+    let mut show =
+        |key: &[u8], value: Option<&[u8]>| value.map_or(ControlFlow::Continue(()), |value| visit(key, value));
+    let mut flow = ControlFlow::Continue(());
+    scan(&mut |key, value| {
+        let comes_first = |changed: &[u8]| if reverse { changed > key } else { changed < key };
+        while let Some((changed, value)) = changes.next_if(|(changed, _)| comes_first(changed)) {
+            flow = show(changed, value);
+            flow?;
+        }
+        let replaced = changes.next_if(|(changed, _)| *changed == key);
+        flow = show(key, replaced.map_or(Some(value), |(_, value)| value));
+        flow
+    })?;
+    if flow.is_continue() {
+        let _ = changes.try_for_each(|(key, value)| show(key, value));
+    }
+    Ok(())
 }
 
 /// [`Rows::scan`] for a range that may be empty, and a visitor that may fail.

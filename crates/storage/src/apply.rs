@@ -5,9 +5,9 @@ use quorate_protocol::{Entry, GroupId, Head};
 use rocksdb::WriteBatch;
 
 use crate::engine::{Engine, Reach};
-use crate::layout::{self, Family, State};
+use crate::layout::{self, State};
 use crate::log::Log;
-use crate::view::GroupRows;
+use crate::rows::GroupRows;
 use crate::{Error, Result};
 
 pub fn apply(
@@ -20,7 +20,8 @@ pub fn apply(
 ) -> Result<Applied> {
     let _exclusive = engine.lock(group);
     let reader = engine.latest(Reach::Disk);
-    let State { head: old, mut digest, generation } = reader.state(group)?.unwrap_or_default();
+    let front = reader.front(group)?.unwrap_or_default();
+    let State { head: old, mut digest, generation } = front.state;
     if old.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(
             "{} entries do not lead from slot {} of group {group} to slot {}",
@@ -29,7 +30,7 @@ pub fn apply(
             head.applied.0
         )));
     }
-    let rows = GroupRows { reader, group, generation };
+    let rows = GroupRows { reader, group, front: &front };
     let applied = quorate_entity::apply(&rows, catalog, old.applied.next(), entries)?;
 
     let mut logged = WriteBatch::default();
@@ -44,8 +45,8 @@ pub fn apply(
     log.append(logged);
 
     let mut batch = WriteBatch::default();
-    rows.add_changes(&mut batch, &applied.changes);
-    engine.put(&mut batch, Family::Groups, &layout::state_key(group), &State { head, digest, generation });
-    engine.commit(batch)?;
+    let mut front = rows.revise(&mut batch, &applied.changes);
+    front.state = State { head, digest, generation };
+    engine.commit_front(batch, group, &front)?;
     Ok(applied)
 }

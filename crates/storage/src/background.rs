@@ -102,7 +102,7 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
             }
             let wanted = tuning::table_shape(sizes, *cache_bytes);
             if shape != Some(wanted) {
-                for family in [Family::Groups, Family::Rows] {
+                for family in [Family::Groups, Family::Fronts, Family::Rows] {
                     engine.db.set_options_cf(engine.family(family), &wanted)?;
                 }
                 shape = Some(wanted);

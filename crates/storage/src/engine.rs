@@ -4,14 +4,16 @@ use std::ops::{ControlFlow, Range};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Head};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::folder::Folder;
-use crate::layout::{self, Family, State};
+use crate::front::Front;
+use crate::layout::{self, Family};
 use crate::{Error, Result};
 
 const STRIPES: usize = 4096;
@@ -90,6 +92,13 @@ impl Engine {
         self.db.write(batch).map_err(|error| self.failed(error))
     }
 
+    /// [`Engine::commit`], with a group's new front. The caller holds the group's lock.
+    pub fn commit_front(&self, mut batch: WriteBatch, group: GroupId, front: &Front) -> Result<()> {
+        batch.put_cf(self.family(Family::Fronts), group.0, front.encode());
+        self.put(&mut batch, Family::Groups, &layout::head_key(group), &front.state.head);
+        self.commit(batch)
+    }
+
     /// Makes all earlier commits durable. Later ones do not wait for it.
     pub fn sync(&self) -> Result<()> {
         if let Err(error) = self.db.flush_wal(true) {
@@ -136,8 +145,9 @@ impl Engine {
         let all = |name| Family::ALL.into_iter().map(|family| of(family, name)).sum::<u64>();
         let blobs = of(Family::Rows, "rocksdb.live-blob-file-size");
         let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
+        let live = |family| of(family, "rocksdb.estimate-live-data-size");
         Sizes {
-            live: of(Family::Rows, "rocksdb.estimate-live-data-size").saturating_sub(garbage),
+            live: live(Family::Fronts) + live(Family::Rows).saturating_sub(garbage),
             tables: all("rocksdb.live-sst-files-size") + blobs,
             write_buffers: all("rocksdb.size-all-mem-tables"),
             pending_compaction: all("rocksdb.estimate-pending-compaction-bytes"),
@@ -183,8 +193,12 @@ impl Reader<'_> {
     }
 
     /// `None` if the group has no rows here, and no head.
-    pub fn state(self, group: GroupId) -> Result<Option<State>> {
-        self.record(Family::Groups, &layout::state_key(group))
+    pub fn front(self, group: GroupId) -> Result<Option<Front>> {
+        self.get(Family::Fronts, &group.0, Bytes::copy_from_slice)?.map(Front::decode).transpose()
+    }
+
+    pub fn head(self, group: GroupId) -> Result<Head> {
+        Ok(self.record(Family::Groups, &layout::head_key(group))?.unwrap_or_default())
     }
 
     /// In `Rows`, the span must lie within one group.

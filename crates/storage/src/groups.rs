@@ -6,13 +6,13 @@ use quorate_protocol::{GroupId, Head, Pledge, Stored};
 
 use crate::Result;
 use crate::engine::{Engine, Reach};
-use crate::layout::{self, Family, GROUP_LEN, PLEDGE_TAG, State};
+use crate::layout::{self, Family, GROUP_LEN, PLEDGE_TAG};
 
 pub fn load(engine: &Engine, group: GroupId, reach: Reach) -> Result<Stored> {
     let snapshot = engine.db.snapshot();
     let reader = engine.at(&snapshot, reach);
     let pledge: Pledge = reader.record(Family::Groups, &layout::pledge_key(group))?.unwrap_or_default();
-    let head = reader.state(group)?.unwrap_or_default().head;
+    let head = reader.head(group)?;
     let mut votes = Vec::new();
     if pledge.highest > head.applied {
         let key = |slot| layout::slot_key(group, slot).to_vec();
@@ -30,7 +30,7 @@ pub fn scan(
     last: GroupId,
     visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
 ) -> Result<()> {
-    // A pledge that is waiting to see whether its group's state comes next.
+    // A pledge that is waiting to see whether its group's head comes next.
     let mut pending: Option<(GroupId, Pledge)> = None;
     engine.latest(Reach::Sweep).scan(
         Family::Groups,
@@ -48,7 +48,7 @@ pub fn scan(
                 return Ok(ControlFlow::Continue(()));
             }
             let pledge = pending.take().unwrap_or_default().1;
-            Ok(visit(group, pledge, postcard::from_bytes::<State>(value)?.head))
+            Ok(visit(group, pledge, postcard::from_bytes(value)?))
         },
     )?;
     if let Some((group, pledge)) = pending {

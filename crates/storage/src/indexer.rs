@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Reach};
 use crate::layout::{self, Family};
-use crate::view::GroupRows;
+use crate::rows::GroupRows;
 use crate::{Result, groups};
 
 const MOST_WANTED: usize = 1024;
@@ -137,13 +137,13 @@ fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&In
     let _exclusive = engine.lock(group);
     let until = Instant::now() + asked.elapsed();
     let reader = engine.latest(Reach::Sweep);
-    let Some(state) = reader.state(group)? else { return Ok(false) };
-    let rows = GroupRows { reader, group, generation: state.generation };
     let mut changed = false;
-    while let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? {
+    while let Some(front) = reader.front(group)? {
+        let rows = GroupRows { reader, group, front: &front };
+        let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { break };
         let mut batch = WriteBatch::default();
-        rows.add_changes(&mut batch, &changes);
-        engine.commit(batch)?;
+        let front = rows.revise(&mut batch, &changes);
+        engine.commit_front(batch, group, &front)?;
         changed = true;
         if Instant::now() >= until {
             break;

@@ -3,9 +3,10 @@
 //! | Family   | Key                        | Value                                    |
 //! |----------|----------------------------|------------------------------------------|
 //! | `groups` | group, 0                   | `Pledge`                                 |
-//! | `groups` | group, 1                   | [`State`]                                |
+//! | `groups` | group, 1                   | `Head`, as in the front: for scans       |
 //! | `votes`  | group, slot                | `Vote`                                   |
-//! | `rows`   | group, generation, row key | the row                                  |
+//! | `fronts` | group                      | [`State`] and some rows: see `front.rs`  |
+//! | `rows`   | group, generation, row key | a row that is not in the front           |
 //! | `meta`   | `format`                   | [`Format`]                               |
 //! | `meta`   | `stamp`                    | `Stamp`                                  |
 //! | `meta`   | `catalog`                  | `Catalog`: the declared indexes          |
@@ -36,7 +37,7 @@ pub const STAGED: &[u8] = b"staged/";
 const LOCAL: &[u8] = b"local/";
 
 pub const PLEDGE_TAG: u8 = 0;
-pub const STATE_TAG: u8 = 1;
+pub const HEAD_TAG: u8 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Family {
@@ -45,18 +46,20 @@ pub enum Family {
     Groups,
     /// Apart, because nearly all of them are deleted before they reach a table.
     Votes,
+    Fronts,
     Rows,
 }
 
 impl Family {
-    pub const ALL: [Family; 4] = [Family::Meta, Family::Groups, Family::Votes, Family::Rows];
-    pub const KEYED_BY_GROUP: [Family; 3] = [Family::Groups, Family::Votes, Family::Rows];
+    pub const ALL: [Family; 5] = [Family::Meta, Family::Groups, Family::Votes, Family::Fronts, Family::Rows];
+    pub const KEYED_BY_GROUP: [Family; 4] = [Family::Groups, Family::Votes, Family::Fronts, Family::Rows];
 
     pub fn name(self) -> &'static str {
         match self {
             Family::Meta => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
             Family::Groups => "groups",
             Family::Votes => "votes",
+            Family::Fronts => "fronts",
             Family::Rows => "rows",
         }
     }
@@ -102,8 +105,8 @@ pub fn pledge_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
     tagged(group, PLEDGE_TAG)
 }
 
-pub fn state_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
-    tagged(group, STATE_TAG)
+pub fn head_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
+    tagged(group, HEAD_TAG)
 }
 
 pub fn slot_key(group: GroupId, slot: Slot) -> [u8; GROUP_LEN + 8] {

@@ -17,13 +17,19 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
         tracing::warn!(%error, "could not raise the limit on open files");
     }
     folder.prepare()?;
+    refuse_other_families(folder, shards)?;
     let families =
         Family::ALL.map(|family| ColumnFamilyDescriptor::new(family.name(), tuning.family(family)));
     let db = DB::open_cf_descriptors(&tuning.state()?, folder.state(), families)?;
     let engine = Engine::new(db, folder.clone(), shards);
 
     let mut tidy = WriteBatch::default();
-    check_format(&engine, &mut tidy)?;
+    match engine.latest(Reach::Disk).record(Family::Meta, layout::FORMAT)? {
+        Some(format) => check_format(format, shards)?,
+        None => {
+            engine.put(&mut tidy, Family::Meta, layout::FORMAT, &Format { version: layout::VERSION, shards })
+        }
+    }
     transfer::discard_all_staged(&engine, &mut tidy)?;
     let saved = Saved {
         stamp: engine.latest(Reach::Disk).record(Family::Meta, layout::STAMP)?.unwrap_or_default(),
@@ -36,23 +42,31 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
     Ok((engine, saved))
 }
 
-fn check_format(engine: &Engine, tidy: &mut WriteBatch) -> Result<()> {
-    let ours = Format { version: layout::VERSION, shards: engine.shards };
-    match engine.latest(Reach::Disk).record::<Format>(Family::Meta, layout::FORMAT)? {
-        None => engine.put(tidy, Family::Meta, layout::FORMAT, &ours),
-        Some(Format { version, .. }) if version != ours.version => {
-            return Err(Error::Incompatible(format!(
-                "it has format {version}, and this program reads format {}; run the version that wrote it",
-                ours.version
-            )));
-        }
-        Some(Format { shards, .. }) if shards != ours.shards => {
-            return Err(Error::Incompatible(format!(
-                "it belongs to a cluster of {shards} shards, not {}; the number cannot change after creation",
-                ours.shards
-            )));
-        }
-        Some(_) => {}
+/// Opening a folder adds the families that it lacks, after which the version that wrote it could not.
+fn refuse_other_families(folder: &Folder, shards: u16) -> Result<()> {
+    let options = rocksdb::Options::default();
+    if DB::list_cf(&options, folder.state()).is_ok_and(|found| found != Family::ALL.map(Family::name))
+        && let Ok(db) = DB::open_for_read_only(&options, folder.state(), false)
+        && let Some(format) = db.get(layout::FORMAT)?
+    {
+        check_format(postcard::from_bytes(&format)?, shards)?;
+    }
+    Ok(())
+}
+
+fn check_format(found: Format, shards: u16) -> Result<()> {
+    if found.version != layout::VERSION {
+        return Err(Error::Incompatible(format!(
+            "it has format {}, and this program reads format {}; run the version that wrote it",
+            found.version,
+            layout::VERSION
+        )));
+    }
+    if found.shards != shards {
+        return Err(Error::Incompatible(format!(
+            "it belongs to a cluster of {} shards, not {shards}; the number cannot change after creation",
+            found.shards
+        )));
     }
     Ok(())
 }
@@ -75,7 +89,7 @@ fn drop_applied_votes(engine: &Engine, tidy: &mut WriteBatch) -> Result<Vec<(Gro
     reader.each(Family::Votes, everything, |key, _| {
         let group = GroupId(layout::field(key, 0)?);
         let slot = Slot(u64::from_be_bytes(layout::field(key, GROUP_LEN)?));
-        if slot <= reader.state(group)?.unwrap_or_default().head.applied {
+        if slot <= reader.head(group)?.applied {
             tidy.delete_cf(engine.family(Family::Votes), key);
         } else {
             unsettled.insert(group, slot);

@@ -4,6 +4,7 @@
 //! entries that it stands in for.
 
 use bytes::Bytes;
+use quorate_entity::RowChange;
 use serde::{Deserialize, Serialize};
 
 use crate::layout;
@@ -20,6 +21,10 @@ pub struct Content<'a> {
 }
 
 impl<'a> Content<'a> {
+    pub fn changes(&self) -> impl Iterator<Item = RowChange<'a>> {
+        self.rows.iter().map(|&(key, value)| (key, Some(value)))
+    }
+
     pub fn pack(&self) -> Bytes {
         let plain = layout::encode(self);
         [layout::encode(&(layout::VERSION, plain.len())), lz4_flex::block::compress(&plain)].concat().into()

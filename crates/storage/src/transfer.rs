@@ -12,8 +12,10 @@ use rocksdb::WriteBatch;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{Engine, Reach};
-use crate::layout::{self, Family, ROW_PREFIX_LEN, State};
+use crate::front::{ALL_KEYS, Front};
+use crate::layout::{self, Family, State};
 use crate::page::Content;
+use crate::rows::GroupRows;
 use crate::{Error, Result, View};
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -102,9 +104,9 @@ impl Transfers {
         let mut buffer = Vec::new();
         let content =
             Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
-        let old = engine.latest(Reach::Disk).state(group)?;
-        let live = old.unwrap_or_default().generation;
-        if page.next.is_none() && page.head.applied < old.unwrap_or_default().head.applied {
+        let reader = engine.latest(Reach::Sweep);
+        let old = reader.front(group)?.unwrap_or_default();
+        if page.next.is_none() && page.head.applied < old.state.head.applied {
             return Err(refuse("is older than the stored state"));
         }
         let expected = self.staged.lock().get(&group).map(|staged| staged.value.clone());
@@ -116,25 +118,17 @@ impl Transfers {
         if page.from.is_none() && expected.is_some() {
             discard_staged(engine, &mut batch, group)?;
         }
+        let state = State { head: page.head, digest: content.digest, generation: old.state.generation };
+        let rows = GroupRows { reader, group, front: &old };
         let whole = page.from.is_none() && page.next.is_none();
-        let in_place = whole && (old.is_none() || delete_absent(engine, &mut batch, group, live, &content)?);
-        let generation = if in_place { live } else { live.spare() };
-        for (row, value) in &content.rows {
-            batch.put_cf(engine.family(Family::Rows), layout::row_key(group, generation, row), value);
+        let mut front = if whole { replace(&rows, &mut batch, state, &content)? } else { None };
+        if front.is_none() {
+            front = stage(&rows, &mut batch, page.next.is_none().then_some(state), &content);
         }
-        if page.next.is_some() {
-            engine.put(&mut batch, Family::Meta, &layout::staged_key(group), &());
-        } else {
-            let state = State { head: page.head, digest: content.digest, generation };
-            engine.put(&mut batch, Family::Groups, &layout::state_key(group), &state);
-            if !in_place {
-                batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
-            }
-            if !in_place && old.is_some() {
-                engine.delete_span(&mut batch, Family::Rows, &layout::row_span(group, live));
-            }
+        match front {
+            Some(front) => engine.commit_front(batch, group, &front)?,
+            None => engine.commit(batch)?,
         }
-        engine.commit(batch)?;
         match &page.next {
             Some(next) => self.staged.lock().insert(group, Aging { value: next.clone(), rounds: 0 }),
             None => self.staged.lock().remove(&group),
@@ -171,32 +165,43 @@ impl Transfers {
     }
 }
 
-/// Deletes, one by one, the group's rows that `content` lacks, unless it has too many to look through.
+/// Replaces the rows one by one, and returns the new front, unless there are too many to look through.
 /// A recovery installs millions of small groups, and a range tombstone for each would cripple reads.
-fn delete_absent(
-    engine: &Engine,
-    batch: &mut WriteBatch,
-    group: GroupId,
-    live: layout::Generation,
-    content: &Content,
-) -> Result<bool> {
-    let wanted: BTreeSet<_> = content.rows.iter().map(|&(row, _)| row).collect();
+fn replace(old: &GroupRows, batch: &mut WriteBatch, state: State, new: &Content) -> Result<Option<Front>> {
+    let empty = Front::empty(state);
+    let (front, passed) = empty.revise(new.changes());
+    let wanted: BTreeSet<_> = passed.iter().map(|&(row, _)| row).collect();
     let mut absent = Vec::new();
-    engine.latest(Reach::Sweep).scan(Family::Rows, layout::row_span(group, live), false, &mut |key, _| {
-        if !wanted.contains(&key[ROW_PREFIX_LEN..]) {
-            absent.push(key.to_vec());
+    old.scan_behind(ALL_KEYS, false, &mut |row, _| {
+        if !wanted.contains(row) {
+            absent.push(row.to_vec());
         }
-        Ok(if absent.len() > MOST_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        if absent.len() > MOST_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
-    let few = absent.len() <= MOST_ROWS_REPLACED;
-    if few {
-        absent.iter().for_each(|key| batch.delete_cf(engine.family(Family::Rows), key));
+    if absent.len() > MOST_ROWS_REPLACED {
+        return Ok(None);
     }
-    Ok(few)
+    old.write_behind(batch, state.generation, absent.iter().map(|row| (&row[..], None)).chain(passed));
+    Ok(Some(front))
+}
+
+/// Adds rows to the spare generation. If they are the `last`, returns the front that makes it the live one.
+fn stage(old: &GroupRows, batch: &mut WriteBatch, last: Option<State>, new: &Content) -> Option<Front> {
+    let (engine, group, live) = (old.reader.engine, old.group, old.front.state.generation);
+    old.write_behind(batch, live.spare(), new.changes());
+    let Some(state) = last else {
+        engine.put(batch, Family::Meta, &layout::staged_key(group), &());
+        return None;
+    };
+    batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
+    if !old.front.behind().is_empty() {
+        engine.delete_span(batch, Family::Rows, &layout::row_span(group, live));
+    }
+    Some(Front::bare(State { generation: live.spare(), ..state }))
 }
 
 fn discard_staged(engine: &Engine, batch: &mut WriteBatch, group: GroupId) -> Result<()> {
-    let live = engine.latest(Reach::Disk).state(group)?.unwrap_or_default().generation;
+    let live = engine.latest(Reach::Disk).front(group)?.unwrap_or_default().state.generation;
     engine.delete_span(batch, Family::Rows, &layout::row_span(group, live.spare()));
     batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
     Ok(())

@@ -67,6 +67,10 @@ impl Tuning {
                 options.set_compression_type(DBCompressionType::None);
                 filter(&mut options, &mut table);
             }
+            Family::Fronts => {
+                options.set_write_buffer_size(self.buffer);
+                filter(&mut options, &mut table);
+            }
             Family::Rows => {
                 options.set_write_buffer_size(self.buffer);
                 options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));

@@ -10,8 +10,10 @@ use rocksdb::Snapshot;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::engine::{Engine, Reach, Reader};
-use crate::layout::{self, Family, Generation, ROW_PREFIX_LEN, State};
+use crate::engine::{Engine, Reach};
+use crate::front::{ALL_KEYS, Front};
+use crate::layout::{self, State};
+use crate::rows::GroupRows;
 use crate::{Error, Result};
 
 self_cell::self_cell!(
@@ -27,7 +29,7 @@ self_cell::self_cell!(
 pub struct View {
     moment: Arc<Moment>,
     group: GroupId,
-    state: State,
+    front: Front,
     reach: Reach,
 }
 
@@ -44,8 +46,8 @@ pub struct Checksum {
 impl View {
     pub(crate) fn new(engine: &Arc<Engine>, group: GroupId, reach: Reach) -> Result<View> {
         let moment = Arc::new(Moment::new(engine.clone(), |engine| engine.db.snapshot()));
-        let state = engine.at(moment.borrow_dependent(), reach).state(group)?.unwrap_or_default();
-        Ok(View { moment, group, state, reach })
+        let front = engine.at(moment.borrow_dependent(), reach).front(group)?.unwrap_or_default();
+        Ok(View { moment, group, front, reach })
     }
 
     pub fn group(&self) -> GroupId {
@@ -53,7 +55,7 @@ impl View {
     }
 
     pub fn head(&self) -> Head {
-        self.state.head
+        self.front.state.head
     }
 
     /// The same moment, with another reach.
@@ -74,7 +76,7 @@ impl View {
             }
             ControlFlow::Continue(())
         })?;
-        let State { head, digest, .. } = self.state;
+        let State { head, digest, .. } = self.front.state;
         Ok(Checksum {
             applied: head.applied,
             log: layout::chain(digest, &layout::encode(&head)),
@@ -83,17 +85,16 @@ impl View {
     }
 
     pub(crate) fn state(&self) -> State {
-        self.state
+        self.front.state
     }
 
     pub(crate) fn scan_from(&self, row: &[u8], visit: &mut Visit<'_>) -> Result<()> {
-        let rows = self.rows();
-        rows.scan_keys(rows.key(row)..layout::row_span(self.group, rows.generation).end, false, visit)
+        self.scan(row..ALL_KEYS.end, false, visit)
     }
 
     fn rows(&self) -> GroupRows<'_> {
         let reader = self.moment.borrow_owner().at(self.moment.borrow_dependent(), self.reach);
-        GroupRows { reader, group: self.group, generation: self.state.generation }
+        GroupRows { reader, group: self.group, front: &self.front }
     }
 }
 
@@ -106,45 +107,5 @@ impl Rows for View {
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
         self.rows().scan(range, reverse, visit)
-    }
-}
-
-/// A group's rows through any reader. Whoever holds the group's lock needs no snapshot.
-pub(crate) struct GroupRows<'a> {
-    pub reader: Reader<'a>,
-    pub group: GroupId,
-    pub generation: Generation,
-}
-
-impl GroupRows<'_> {
-    fn key(&self, row: &[u8]) -> Vec<u8> {
-        layout::row_key(self.group, self.generation, row)
-    }
-
-    fn scan_keys(&self, span: Range<Vec<u8>>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
-        self.reader
-            .scan(Family::Rows, span, reverse, &mut |key, value| Ok(visit(&key[ROW_PREFIX_LEN..], value)))
-    }
-
-    pub fn add_changes(&self, batch: &mut rocksdb::WriteBatch, changes: &quorate_entity::Changes) {
-        let family = self.reader.engine.family(Family::Rows);
-        for (row, value) in changes {
-            match value {
-                Some(value) => batch.put_cf(family, self.key(row), value),
-                None => batch.delete_cf(family, self.key(row)),
-            }
-        }
-    }
-}
-
-impl Rows for GroupRows<'_> {
-    type Error = Error;
-
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.reader.get(Family::Rows, &self.key(key), Bytes::copy_from_slice)
-    }
-
-    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
-        self.scan_keys(self.key(range.start)..self.key(range.end), reverse, visit)
     }
 }

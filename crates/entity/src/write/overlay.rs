@@ -1,10 +1,10 @@
 //! A group's rows as they will be once the changes so far are written.
 
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::rows::within;
+use crate::rows::{scan_changed, within};
 use crate::{Changes, Rows, Visit};
 
 pub struct Overlay<'a, R> {
@@ -29,25 +29,9 @@ impl<R: Rows> Rows for Overlay<'_, R> {
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), R::Error> {
-        let mut changes = within(&self.changes, range.clone(), reverse).peekable();
-        let mut show = |key: &[u8], value: Option<&[u8]>| {
-            value.map_or(ControlFlow::Continue(()), |value| visit(key, value))
-        };
-        let mut flow = ControlFlow::Continue(());
-        self.base.scan(range, reverse, &mut |key, value| {
-            let comes_first = |changed: &[u8]| if reverse { changed > key } else { changed < key };
-            while let Some((changed, value)) = changes.next_if(|(changed, _)| comes_first(changed)) {
-                flow = show(changed, value.as_deref());
-                flow?;
-            }
-            let replaced = changes.next_if(|(changed, _)| *changed == key);
-            flow = show(key, replaced.map_or(Some(value), |(_, value)| value.as_deref()));
-            flow
-        })?;
-        if flow.is_continue() {
-            let _ = changes.try_for_each(|(key, value)| show(key, value.as_deref()));
-        }
-        Ok(())
+        let changes = within(&self.changes, range.clone(), reverse);
+        let changes = changes.map(|(key, value)| (&key[..], value.as_deref()));
+        scan_changed(changes, reverse, visit, |visit| self.base.scan(range, reverse, visit))
     }
 }
 

@@ -159,3 +159,19 @@ fn another_number_of_shards_is_refused_and_is_not_damage() {
     assert!(matches!(opened, Err(Error::Incompatible(_))));
     Fixture::open(dir);
 }
+
+#[test]
+fn a_folder_of_the_first_format_is_refused_and_left_as_it_is() {
+    let dir = tempfile::TempDir::new().unwrap();
+    let (state, mut options) = (dir.path().join("state"), rocksdb::Options::default());
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    let old = rocksdb::DB::open_cf(&options, &state, ["groups", "votes", "rows"]).unwrap();
+    old.put_cf(old.cf_handle("rows").unwrap(), "row", "").unwrap();
+    old.put("format", [1, OPTIONS.shards as u8]).unwrap();
+    drop(old);
+
+    let opened = Store::open(dir.path(), &OPTIONS);
+    assert!(matches!(opened, Err(Error::Incompatible(why)) if why.contains("format 1")));
+    assert_eq!(rocksdb::DB::list_cf(&options, &state).unwrap().len(), 4);
+}
