@@ -26,8 +26,9 @@ const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
 /// Catching up gives way before any client does: at this share of the delays above.
 const CATCH_UP_SHARE: u32 = 8;
-/// The least window for it, and what it gains at each adjustment while the queues are short.
-const CATCH_UP_STEP: usize = 128;
+/// The window that it starts with, and what that gains in a second while the queues are short.
+const NARROWEST_WINDOW: usize = 128;
+const WINDOW_GROWTH: f64 = 2560.0;
 
 const MOST_REFUSALS_HELD: usize = 65_536;
 const LONGEST_TURN: Duration = Duration::from_millis(500);
@@ -90,7 +91,7 @@ impl Node {
         let Pacer { reads, commits, .. } = &self.pacer;
         let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
         let widest = self.config.settings().catch_up_window;
-        let mut window = widest;
+        let mut window = 0;
         loop {
             let is_busy = reads.is_busy() || commits.is_busy();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
@@ -100,9 +101,15 @@ impl Node {
                 runtime.spawn(async move { node.pacer.runtime_delay.observe(now.elapsed()) });
             }
             if now >= adjusted + ADJUST_EVERY {
-                let is_strained = self.adjust_throttles(now - std::mem::replace(&mut adjusted, now));
-                let wanted = if is_strained { window * 3 / 4 } else { window + CATCH_UP_STEP };
-                let wanted = wanted.max(CATCH_UP_STEP).min(widest);
+                let elapsed = now - std::mem::replace(&mut adjusted, now);
+                let is_strained = self.adjust_throttles(elapsed);
+                // Short queues say nothing for a window that is not in use, so it shrinks then too.
+                let wanted = if is_strained || !self.driver.look(|host, _| host.is_catching_up()) {
+                    window * 3 / 4
+                } else {
+                    window + (WINDOW_GROWTH * elapsed.as_secs_f64()) as usize
+                };
+                let wanted = wanted.max(NARROWEST_WINDOW).min(widest);
                 if std::mem::replace(&mut window, wanted) != wanted {
                     self.driver.act(|host, _| host.set_catch_up_window(wanted));
                 }

@@ -19,6 +19,8 @@ pub(crate) struct Backlog {
     /// The stale groups that are in memory, and the slot that each must reach.
     pub admitted: BTreeMap<GroupId, Slot>,
     pub fetched_bytes: u64,
+    /// Summaries that reads wait for are taken to be arriving until then.
+    pub summaries_first_until: Instant,
     sources: BTreeMap<NodeId, Source>,
     /// Bytes that may be asked for now. Each fetch is charged for a full reply, and settled later.
     allowance: i64,

@@ -59,15 +59,14 @@ impl Options {
         mail.preload().await?;
         let clock = Clock::starting(None)?;
         let workers = mail.run(&schedule, clock, move |mailer| offer(mailer, region));
-        let caught_up = self.time_to_catch_up(cluster, clock, schedule.seconds());
-        let (outcome, caught_up) =
-            tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), caught_up)?;
+        let gauges = self.watch(cluster, clock, schedule.seconds());
+        let (outcome, gauges) = tokio::try_join!(conduct(Some(cluster), &schedule, clock, workers), gauges)?;
         cluster.inject(Fault::Heal).await?;
         let mut report = Report::new(site.seed);
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::Read, Measure::ReadStale, Measure::ReadUntouched];
         self.add_latencies(&mut report, &outcome);
-        self.add_costs(&mut report, &outcome, caught_up);
+        self.add_costs(&mut report, &outcome, &gauges);
         Ok(report)
     }
 
@@ -91,19 +90,18 @@ impl Options {
         Schedule { phases }
     }
 
-    /// The first second since its return from which the region always said that nothing was stale.
-    async fn time_to_catch_up(&self, cluster: &Cluster, clock: Clock, end: u32) -> Result<Option<u32>> {
-        let nodes = cluster.nodes().await?;
-        let mut since = None;
-        for second in self.return_second() + 1..=end {
+    /// What the region's nodes say of themselves, at its return and at each second after.
+    async fn watch(&self, cluster: &Cluster, clock: Clock, end: u32) -> Result<Vec<Gauges>> {
+        let (nodes, mut seconds) = (cluster.nodes().await?, Vec::new());
+        for second in self.return_second()..=end {
             tokio::time::sleep_until(clock.at(second).into()).await;
-            let mut stale = 0.0;
+            let mut metrics = String::new();
             for node in nodes.iter().filter(|node| node.region == self.region) {
-                stale += stale_groups(&quorate_lab::get(&node.endpoint, "/metrics").await?)?;
+                metrics += &quorate_lab::get(&node.endpoint, "/metrics").await?;
             }
-            since = if stale > 0.0 { None } else { since.or(Some(second - self.return_second())) };
+            seconds.push(Gauges::read(&metrics)?);
         }
-        Ok(since)
+        Ok(seconds)
     }
 
     fn add_latencies(&self, report: &mut Report, Outcome { record, schedule, .. }: &Outcome) {
@@ -118,7 +116,7 @@ impl Options {
         report.figures.add("rise_of_write_p99_elsewhere_percent", 100.0 * rise);
     }
 
-    fn add_costs(&self, report: &mut Report, outcome: &Outcome, caught_up: Option<u32>) {
+    fn add_costs(&self, report: &mut Report, outcome: &Outcome, gauges: &[Gauges]) {
         let Outcome { record, samples, schedule } = outcome;
         let (here, back, end) = (self.region.index(), self.return_second(), schedule.seconds());
         let stale = record.latencies(DARK, Measure::Write, &Region::ALL).succeeded() as f64;
@@ -134,9 +132,14 @@ impl Options {
         let busiest = (back..end).map(|second| extra(second..second + 1)).fold(0.0, f64::max);
         let memory = |second: u32| samples[second as usize].resident_bytes[here] as f64;
         let growth = (back..=end).map(memory).fold(0.0, f64::max) - memory(back);
+        let store_growth =
+            gauges.iter().map(|gauges| gauges.store_memory).fold(0.0, f64::max) - gauges[0].store_memory;
+        let caught_up = settled_after(gauges, |then, now| then.stale_groups + now.stale_groups == 0.0);
+        let local = settled_after(gauges, |then, now| then.sent_elsewhere == now.sent_elsewhere);
         let figures = &mut report.figures;
         figures.add("stale_groups", stale);
         figures.add("missed_data_mib", missed / f64::from(1 << 20));
+        figures.add("served_its_own_reads_after_seconds", local.map_or(f64::INFINITY, f64::from));
         figures.add("caught_up_after_seconds", caught_up.map_or(f64::INFINITY, f64::from));
         figures.add_ratio(
             "bytes_received_per_missed_byte",
@@ -145,6 +148,7 @@ impl Options {
         );
         figures.add("busiest_second_beyond_live_writes_mbit", busiest * 8e-6);
         figures.add_ratio("memory_growth_per_stale_group_with_caches_bytes", growth, stale);
+        figures.add_ratio("memory_growth_per_stale_group_beyond_caches_bytes", growth - store_growth, stale);
     }
 }
 
@@ -154,12 +158,34 @@ fn p99(parts: impl Iterator<Item = Histogram>) -> f64 {
     whole.quantile_ms(0.99)
 }
 
-fn stale_groups(metrics: &str) -> Result<f64> {
-    let line = metrics.lines().find(|line| line.starts_with("quorate_stale_groups"));
-    Ok(line
-        .and_then(|line| line.rsplit(' ').next())
-        .context("/metrics does not count stale groups")?
-        .parse()?)
+struct Gauges {
+    stale_groups: f64,
+    /// Requests that the region has passed to others, for want of summaries.
+    sent_elsewhere: f64,
+    /// The store's cache and write buffers, whose limits are configured whatever is stale.
+    store_memory: f64,
+}
+
+impl Gauges {
+    fn read(metrics: &str) -> Result<Gauges> {
+        let sum = |name: &str| -> Result<f64> {
+            let lines = metrics.lines().filter(|line| line.starts_with(name));
+            let values = lines.map(|line| line.rsplit(' ').next()?.parse::<f64>().ok());
+            let sum = values.reduce(|sum, value| Some(sum? + value?));
+            sum.flatten().with_context(|| format!("/metrics has no number for {name}"))
+        };
+        Ok(Gauges {
+            stale_groups: sum("quorate_stale_groups")?,
+            sent_elsewhere: sum("quorate_events_total{event=\"sent_elsewhere\"}")?,
+            store_memory: sum("quorate_store_memory_bytes")?,
+        })
+    }
+}
+
+/// The first second since the return from which it held to the end, if it held at the end.
+fn settled_after(gauges: &[Gauges], holds: impl Fn(&Gauges, &Gauges) -> bool) -> Option<u32> {
+    let held = gauges.windows(2).rev().take_while(|pair| holds(&pair[0], &pair[1])).count();
+    (held > 0).then(|| (gauges.len() - 1 - held) as u32)
 }
 
 /// Writes walk up through the users, one each. Reads are by the returned region's own users: half

@@ -30,6 +30,10 @@ impl<T> Pool<T> {
         }
     }
 
+    pub fn try_take(&self) -> Option<T> {
+        self.queue.lock().pop_front().map(|(_, item)| item)
+    }
+
     /// Blocks until there is an item.
     pub fn take(&self) -> T {
         let mut queue = self.queue.lock();

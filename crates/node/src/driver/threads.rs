@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::Builder;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_protocol::{Batch, Job};
 
@@ -12,6 +12,8 @@ use crate::clock;
 
 /// More of them queue for the store's one writer, and together get less done.
 const MOST_JOB_THREADS: usize = 4;
+/// The host's lock and the wake-ups after it cost as much as a small job, so background jobs share them.
+const BULK_TURN: Duration = Duration::from_millis(1);
 
 impl Driver {
     /// `width` is the number of the runtime's threads. Jobs wait for the disk, so they get more.
@@ -20,11 +22,15 @@ impl Driver {
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
         for _ in 0..(2 * width).min(MOST_JOB_THREADS) {
             let driver = self.clone();
-            Builder::new().name("quorate-jobs".into()).spawn(move || driver.run_jobs(&driver.foreground))?;
+            Builder::new()
+                .name("quorate-jobs".into())
+                .spawn(move || driver.run_jobs(&driver.foreground, Duration::ZERO))?;
         }
         for _ in 0..width.min(MOST_JOB_THREADS) {
             let driver = self.clone();
-            Builder::new().name("quorate-bulk".into()).spawn(move || driver.run_jobs(&driver.background))?;
+            Builder::new()
+                .name("quorate-bulk".into())
+                .spawn(move || driver.run_jobs(&driver.background, BULK_TURN))?;
         }
         tokio::spawn(self.clone().keep_time());
         Ok(())
@@ -65,10 +71,14 @@ impl Driver {
     }
 
     /// Background jobs run at the same priority: one that was preempted in the store would hold up all.
-    fn run_jobs(&self, pool: &Pool<Job>) {
+    /// The jobs that begin within one `turn` are reported together.
+    fn run_jobs(&self, pool: &Pool<Job>, turn: Duration) {
         while !self.is_halted() {
-            match pool.take().run(&*self.store) {
-                Ok(done) => self.act(|host, now| host.done(now, done)),
+            let (first, began) = (pool.take(), Instant::now());
+            let more = std::iter::from_fn(|| (began.elapsed() < turn).then(|| pool.try_take())?);
+            let jobs = std::iter::once(first).chain(more);
+            match jobs.map(|job| job.run(&*self.store)).collect::<Result<Vec<_>, _>>() {
+                Ok(done) => self.act(|host, now| done.into_iter().for_each(|done| host.done(now, done))),
                 Err(error) => self.halt(error),
             }
         }

@@ -69,7 +69,7 @@ impl Host {
         let shard = id.shard(self.env.settings.shards);
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         let (env, groups) = (&mut self.env, &mut self.groups);
-        let mark = replica.marks.remove(&id).inspect(|&slot| env.backlog.admit(id, slot));
+        let mark = replica.marks.remove(id).inspect(|&slot| env.backlog.admit(id, slot));
         let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
         let inputs = mark.map(Input::Mark).into_iter().chain([input]);
         let mut woken = None;
@@ -119,7 +119,7 @@ impl Host {
             .get_mut(&id.shard(self.env.settings.shards))
             .expect("a shard in use is not released");
         let mut group = Box::new(Group::load(id, stored, self.env.now));
-        let mark = replica.marks.remove(&id).inspect(|&slot| self.env.backlog.admit(id, slot));
+        let mark = replica.marks.remove(id).inspect(|&slot| self.env.backlog.admit(id, slot));
         let (requests, news): (Vec<_>, Vec<_>) =
             inputs.into_iter().partition(|input| matches!(input, Input::Read(..)));
         let mut cx = Cx { env: &mut self.env, replica };
@@ -160,7 +160,7 @@ impl Host {
         }
         self.env.count(Event::Swamped);
         if let GroupMessage::Vote { slot, .. } = message {
-            replica.mark(id, slot);
+            replica.marks.add(id, slot);
             replica.has_dropped_votes = true;
             self.restless.insert(shard);
         }

@@ -63,6 +63,12 @@ impl Host {
         self.replicas.values_mut().map(|replica| usize::from(replica.vouch(&mut self.env))).sum()
     }
 
+    /// Whether a wide window would be of use now. Until a shard has two summaries, other regions must
+    /// serve all its reads, stale or not, so catching up should leave the link and the cores to those.
+    pub fn is_catching_up(&self) -> bool {
+        !self.restless.is_empty() && self.env.now >= self.env.backlog.summaries_first_until
+    }
+
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {
         if let Some(replica) = self.replicas.get_mut(&shard) {
             act(replica, &mut self.env);
@@ -129,7 +135,7 @@ impl Host {
             self.env.backlog.admit(group, stored.head.applied);
             Some((group, Input::Copy(stored)))
         } else {
-            replica.marks.keys().next().map(|&group| (group, Input::Poll))
+            replica.marks.first().map(|group| (group, Input::Poll))
         }
     }
 

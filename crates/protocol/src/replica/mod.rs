@@ -1,12 +1,14 @@
 //! One node's seat in one shard: its standing, and which nodes count as the other four.
 
 mod handover;
+mod marks;
 mod pull;
 mod recovery;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use marks::Marks;
 pub(crate) use pull::PageBudget;
 pub use recovery::Mandate;
 use recovery::Recovery;
@@ -20,7 +22,7 @@ use crate::writer::AfterSync;
 use crate::{
     Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, Message,
     NodeId, Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage,
-    Slot, Standing, Stored, Survey, Table,
+    Standing, Stored, Survey, Table,
 };
 
 #[derive(Clone, Debug)]
@@ -46,7 +48,7 @@ pub(crate) struct Replica {
     /// A vote or a summary has come since the last checkpoint.
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
-    pub marks: BTreeMap<GroupId, Slot>,
+    pub marks: Marks,
     /// Some of the marks stand for votes that this node was too busy to take.
     pub has_dropped_votes: bool,
     /// What peers hold of some groups, still to be merged into this seat's own.
@@ -75,7 +77,7 @@ impl Replica {
             saved_cursors: record.cursors,
             checkpoint: None,
             heard_news: false,
-            marks: BTreeMap::new(),
+            marks: Marks::default(),
             has_dropped_votes: false,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
@@ -336,11 +338,6 @@ impl Replica {
     fn is_alive(&self, life: u64) -> bool {
         let has_data = self.standing != Standing::Superseded || self.handover == Some(Handover::Left);
         has_data && (life == self.life || Rule::PeerKeepsItsLife.is_off())
-    }
-
-    pub fn mark(&mut self, group: GroupId, slot: Slot) {
-        let mark = self.marks.entry(group).or_default();
-        *mark = slot.max(*mark);
     }
 
     /// How many of the shard's groups are known to be behind.

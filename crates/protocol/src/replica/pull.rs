@@ -15,8 +15,14 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const FULL_PAGE: usize = 16;
 /// Pages under way from one peer, in first pages.
 const BUDGET: usize = 16 * FULL_PAGE;
+/// A group takes this many times less room in a summary than in an inventory.
+const SUMMARY_DISCOUNT: usize = 4;
 /// Loading this few groups costs less than scanning the disk beside them.
 const FEW: usize = 8;
+/// So does loading one in this many of a page.
+const SPARSE: usize = 32;
+/// Longer than the wait for a page, and short enough that a summary which is stuck holds up nothing.
+const NEXT_PAGE_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
 pub(super) struct Pull {
@@ -67,8 +73,13 @@ impl Pull {
         self.stage == Stage::Done
     }
 
-    fn weight(&self) -> usize {
+    /// In first pages.
+    fn length(&self) -> usize {
         if self.from.is_some() { FULL_PAGE } else { 1 }
+    }
+
+    fn weight(&self) -> usize {
+        self.length().div_ceil(if self.scope == Scope::Inventory { 1 } else { SUMMARY_DISCOUNT })
     }
 
     fn advance(&mut self, env: &mut Env, shard: Shard, budget: &mut PageBudget) {
@@ -79,7 +90,7 @@ impl Pull {
         };
         self.stage = Stage::Asked { token, at: env.now };
         let from = self.from.unwrap_or(shard.bounds(env.settings.shards).0);
-        let limit = (env.settings.page * self.weight()).div_ceil(FULL_PAGE) as u32;
+        let limit = (env.settings.page * self.length()).div_ceil(FULL_PAGE) as u32;
         let survey = Survey { token, life: self.life, scope: self.scope, from, limit };
         env.send(self.peer, Message::Shard(shard, ShardMessage::Survey(survey)));
     }
@@ -108,12 +119,17 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, items: Items, next: Option<GroupId>) {
+    pub(super) fn on_listing(&mut self, env: &mut Env, token: u64, mut items: Items, next: Option<GroupId>) {
         let asked =
             |pull: &&mut Pull| matches!(pull.stage, Stage::Asked { token: asked, .. } if asked == token);
         let Some(pull) = self.pulls_mut().find(asked) else { return };
         pull.stage = Stage::Sifting { token, next };
-        if items.len() <= FEW.min(env.settings.page / FULL_PAGE) {
+        let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
+        // Four peers list much the same groups, and the disk need be asked only once.
+        if let Items::Summary(items) = &mut items {
+            items.retain(|&(group, slot)| !self.marks.raise(group, slot));
+        }
+        if items.len() <= few {
             self.on_sifted(env, token, items);
         } else {
             env.start(Work::Sift { shard: self.shard, token, items });
@@ -134,8 +150,11 @@ impl Replica {
                 self.copies.extend(items.into_iter().filter(|(id, _)| id.shard(shards) == shard))
             }
             Items::Summary(items) => {
+                if !items.is_empty() && next.is_some() && !self.can_read(env) {
+                    env.backlog.summaries_first_until = env.now + NEXT_PAGE_WITHIN;
+                }
                 for (group, slot) in items.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
-                    self.mark(group, slot);
+                    self.marks.add(group, slot);
                 }
             }
         }
