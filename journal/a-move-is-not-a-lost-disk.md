@@ -41,3 +41,13 @@ waiting to read the map. A test with real processes confirmed that reading: it h
 Now, if the map cannot be changed, a node takes its seat *in the map's shard only* on the word of its copy, and only from
 a node that the copy calls dead. Two heirs with different copies cannot duel, since neither is dead to the other. All
 other shards wait for the map as before.
+
+## What a second reader found
+
+Within minutes, two holes, both of the kind that the fixes were about:
+
+- A new node that crashed between *sending* its fence and syncing it came back, saw the old node in its table, stood
+  down, and so forgot whom it followed. That lost a write. The claim now outlasts a change of standing
+  (`recovery/a_crash_does_not_forget_the_predecessor`).
+- Two heirs in two regions each knew only the other's dead node, so neither ever had "all four". The simulator hid it,
+  because it told its nodes more than the real map did. A recovering seat is now told of heirs, not of the dead.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Host, Mandate, NodeId, Seat, Shard, Standing};
+use quorate_protocol::{Host, Mandate, NodeId, SEATS, Seat, Shard, Standing};
 
 use crate::{ClusterMap, Error, Node, Place, SYSTEM_GROUP};
 
@@ -49,14 +49,14 @@ impl Node {
                     arrived.extend((place.incoming == Some(me.number)).then_some(shard));
                 } else if place.holder == me.number && standing.is_none() {
                     // Also when the seat is moving away, since a move waits for a healthy shard.
-                    host.acquire(now, shard, map.holders(shard), Mandate::Resume);
+                    host.acquire(now, shard, map.contacts(shard), Mandate::Resume);
                 } else if place.rightful() != me.number {
                     let is_ours = place.holder == me.number || map.heir(shard, me.seat) == me;
                     unwanted.extend((standing.is_some() && !is_ours).then_some(shard));
                 } else {
                     match mandate(host, map, shard, me) {
                         Some(Mandate::Resume) => {
-                            host.acquire(now, shard, map.holders(shard), Mandate::Resume)
+                            host.acquire(now, shard, map.contacts(shard), Mandate::Resume)
                         }
                         other => contested |= other.is_some(),
                     }
@@ -78,7 +78,7 @@ impl Node {
         self.driver.act(|host, now| {
             for shard in map.shards().filter(|&shard| map.place(shard, me.seat).rightful() == me.number) {
                 if let Some(mandate) = mandate(host, &map, shard, me) {
-                    host.acquire(now, shard, map.holders(shard), mandate);
+                    host.acquire(now, shard, map.contacts(shard), mandate);
                 }
             }
         });
@@ -93,7 +93,7 @@ impl Node {
             self.driver.act(|host, now| {
                 let against_the_dead =
                     mandate(host, &map, shard, self.id).filter(|it| matches!(it, Mandate::Replace(_)));
-                host.acquire(now, shard, map.holders(shard), against_the_dead.unwrap_or(Mandate::Resume));
+                host.acquire(now, shard, map.contacts(shard), against_the_dead.unwrap_or(Mandate::Resume));
             });
         }
     }
@@ -119,6 +119,12 @@ impl ClusterMap {
         let place = self.place(shard, seat);
         let rightful = NodeId { seat, number: place.rightful() };
         if self.is_dead(rightful) { NodeId { seat, number: place.wanted } } else { rightful }
+    }
+
+    /// Whom a recovering seat should ask. Two heirs are in no table yet, and may need each other.
+    fn contacts(&self, shard: Shard) -> [NodeId; SEATS] {
+        self.holders(shard)
+            .map(|holder| if self.is_dead(holder) { self.heir(shard, holder.seat) } else { holder })
     }
 
     /// Records the moves that have finished, and claims the next.

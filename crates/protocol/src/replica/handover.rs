@@ -29,9 +29,15 @@ impl Replica {
         is_change
     }
 
+    /// It outlasts a change of standing: after a crash, a node may not know that it has already fenced.
+    /// Script: recovery/a_crash_does_not_forget_the_predecessor
+    pub(super) fn inheritance(&self) -> Option<Handover> {
+        self.handover.filter(|handover| matches!(handover, Handover::From(_)))
+    }
+
     /// There are no links within a region, so such a seat cannot copy from its own predecessor.
     pub(super) fn is_moving_in(&self) -> bool {
-        matches!(self.handover, Some(Handover::From(_))) && !Rule::AskThePredecessor.is_off()
+        self.inheritance().is_some() && !Rule::AskThePredecessor.is_off()
     }
 
     /// The nodes that other seats are moving away from, while this one recovers.

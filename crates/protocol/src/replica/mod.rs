@@ -229,7 +229,8 @@ impl Replica {
 
     fn give_way(&mut self, env: &mut Env) {
         let is_whole = matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
-        self.stand(env, Standing::Superseded, is_whole.then_some(Handover::Left));
+        let handover = if is_whole { Some(Handover::Left) } else { self.inheritance() };
+        self.stand(env, Standing::Superseded, handover);
     }
 
     fn stand(&mut self, env: &mut Env, standing: Standing, handover: Option<Handover>) {

@@ -148,7 +148,7 @@ impl Replica {
     pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate, blank: bool) {
         self.life = env.random.draw();
         self.recovery = Some(Recovery::new(env, mandate));
-        self.stand(env, Standing::Recovering { blank }, None);
+        self.stand(env, Standing::Recovering { blank }, self.inheritance());
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.

@@ -125,26 +125,40 @@ async fn a_region_whose_only_node_is_lost_gets_a_new_one() {
     load.finish(&rig).await;
 }
 
-/// The rebooted seats need the heir in the map's shard, and the heir could once sit only on the map's word.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn all_other_regions_reboot_before_an_heir_has_its_seats() {
+/// The rebooted seats need the heirs in the map's shard, the heirs need each other, and the map needs all.
+async fn the_others_reboot_before_heirs_have_their_seats(bereaved: &[Region]) {
     let rig = Rig::with_two_nodes_a_region(&[]).await;
     let load = Load::start(&rig).await;
-    let (dead, heir) = (|| "eu-east-1".to_string(), || "eu-east-2".to_string());
-    rig.inject(Fault::Wipe { node: dead() }).await;
-    rig.inject(Fault::Kill { node: heir() }).await;
-    rig.cluster("replace eu-east-1 --no-wait");
-    let others = Region::ALL.into_iter().filter(|&region| region != EuEast);
+    let heir = |region: &Region| format!("{region}-2");
+    for region in bereaved {
+        rig.inject(Fault::Wipe { node: rig.name(*region) }).await;
+        rig.inject(Fault::Kill { node: heir(region) }).await;
+        rig.cluster(&format!("replace {} --no-wait", rig.name(*region)));
+    }
+    let others = Region::ALL.into_iter().filter(|region| !bereaved.contains(region));
     for region in others.clone() {
         cut_power(&rig, region).await;
     }
-    for node in others.map(|region| rig.name(region)).chain([heir()]) {
+    for node in others.map(|region| rig.name(region)).chain(bereaved.iter().map(heir)) {
         rig.inject(Fault::Start { node }).await;
     }
-    assert_eq!(share(&rig.settles().await, &heir()), (Role::Active, SHARDS.into()));
-    // The load's clients in that region know only this node, which now passes their requests on.
-    rig.inject(Fault::Start { node: dead() }).await;
+    let progress = rig.settles().await;
+    for region in bereaved {
+        assert_eq!(share(&progress, &heir(region)), (Role::Active, SHARDS.into()));
+        // The load's clients there know only this node, which now passes their requests on.
+        rig.inject(Fault::Start { node: rig.name(*region) }).await;
+    }
     load.finish(&rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_other_regions_reboot_before_an_heir_has_its_seats() {
+    the_others_reboot_before_heirs_have_their_seats(&[EuEast]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_other_regions_reboot_before_two_heirs_have_their_seats() {
+    the_others_reboot_before_heirs_have_their_seats(&[EuWest, EuEast]).await;
 }
 
 /// With neither disk nor counter, only the other founders know that it has run before.
