@@ -21,7 +21,7 @@ pub fn apply(
     let _exclusive = engine.lock(group);
     let reader = engine.latest(Reach::Disk);
     let front = reader.front(group)?.unwrap_or_default();
-    let State { head: old, mut digest, generation } = front.state;
+    let State { head: old, mut digest, generation, mut trail } = front.state;
     if old.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(
             "{} entries do not lead from slot {} of group {group} to slot {}",
@@ -33,20 +33,17 @@ pub fn apply(
     let rows = GroupRows { reader, group, front: &front };
     let applied = quorate_entity::apply(&rows, catalog, old.applied.next(), entries)?;
 
-    let mut logged = WriteBatch::default();
     let mut slot = old.applied;
     for entry in entries {
         let encoded = layout::encode(entry);
         slot = slot.next();
         digest = layout::chain(digest, &encoded);
-        logged.put(layout::slot_key(group, slot), encoded);
+        trail = log.append(group, slot, trail, &encoded);
     }
-    // First, so that a peer which sees the new head finds the entries that led to it.
-    log.append(logged);
 
     let mut batch = WriteBatch::default();
     let mut front = rows.revise(&mut batch, &applied.changes);
-    front.state = State { head, digest, generation };
+    front.state = State { head, digest, generation, trail };
     engine.commit_front(batch, group, &front)?;
     Ok(applied)
 }

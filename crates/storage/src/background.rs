@@ -49,6 +49,7 @@ impl Background {
         let mut background =
             Background { engine: parts.engine.clone(), stop: Arc::default(), threads: Vec::new() };
         background.repeat("store-tidy", parts, tidy())?;
+        background.repeat("store-log", parts, write_log)?;
         background.repeat("store-index", parts, index)?;
         background.repeat("store-reclaim", parts, reclaim)?;
         Ok(background)
@@ -97,9 +98,6 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
     move |Parts { engine, log, transfers, cache_bytes, .. }| {
         if round % ROUNDS_PER_SIZING == 0 {
             sizes = engine.sizes();
-            if log.bytes() > 0 {
-                log.trim_to(Log::allowance(sizes));
-            }
             let wanted = tuning::table_shape(sizes, *cache_bytes);
             if shape != Some(wanted) {
                 for family in [Family::Groups, Family::Fronts, Family::Rows] {
@@ -111,8 +109,13 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
         round += 1;
         engine.flush_beyond((sizes.live / 6).max(LEAST_WAL_BYTES))?;
         transfers.age(engine)?;
+        log.tape.trim_to(Log::allowance(sizes))?;
         Ok(ROUND)
     }
+}
+
+fn write_log(parts: &Parts) -> Result<Duration> {
+    Ok(if parts.log.tape.write()? { ROUND / 10 } else { ROUND / 4 })
 }
 
 /// Rests as long as it works, so that it takes half a core at most, and writers get the group's lock.

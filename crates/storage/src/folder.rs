@@ -63,7 +63,7 @@ fn holds_data(folder: &Path) -> io::Result<bool> {
     Ok(false)
 }
 
-pub(crate) fn remove_if_present(folder: &Path) -> io::Result<()> {
+fn remove_if_present(folder: &Path) -> io::Result<()> {
     match fs::remove_dir_all(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         result => result,

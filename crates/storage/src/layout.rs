@@ -20,9 +20,10 @@ use std::ops::Range;
 use quorate_protocol::{GroupId, Head, Shard, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::log::Trail;
 use crate::{Error, Result};
 
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 
@@ -88,6 +89,7 @@ pub struct State {
     /// A running hash of every entry applied so far, which outlives the trimming of the log.
     pub digest: u64,
     pub generation: Generation,
+    pub trail: Trail,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

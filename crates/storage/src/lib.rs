@@ -1,8 +1,8 @@
 //! What a node keeps on disk, in RocksDB, and nothing of why.
 //!
-//! A data folder holds two databases. `state/` has everything that matters, behind one write-ahead
-//! log, so that a crash loses only a suffix of the writes: `layout` lists its keys. `log/` has
-//! recently applied entries, which only save peers from fetching whole groups, and may be lost.
+//! A data folder holds two more. `state/` is a database of everything that matters, behind one
+//! write-ahead log, so that a crash loses only a suffix of the writes: `layout` lists its keys. `log/`
+//! has recently applied entries, which only save peers from fetching whole groups, and may be lost.
 
 mod apply;
 mod background;

@@ -32,7 +32,7 @@ impl Store {
         let tuning = Tuning::new(options);
         let (engine, saved) = open::open(&folder, &tuning, options.shards)?;
         let parts = Arc::new(Parts {
-            log: Log::open(&folder.log(), &tuning.log()?)?,
+            log: Log::open(&folder.log())?,
             indexer: Indexer::load(&engine)?,
             engine: Arc::new(engine),
             cache_bytes: options.cache_bytes,
@@ -64,8 +64,9 @@ impl Store {
     }
 
     /// The group's entries that are still logged, from `last` downwards.
-    pub fn logged(&self, group: GroupId, last: Slot) -> impl Iterator<Item = (Slot, Entry)> {
-        self.parts.log.newest(group, last)
+    pub fn logged(&self, group: GroupId, last: Slot) -> Result<impl Iterator<Item = (Slot, Entry)>> {
+        let front = self.parts.engine.latest(Reach::Disk).front(group)?.unwrap_or_default();
+        Ok(self.parts.log.newest(group, front.state, last))
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {
@@ -113,7 +114,7 @@ impl Store {
 
     pub fn sizes(&self) -> Sizes {
         Sizes {
-            log: self.parts.log.bytes(),
+            log: self.parts.log.tape.bytes(),
             cache: self.cache.get_usage() as u64,
             ..self.parts.engine.sizes()
         }
@@ -146,7 +147,7 @@ impl Disk for Store {
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {
-        Ok(self.parts.log.entry(group, slot))
+        Ok(self.logged(group, slot)?.next().filter(|(found, _)| *found == slot).map(|(_, entry)| entry))
     }
 
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {

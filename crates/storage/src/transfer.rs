@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::engine::{Engine, Reach};
 use crate::front::{ALL_KEYS, Front};
 use crate::layout::{self, Family, State};
+use crate::log::Trail;
 use crate::page::Content;
 use crate::rows::GroupRows;
 use crate::{Error, Result, View};
@@ -118,7 +119,7 @@ impl Transfers {
         if page.from.is_none() && expected.is_some() {
             discard_staged(engine, &mut batch, group)?;
         }
-        let state = State { head: page.head, digest: content.digest, generation: old.state.generation };
+        let state = State { head: page.head, digest: content.digest, trail: Trail::default(), ..old.state };
         let rows = GroupRows { reader, group, front: &old };
         let whole = page.from.is_none() && page.next.is_none();
         let mut front = if whole { replace(&rows, &mut batch, state, &content)? } else { None };

@@ -1,8 +1,8 @@
 //! RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
 
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompactionStyle,
-    DBCompressionType, DBRecoveryMode, LogLevel, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
+    DBRecoveryMode, LogLevel, SliceTransform,
 };
 
 use crate::layout::{Family, GROUP_LEN};
@@ -18,7 +18,7 @@ pub struct Options {
     pub cache_bytes: usize,
 }
 
-/// Makes the settings of both databases, which share one cache.
+/// Makes the settings of the database and its families, which share one cache.
 pub(crate) struct Tuning {
     pub cache: Cache,
     /// The size of the rows' write buffer. The others, and the WAL's limit, are in proportion.
@@ -83,24 +83,6 @@ impl Tuning {
         }
         options.set_block_based_table_factory(&table);
         options
-    }
-
-    /// Tables that are written once, and dropped oldest first.
-    pub fn log(&self) -> Result<rocksdb::Options> {
-        let mut options = database()?;
-        let mut table = self.table();
-        table.set_bloom_filter(14.0, false);
-        options.set_block_based_table_factory(&table);
-        options.set_compaction_style(DBCompactionStyle::Fifo);
-        options.set_compression_type(DBCompressionType::Lz4);
-        options.set_write_buffer_size(self.buffer / 4);
-        options.set_max_write_buffer_number(4);
-        options.set_ttl(crate::log::KEPT_FOR.as_secs());
-        // The real limit depends on the size of the rows, and is set once that is known.
-        Ok(options.get_options_from_string(format!(
-            "compaction_options_fifo={{max_table_files_size={};}}",
-            u64::MAX / 2
-        ))?)
     }
 
     /// Compaction then moves only references to message bodies.

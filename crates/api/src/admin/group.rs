@@ -98,7 +98,7 @@ pub async fn of_replica(node: &Arc<Node>, group: GroupId, limit: usize) -> Answe
     let names = node.clone();
     let (stored, slots) = from_store(node, group, move |store| {
         let stored = store.load(group)?;
-        let newest = store.logged(group, stored.head.applied).take(limit.min(MOST_SLOTS));
+        let newest = store.logged(group, stored.head.applied)?.take(limit.min(MOST_SLOTS));
         Ok((stored, newest.map(|(slot, entry)| summarise(&names, slot, &entry)).collect()))
     })
     .await?;

@@ -83,7 +83,7 @@ fn a_view_keeps_its_moment_and_the_log_keeps_the_entries() {
     assert_eq!(disk.store.entry(group(1), Slot(2)).unwrap().as_ref(), Some(&entries[1]));
     assert_eq!(disk.store.entry(group(1), Slot(3)).unwrap(), None);
     let logged = [2, 1].map(|slot| (Slot(slot), entries[slot as usize - 1].clone()));
-    assert_eq!(disk.store.logged(group(1), Slot(9)).collect::<Vec<_>>(), logged);
+    assert_eq!(disk.store.logged(group(1), Slot(9)).unwrap().collect::<Vec<_>>(), logged);
 }
 
 #[test]

@@ -4,4 +4,5 @@ mod damage;
 mod fixture;
 mod groups;
 mod indexes;
+mod log;
 mod transfer;

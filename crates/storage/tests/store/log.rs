@@ -1,0 +1,68 @@
+//! The log of applied entries gives the right entry or none.
+
+use std::fs;
+
+use quorate_protocol::{Disk, Entry, Slot};
+
+use crate::fixture::{Fixture, delivery, group, head};
+
+/// Applies entries to two users in turn, and returns the first user's.
+fn fill(disk: &Fixture, count: usize) -> Vec<Entry> {
+    let entries: Vec<_> = (0..count).map(|_| delivery(1, 1, 10)).collect();
+    for entry in &entries {
+        disk.apply(1, entry.clone());
+        disk.apply(2, delivery(2, 1, 10));
+    }
+    entries
+}
+
+/// How many of the entries are found. None may be wrong.
+fn found(disk: &Fixture, entries: &[Entry]) -> usize {
+    let logged = |slot| disk.store.entry(group(1), Slot(slot)).unwrap();
+    let pairs = entries.iter().zip(1..).filter_map(|(entry, slot)| Some((logged(slot)?, entry)));
+    pairs.inspect(|(logged, entry)| assert_eq!(logged, *entry)).count()
+}
+
+#[test]
+fn every_entry_of_a_long_log_is_found_before_and_after_a_restart() {
+    let disk = Fixture::new();
+    let mut entries = fill(&disk, 4200);
+    assert_eq!(found(&disk, &entries), 4200);
+    let disk = disk.reopen();
+    entries.extend(fill(&disk, 100));
+    assert_eq!(found(&disk, &entries), 4300);
+    assert_eq!(disk.store.entry(group(1), Slot(0)).unwrap(), None);
+}
+
+#[test]
+fn a_torn_or_flipped_log_loses_entries_and_invents_none() {
+    let spoilers: [fn(&mut Vec<u8>); 3] = [
+        |bytes| bytes.truncate(bytes.len() / 2),
+        |bytes| bytes.iter_mut().step_by(997).for_each(|byte| *byte ^= 0x21),
+        |bytes| bytes.clear(),
+    ];
+    for spoil in spoilers {
+        let disk = Fixture::new();
+        let mut entries = fill(&disk, 100);
+        let dir = disk.close();
+        for file in fs::read_dir(dir.path().join("log")).unwrap().map(|file| file.unwrap().path()) {
+            let mut bytes = fs::read(&file).unwrap();
+            spoil(&mut bytes);
+            fs::write(file, bytes).unwrap();
+        }
+        // These take the places that old trails still lead to.
+        let disk = Fixture::open(dir);
+        entries.extend(fill(&disk, 100));
+        assert!((100..200).contains(&found(&disk, &entries)));
+    }
+}
+
+#[test]
+fn the_log_begins_again_after_an_install() {
+    let (source, target) = (Fixture::new(), Fixture::new());
+    let mut entries = fill(&source, 40);
+    target.store.apply(group(1), &entries[..20], head(20)).unwrap();
+    target.store.install(group(1), &source.store.export(group(1), None).unwrap().unwrap()).unwrap();
+    entries.extend(fill(&target, 30));
+    assert_eq!(found(&target, &entries), 30);
+}
