@@ -92,5 +92,5 @@ kept a cluster from restarting. Its largest commits are 600 KB.
   only ways to get stuck, three of them where a change of nodes met a lost disk or a reboot.
 - That short runs on each new commit were enough, and the long one a formality. It found two bugs.
 - That 1% loss would show only in the tail. At 2,000 writes a second it raised the home commit's *median* from 13
-  to 34 ms over the floor. The likely reason, not tested: a link is one busy TCP stream, so it is nearly always
-  waiting for some lost packet, with every group's votes behind it.
+  to 34 ms over the floor. A link is one busy TCP stream, so it is nearly always
+  waiting for some lost packet, with every group's votes behind it. [Copies](lossy-links.md) have since cured that.

@@ -41,6 +41,8 @@ pub struct Config {
     pub advertise: Option<String>,
     #[serde(default)]
     pub stream_congestion: Congestion,
+    #[serde(default)]
+    pub stream_copies: Copies,
     pub wan_proxy: Option<SocketAddr>,
     /// Set only by `quorate demo`: the socket that the console's buttons talk to.
     pub demo_control: Option<PathBuf>,
@@ -95,6 +97,16 @@ pub enum Congestion {
     #[default]
     Bbr,
     Cubic,
+}
+
+/// When votes are sent again over spare connections. journal/lossy-links.md has what that buys.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Copies {
+    #[default]
+    OnLoss,
+    Always,
+    Never,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -24,7 +24,7 @@ mod throttle;
 
 pub use admission::Permit;
 pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};
-pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Founder, TlsFiles};
+pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
 pub use net::cert::issue_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Pin, Pinning, Service};

@@ -104,7 +104,7 @@ impl Node {
         Arc::new(Node {
             id,
             clock: WallClock::new(id.seat),
-            links: Links::new(id, transport.clone(), directory.clone(), driver.clone()),
+            links: Links::new(id, config.stream_copies, transport.clone(), directory.clone(), driver.clone()),
             calls: Calls::new(id, transport.clone(), directory.clone()),
             clients: gate(config.max_requests),
             forwarded: gate(config.max_requests),

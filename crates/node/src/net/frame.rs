@@ -1,6 +1,7 @@
 //! Frames: a length of four bytes, then postcard. All that waits is written with one system call.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
@@ -43,11 +44,14 @@ fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
 pub struct Connection {
     pub inbox: Inbox,
     pub writer: Writer,
+    /// The socket underneath, if this is a link's stream.
+    pub socket: Option<OwnedFd>,
 }
 
 impl Connection {
     pub fn new(reader: Reader, writer: Writer) -> Connection {
-        Connection { inbox: Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING }, writer }
+        let inbox = Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING };
+        Connection { inbox, writer, socket: None }
     }
 
     /// Writes one frame at once, for handshakes.

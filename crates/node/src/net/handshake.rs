@@ -183,7 +183,7 @@ impl Transport {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
-        Ok(Dialed { connection: opened.connection, round_trip: sent.elapsed() })
+        Ok(Dialed { connection: opened.finish(&hello.purpose), round_trip: sent.elapsed() })
     }
 
     async fn welcome(&self, socket: TcpStream) -> io::Result<Accepted> {
@@ -200,7 +200,7 @@ impl Transport {
         opened.connection.send(&welcome).await?;
         let Hello { from, purpose, .. } = hello?;
         self.tune(&opened, &purpose);
-        Ok(Accepted { connection: opened.connection, from, purpose })
+        Ok(Accepted { connection: opened.finish(&purpose), from, purpose })
     }
 
     fn tune(&self, opened: &Opened, purpose: &Purpose) {
@@ -241,6 +241,10 @@ impl Transport {
 }
 
 impl Opened {
+    fn finish(self, purpose: &Purpose) -> Connection {
+        Connection { socket: (*purpose == Purpose::Stream).then_some(self.socket), ..self.connection }
+    }
+
     fn plain(stream: TcpStream, socket: OwnedFd) -> Opened {
         let (reader, writer) = stream.into_split();
         Opened { connection: Connection::new(Box::new(reader), Box::new(writer)), certificate: None, socket }

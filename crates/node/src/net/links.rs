@@ -5,18 +5,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use quorate_protocol::NodeId;
+use quorate_protocol::{Message, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
+use super::copies::Losses;
 use super::frame::{Connection, Inbox, Outbox, decode};
 use super::handshake::{Purpose, Transport};
 use super::session::{BULK_CONNECTIONS, Frame, Session};
+use super::socket::read_path;
+use crate::Copies;
 use crate::cluster::Directory;
 use crate::driver::Driver;
 
@@ -28,6 +32,7 @@ const DEAD_AFTER: u32 = 15;
 
 pub struct Links {
     me: NodeId,
+    copies: Copies,
     transport: Arc<Transport>,
     directory: Arc<Directory>,
     driver: Arc<Driver>,
@@ -43,17 +48,22 @@ struct Link {
     bulk_attached: usize,
     silent_for: u32,
     told_wanted: bool,
+    /// The stream's.
+    socket: Option<OwnedFd>,
+    losses: Losses,
 }
 
 impl Links {
     pub fn new(
         me: NodeId,
+        copies: Copies,
         transport: Arc<Transport>,
         directory: Arc<Directory>,
         driver: Arc<Driver>,
     ) -> Arc<Links> {
         Arc::new(Links {
             me,
+            copies,
             transport,
             directory,
             driver,
@@ -71,6 +81,7 @@ impl Links {
             let wanted = if halted { BTreeSet::new() } else { self.driver.look(|host, _| host.peers()) };
             let mut live = self.live.lock();
             live.retain(|peer, link| {
+                link.decide_on_copies(self.copies);
                 let end = if halted {
                     Some("this node's disk failed")
                 } else {
@@ -135,8 +146,17 @@ impl Links {
         self.complaints.lock().remove(&peer);
         tracing::info!(peer = self.directory.name(peer), "link up");
 
-        let mut link =
-            Link { session, tasks: JoinSet::new(), bulk_attached: 0, silent_for: 0, told_wanted: true };
+        let mut link = Link {
+            session,
+            tasks: JoinSet::new(),
+            bulk_attached: 0,
+            silent_for: 0,
+            told_wanted: true,
+            socket: connection.socket.take(),
+            losses: Losses::default(),
+        };
+        let session = link.session.clone();
+        link.tasks.spawn(async move { session.copy_stream().await });
         self.run(&mut link, connection, None);
         for _ in (0..BULK_CONNECTIONS).filter(|_| dialed) {
             let dial = self.clone().dial_bulk(link.session.clone());
@@ -170,7 +190,7 @@ impl Links {
     }
 
     fn run(self: &Arc<Self>, link: &mut Link, connection: Connection, bulk: Option<usize>) {
-        let Connection { mut inbox, writer } = connection;
+        let Connection { mut inbox, writer, .. } = connection;
         inbox.allow_messages();
         let session = link.session.clone();
         self.spawn(link, listen(self.driver.clone(), session.clone(), inbox, bulk.is_none()));
@@ -204,6 +224,17 @@ impl Link {
         self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
     }
 
+    fn decide_on_copies(&mut self, copies: Copies) {
+        let wanted = match copies {
+            Copies::OnLoss => {
+                self.socket.as_ref().and_then(read_path).is_some_and(|path| self.losses.call_for_copies(path))
+            }
+            Copies::Always => true,
+            Copies::Never => false,
+        };
+        self.session.copying.send_if_modified(|copying| std::mem::replace(copying, wanted) != wanted);
+    }
+
     /// Returns why the session must end, if it must.
     fn inspect(&mut self, wanted: bool) -> Option<&'static str> {
         let session = &self.session;
@@ -231,17 +262,27 @@ async fn listen(
     mut inbox: Inbox,
     is_stream: bool,
 ) -> io::Result<()> {
-    let mut messages = Vec::new();
+    let deliver = |messages: std::vec::Drain<Message>| {
+        if messages.len() > 0 {
+            driver.receive(&session, messages);
+        }
+    };
+    let (mut messages, mut copies) = (Vec::new(), Vec::new());
     loop {
         while let Some(frame) = inbox.pop()? {
             match decode(&frame)? {
                 Frame::Message(message) => messages.push(message),
                 Frame::Beat { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
+                Frame::Copy(copy) => copies.push(copy),
             }
         }
-        if !messages.is_empty() {
-            driver.receive(&session, messages.drain(..));
+        if is_stream || !copies.is_empty() {
+            let mut merge = session.merge.lock();
+            messages.extract_if(.., |_| is_stream).for_each(|message| merge.add_original(message));
+            copies.drain(..).for_each(|copy| merge.add_copy(copy));
+            deliver(merge.drain());
         }
+        deliver(messages.drain(..));
         inbox.fill().await?;
         session.heard.fetch_or(is_stream, Relaxed);
     }

@@ -2,6 +2,7 @@
 
 pub mod calls;
 pub mod cert;
+mod copies;
 pub mod frame;
 pub mod handshake;
 pub mod links;

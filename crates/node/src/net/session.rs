@@ -3,21 +3,28 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use quorate_protocol::{Message, NodeId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
+use super::copies::{COPY_EVERY, Excerpt, Merge, Recent};
 use super::frame::Outbox;
 
 /// One connection carries only 4 MiB for each round trip, which is less than a machine can.
 pub const BULK_CONNECTIONS: usize = 3;
+/// A stream that carries more than this in two turns is not copied, which bounds the extra traffic.
+const LARGEST_COPY: usize = 128 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
+    /// On the stream, these are counted by both ends.
     Message(Message),
     /// Keeps a quiet link alive. It ends when neither side wants it.
     Beat {
         wanted: bool,
     },
+    Copy(Excerpt),
 }
 
 pub struct Session {
@@ -25,6 +32,10 @@ pub struct Session {
     pub peer: NodeId,
     pub stream: Outbox,
     pub bulk: [Outbox; BULK_CONNECTIONS],
+    pub copying: watch::Sender<bool>,
+    recent: Mutex<Recent>,
+    /// Held until the protocol has the messages, so that they reach it in order.
+    pub merge: Mutex<Merge>,
     /// Each is set when it happens, and cleared when the links are inspected.
     pub heard: AtomicBool,
     pub spoke: AtomicBool,
@@ -38,6 +49,9 @@ impl Session {
             peer,
             stream: Outbox::default(),
             bulk: Default::default(),
+            copying: watch::Sender::new(false),
+            recent: Mutex::new(Recent::new()),
+            merge: Mutex::new(Merge::new()),
             heard: true.into(),
             spoke: false.into(),
             wanted_by_peer: true.into(),
@@ -48,6 +62,9 @@ impl Session {
     #[must_use]
     pub fn push_stream(&self, message: Message) -> bool {
         self.spoke.store(true, Relaxed);
+        // Held across the push, so that messages are counted in the order in which they are sent.
+        let mut recent = self.recent.lock();
+        recent.note(&message);
         self.stream.push(&Frame::Message(message))
     }
 
@@ -60,7 +77,28 @@ impl Session {
         }
     }
 
+    /// Sends copies whenever they are wanted, but never behind bulk data, where they would be late.
+    pub async fn copy_stream(&self) {
+        let (mut copying, mut outboxes) = (self.copying.subscribe(), self.bulk.iter().cycle());
+        while copying.wait_for(|&copying| copying).await.is_ok() {
+            while *copying.borrow() {
+                let copy = self.recent.lock().copy().map(Frame::Copy).filter(is_small);
+                if let Some((copy, outbox)) = copy.zip(outboxes.next().filter(|outbox| outbox.backlog() == 0))
+                {
+                    outbox.send(&copy);
+                }
+                tokio::time::sleep(COPY_EVERY).await;
+            }
+            self.recent.lock().forget();
+        }
+    }
+
     pub fn overflowed(&self) -> bool {
         self.stream.overflowed() || self.bulk.iter().any(Outbox::overflowed)
     }
+}
+
+fn is_small(frame: &Frame) -> bool {
+    postcard::serialize_with_flavor(frame, postcard::ser_flavors::Size::default())
+        .is_ok_and(|size| size <= LARGEST_COPY)
 }

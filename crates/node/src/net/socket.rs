@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -33,4 +34,24 @@ pub fn set_congestion(socket: &SockRef, algorithm: Congestion) {
             Congestion::Cubic => b"cubic",
         });
     }
+}
+
+/// What the kernel knows of a connection's path.
+pub struct Reading {
+    /// Packets that were sent again, in all.
+    pub resent: u32,
+    pub round_trip: Duration,
+}
+
+#[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
+pub fn read_path(socket: &OwnedFd) -> Option<Reading> {
+    // SAFETY: it holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel writes at most `size` bytes.
+    let status = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
+    (status == 0).then_some(Reading { resent: info.tcpi_total_retrans, round_trip })
 }

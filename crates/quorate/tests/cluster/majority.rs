@@ -136,3 +136,17 @@ async fn a_vote_waits_for_its_sync() {
     rig.inject(Fault::Stall { node: rig.name(UsCentral) }).await;
     assert_eq!(rig.client(UsEast).mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_that_overtake_a_lossy_stream_change_no_answer() {
+    let rig = Rig::start_with(|options| options.settings.push("stream_copies=always".into())).await;
+    let mut load = Load::start(&rig).await;
+    rig.inject(Fault::Loss { percent: 3.0 }).await;
+    for region in [UsEast, EuEast] {
+        load.progress_in(&Region::ALL).await;
+        rig.inject(killed(&rig, region)).await;
+        rig.inject(Fault::Start { node: rig.name(region) }).await;
+    }
+    load.progress_in(&Region::ALL).await;
+    load.finish(&rig).await;
+}

@@ -1,0 +1,190 @@
+//! Getting past a lost packet without waiting for TCP to send it again.
+//!
+//! A busy stream that loses one packet in a hundred is nearly always waiting for one, with every
+//! group's votes behind it. So while it loses packets, its latest messages are also sent over the
+//! link's bulk connections in turn. Both ends count the stream's messages, and the receiver delivers
+//! each one once and in order, from wherever it came first. journal/lossy-links.md has the trials.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use quorate_protocol::Message;
+use serde::{Deserialize, Serialize};
+
+use super::socket::Reading;
+
+pub const COPY_EVERY: Duration = Duration::from_millis(10);
+/// Each message is in this many successive copies, since the connections for those stall too.
+const COPIES_OF_EACH: usize = 2;
+/// Copies that may wait for a gap before them to be filled. That is a second's worth.
+const MOST_EARLY: usize = 100;
+/// Of the last 32 readings. One alone is often a retransmission that was not needed.
+const LOSSY_READINGS: u32 = 3;
+
+/// Successive messages of the stream.
+#[derive(Serialize, Deserialize)]
+pub struct Excerpt<M = Message> {
+    /// How many came before them.
+    first: u64,
+    messages: Vec<M>,
+}
+
+/// What the sender remembers of its stream.
+pub struct Recent<M = Message> {
+    sent: u64,
+    /// The messages of the last few turns. It has no turns while no copies are made.
+    turns: VecDeque<Vec<M>>,
+}
+
+impl<M: Clone> Recent<M> {
+    pub fn new() -> Self {
+        Recent { sent: 0, turns: VecDeque::new() }
+    }
+
+    pub fn note(&mut self, message: &M) {
+        self.sent += 1;
+        if let Some(turn) = self.turns.back_mut() {
+            turn.push(message.clone());
+        }
+    }
+
+    /// Ends a turn, and begins the next.
+    pub fn copy(&mut self) -> Option<Excerpt<M>> {
+        let messages: Vec<M> = self.turns.iter().flatten().cloned().collect();
+        if self.turns.len() == COPIES_OF_EACH {
+            self.turns.pop_front();
+        }
+        self.turns.push_back(Vec::new());
+        (!messages.is_empty()).then(|| Excerpt { first: self.sent - messages.len() as u64, messages })
+    }
+
+    pub fn forget(&mut self) {
+        self.turns.clear();
+    }
+}
+
+/// The receiver's side. What comes out is a prefix of what was sent, whatever order it came in.
+pub struct Merge<M = Message> {
+    /// Messages that the stream itself has brought.
+    streamed: u64,
+    delivered: u64,
+    early: BTreeMap<u64, Vec<M>>,
+    due: Vec<M>,
+}
+
+impl<M> Merge<M> {
+    pub fn new() -> Self {
+        Merge { streamed: 0, delivered: 0, early: BTreeMap::new(), due: Vec::new() }
+    }
+
+    pub fn add_original(&mut self, message: M) {
+        self.take(self.streamed, [message]);
+        self.streamed += 1;
+    }
+
+    /// A copy may always be dropped, because the original is still to come.
+    pub fn add_copy(&mut self, Excerpt { first, messages }: Excerpt<M>) {
+        if first <= self.delivered {
+            self.take(first, messages);
+        } else if self.early.len() < MOST_EARLY {
+            self.early.insert(first, messages);
+        }
+    }
+
+    /// The messages whose turn has come.
+    pub fn drain(&mut self) -> std::vec::Drain<'_, M> {
+        while let Some(copy) = self.early.first_entry().filter(|copy| *copy.key() <= self.delivered) {
+            let (first, messages) = copy.remove_entry();
+            self.take(first, messages);
+        }
+        self.due.drain(..)
+    }
+
+    fn take(&mut self, first: u64, messages: impl IntoIterator<Item = M>) {
+        for message in messages.into_iter().skip((self.delivered - first) as usize) {
+            self.due.push(message);
+            self.delivered += 1;
+        }
+    }
+}
+
+/// Tells a path that loses packets from one that is full, which copies would only make worse.
+#[derive(Default)]
+pub struct Losses {
+    resent: u32,
+    /// A bit for each reading: whether anything was sent again since the one before.
+    history: u32,
+    shortest_round_trip: Option<Duration>,
+}
+
+impl Losses {
+    pub fn call_for_copies(&mut self, Reading { resent, round_trip }: Reading) -> bool {
+        self.history = self.history << 1 | u32::from(std::mem::replace(&mut self.resent, resent) != resent);
+        let shortest = self.shortest_round_trip.map_or(round_trip, |shortest| shortest.min(round_trip));
+        self.shortest_round_trip = Some(shortest);
+        self.history.count_ones() >= LOSSY_READINGS && round_trip < 2 * shortest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn send(recent: &mut Recent<u64>, messages: std::ops::Range<u64>) -> Option<Excerpt<u64>> {
+        messages.for_each(|message| recent.note(&message));
+        recent.copy()
+    }
+
+    #[test]
+    fn copies_carry_on_past_a_stalled_stream_and_a_stalled_copy() {
+        let (mut recent, mut merge) = (Recent::new(), Merge::new());
+        assert!(send(&mut recent, 0..1).is_none(), "nothing is kept until copies are wanted");
+        merge.add_copy(send(&mut recent, 1..3).unwrap());
+        let _stalled = send(&mut recent, 3..5);
+        merge.add_copy(send(&mut recent, 5..6).unwrap());
+        assert_eq!(merge.drain().len(), 0);
+        merge.add_original(0);
+        assert!(merge.drain().eq(0..6));
+        (1..7).for_each(|message| merge.add_original(message));
+        assert!(merge.drain().eq([6]));
+    }
+
+    #[test]
+    fn each_message_comes_out_once_and_in_order() {
+        for seed in 0..200 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let (mut recent, mut merge) = (Recent::new(), Merge::new());
+            let (mut copies, mut delivered) = (Vec::new(), Vec::new());
+            for _ in 0..2000 {
+                match random.random_range(0..20) {
+                    0..7 => recent.note(&{ recent.sent }),
+                    7..11 => copies.extend(recent.copy()),
+                    11..14 if !copies.is_empty() => {
+                        merge.add_copy(copies.swap_remove(random.random_range(0..copies.len())));
+                    }
+                    14..17 if merge.streamed < recent.sent => merge.add_original(merge.streamed),
+                    17 => recent.forget(),
+                    _ => delivered.extend(merge.drain()),
+                }
+                assert!(merge.early.len() <= MOST_EARLY);
+            }
+            (merge.streamed..recent.sent).for_each(|message| merge.add_original(message));
+            delivered.extend(merge.drain());
+            assert!(delivered.into_iter().eq(0..recent.sent), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn only_repeated_loss_on_a_path_with_room_calls_for_copies() {
+        let mut losses = Losses::default();
+        let mut read =
+            |resent, ms| losses.call_for_copies(Reading { resent, round_trip: Duration::from_millis(ms) });
+        assert_eq!([0, 9, 9, 10, 11].map(|resent| read(resent, 65)), [false, false, false, false, true]);
+        assert!(!read(12, 140), "a queue has built up");
+        assert!(read(13, 70));
+        assert!((0..32).any(|_| !read(13, 70)));
+    }
+}
