@@ -20,6 +20,7 @@ use crate::{Result, Sizes};
 use tape::Tape;
 
 const LEAST_BYTES: u64 = 32 << 20;
+const MOST_WAL_BYTES: u64 = 256 << 20;
 /// A trail leads to the last slot that is a multiple of each of these.
 const STRIDES: [u64; 4] = [1, 16, 256, 4096];
 const HEADER_BYTES: usize = 8 * (2 + STRIDES.len());
@@ -81,8 +82,10 @@ impl Log {
 
     /// The whole folder is to stay under twice the live data, and the log takes what is left of
     /// that. The margin is for the write-ahead log, and for garbage that the estimate takes for live.
+    /// The write-ahead log stops growing with the data, so a large store needs less of a margin.
     pub fn allowance(sizes: Sizes) -> u64 {
-        (sizes.live / 10 * 16).saturating_sub(sizes.tables).max(LEAST_BYTES)
+        let margin = (sizes.live / 5 * 2).min(sizes.live / 5 + MOST_WAL_BYTES);
+        (2 * sizes.live - margin).saturating_sub(sizes.tables).max(LEAST_BYTES)
     }
 }
 
