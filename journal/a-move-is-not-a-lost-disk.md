@@ -44,10 +44,12 @@ other shards wait for the map as before.
 
 ## What a second reader found
 
-Within minutes, two holes, both of the kind that the fixes were about:
+Within minutes, three holes, all of the kind that the fixes were about:
 
 - A new node that crashed between *sending* its fence and syncing it came back, saw the old node in its table, stood
   down, and so forgot whom it followed. That lost a write. The claim now outlasts a change of standing
   (`recovery/a_crash_does_not_forget_the_predecessor`).
 - Two heirs in two regions each knew only the other's dead node, so neither ever had "all four". The simulator hid it,
   because it told its nodes more than the real map did. A recovering seat is now told of heirs, not of the dead.
+- A disk that was restored to the middle of an old move, while its seat was already moving on, was never shown the map. So it
+  kept naming a predecessor that had long deleted the shard, and rebooted seats waited for that. It is now shown the map.

@@ -47,12 +47,11 @@ impl Node {
                 let (place, standing) = (map.place(shard, me.seat), host.standing(shard));
                 if standing == Some(Standing::Good) {
                     arrived.extend((place.incoming == Some(me.number)).then_some(shard));
-                } else if place.holder == me.number && standing.is_none() {
+                } else if place.holder == me.number && (standing.is_none() || place.rightful() != me.number) {
                     // Also when the seat is moving away, since a move waits for a healthy shard.
                     host.acquire(now, shard, map.contacts(shard), Mandate::Resume);
                 } else if place.rightful() != me.number {
-                    let is_ours = place.holder == me.number || map.heir(shard, me.seat) == me;
-                    unwanted.extend((standing.is_some() && !is_ours).then_some(shard));
+                    unwanted.extend((standing.is_some() && map.heir(shard, me.seat) != me).then_some(shard));
                 } else {
                     match mandate(host, map, shard, me) {
                         Some(Mandate::Resume) => {
