@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use quorate_lab::{Cluster, Demo, DemoOptions, Region};
@@ -45,7 +46,8 @@ impl Site {
             routes.endpoints[region.index()].push(Arc::new(Endpoint::new(&address, credentials.clone())?));
         }
         let threads = options.threads.unwrap_or(threads);
-        let crew = Crew { routes, origins: Region::ALL.into(), process: Slice::WHOLE, threads };
+        let gather = Duration::from_micros(options.gather_us.into());
+        let crew = Crew { routes, origins: Region::ALL.into(), process: Slice::WHOLE, threads, gather };
         Ok(Site { seed, crew, cluster, _demo: demo, _folder: folder })
     }
 

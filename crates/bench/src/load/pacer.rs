@@ -9,28 +9,25 @@ use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerF
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// At high rates, what falls due within this time leaves together, in fewer packets. The wait
-/// counts as latency.
-const SHORTEST_NAP: Duration = Duration::from_micros(150);
-
 pub struct Pacer {
     timer: AsyncFd<OwnedFd>,
     woke: Instant,
+    shortest_nap: Duration,
 }
 
 impl Pacer {
-    pub fn new() -> io::Result<Pacer> {
+    pub fn new(shortest_nap: Duration) -> io::Result<Pacer> {
         let timer =
             time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         // SAFETY: an `OwnedFd` stays open, and the same, for as long as it is owned.
         #[allow(unsafe_code)]
         let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
-        Ok(Pacer { timer, woke: Instant::now() })
+        Ok(Pacer { timer, woke: Instant::now(), shortest_nap })
     }
 
     pub async fn until(&mut self, due: Instant) -> io::Result<()> {
         while due > self.woke {
-            let nap = due.max(self.woke + SHORTEST_NAP).saturating_duration_since(Instant::now());
+            let nap = due.max(self.woke + self.shortest_nap).saturating_duration_since(Instant::now());
             // Zero would disarm the timer.
             let nap = Timespec::try_from(nap.max(Duration::from_nanos(1))).map_err(io::Error::other)?;
             let once = Itimerspec { it_interval: Timespec::default(), it_value: nap };

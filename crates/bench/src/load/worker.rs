@@ -73,6 +73,8 @@ pub struct Crew {
     pub origins: Vec<Region>,
     pub process: Slice,
     pub threads: u32,
+    /// What falls due within this time leaves together.
+    pub gather: Duration,
 }
 
 impl Crew {
@@ -109,6 +111,7 @@ pub struct Worker {
     pub clock: Clock,
     pub record: RefCell<Record>,
     in_flight: Cell<u32>,
+    gather: Duration,
 }
 
 impl Worker {
@@ -116,7 +119,16 @@ impl Worker {
         let share = Share { process: crew.process, thread: Slice { index: thread, count: crew.threads } };
         let client = Client::new(&crew.routes, share, clock);
         let (record, in_flight) = Default::default();
-        Worker { client, origins: crew.origins, share, schedule, clock, record, in_flight }
+        Worker {
+            client,
+            origins: crew.origins,
+            share,
+            schedule,
+            clock,
+            record,
+            in_flight,
+            gather: crew.gather,
+        }
     }
 
     fn work(self: Rc<Self>, job: impl Future<Output = Result<()>>) -> Result<Record> {
@@ -136,7 +148,7 @@ impl Worker {
         rate: impl Fn(&Phase) -> f64,
         mut arrive: impl FnMut(Due, &mut fastrand::Rng),
     ) -> Result<()> {
-        let mut pacer = Pacer::new()?;
+        let mut pacer = Pacer::new(self.gather)?;
         for (phase, first, details) in self.schedule.spans() {
             let (rate, end) = (rate(details), f64::from(first + details.seconds));
             let mut now = f64::from(first);
