@@ -26,8 +26,8 @@ pub fn is_read_only(options: pb::TransactionOptions) -> Result<bool, Status> {
 
 impl Call<'_> {
     pub(super) fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
-        let (handle, bytes) =
-            Handle::issue(self.database, self.node.id(), self.node.stamp(), is_read_only(options)?);
+        let read_only = is_read_only(options)? || !self.may_write;
+        let (handle, bytes) = Handle::issue(self.database, self.node.id(), self.node.stamp(), read_only);
         self.transactions.lock().begin(handle.id, handle.begun)?;
         Ok((handle, bytes))
     }

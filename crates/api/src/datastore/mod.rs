@@ -17,7 +17,7 @@ use quorate_entity::{Scope, pb};
 use quorate_node::Node;
 use tonic::Status;
 
-use crate::access::Grant;
+use crate::access::{Access, Grant};
 use crate::metrics::Stopwatch;
 use crate::port::Message;
 use crate::transaction::{Handle, Table};
@@ -41,6 +41,8 @@ struct Call<'a> {
     scope: Scope<'a>,
     /// The transaction that the request names.
     handle: Option<Handle>,
+    /// If not, its transactions are read-only: any other kind may put a cancellation in a group's log.
+    may_write: bool,
     deadline: Instant,
 }
 
@@ -83,15 +85,22 @@ impl Datastore {
     ) -> Result<Message, Status> {
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
-        grant.map_or(Ok(()), |grant| grant.check(request.needs(), Some(&project)))?;
+        let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&project)));
+        check(request.needs())?;
         let database = [project.as_str(), database.as_str()];
+        let scope = Scope::new(database[0], database[1]).map_err(invalid)?;
+        let handle = request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?;
+        if handle.is_some_and(|handle| !handle.read_only) {
+            check(Access::Write)?;
+        }
         let call = Call {
             node: &self.node,
             transactions: &self.transactions,
             ids: &self.ids,
             database,
-            scope: Scope::new(database[0], database[1]).map_err(invalid)?,
-            handle: request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?,
+            scope,
+            handle,
+            may_write: grant.is_none_or(|grant| grant.access >= Access::Write),
             deadline,
         };
         if let Some(home) = call.distant_home()

@@ -4,6 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
+use quorate_api::admin::GroupLog;
 use quorate_lab::{Fault, NodeInfo};
 use tonic::Code;
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
@@ -91,6 +92,7 @@ async fn only_the_right_token_gets_in() {
     projects_share_nothing(&secure.client(0, "mail", Some(&mail)), &secure.client(1, "chat", Some(&chat)))
         .await;
     a_reader_cannot_write(secure).await;
+    a_reader_cannot_cancel(secure, &mail).await;
     a_revocation_needs_no_majority_and_reaches_everybody(secure, &mail).await;
 }
 
@@ -125,6 +127,22 @@ async fn a_reader_cannot_write(secure: &Secure) {
     reader.commit(Some(transaction), &[]).await.unwrap();
     assert_eq!(secure.status("GET", "/metrics", Some(&token), None), 200);
     assert_eq!(secure.status("GET", "/admin/tokens", Some(&token), None), 403);
+}
+
+/// A read in a transaction whose home is gone is refused by way of the log, unless it is read-only.
+async fn a_reader_cannot_cancel(secure: &Secure, writers_token: &str) {
+    let Running { demo, nodes, .. } = &secure.running;
+    let token = secure.token("--access read --project mail");
+    let own = secure.client(4, "mail", Some(&token)).begin().await.unwrap();
+    let writers = secure.client(4, "mail", Some(writers_token)).begin().await.unwrap();
+    demo.inject(Fault::Kill { node: nodes[4].name.clone() }).await.unwrap();
+
+    let reader = secure.client(0, "mail", Some(&token));
+    assert_eq!(code(reader.get(Some(&own), "untouched").await), Code::Aborted);
+    assert_eq!(code(reader.get(Some(&writers), "untouched").await), Code::PermissionDenied);
+    let log = secure.running.command("log --json --project mail Counter/untouched");
+    assert!(serde_json::from_str::<GroupLog>(&log).unwrap().slots.is_empty(), "{log}");
+    demo.inject(Fault::Start { node: nodes[4].name.clone() }).await.unwrap();
 }
 
 async fn a_revocation_needs_no_majority_and_reaches_everybody(secure: &Secure, token: &str) {
