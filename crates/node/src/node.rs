@@ -25,7 +25,7 @@ use crate::pacer::Pacer;
 use crate::pins::Pins;
 use crate::questions::Question;
 use crate::request::Miss;
-use crate::{ClusterMap, Config, Consistency, Error, Permit, Pin, Pinning, Service, disk};
+use crate::{ClusterMap, Config, Consistency, Error, Fare, Permit, Pin, Pinning, Service, disk};
 
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -133,13 +133,19 @@ impl Node {
     }
 
     /// May be dropped at any time, after which the transaction may still commit.
-    pub async fn commit(&self, group: GroupId, txn: Txn, deadline: Instant) -> Result<Outcome, Error> {
+    pub async fn commit(
+        &self,
+        group: GroupId,
+        txn: Txn,
+        fare: Fare,
+        deadline: Instant,
+    ) -> Result<Outcome, Error> {
         let txn = &txn;
         let attempt = |node, deadline| async move {
             if node == self.id {
-                return self.commit_here(group, txn.clone()).await;
+                return self.commit_here(group, txn.clone(), fare).await;
             }
-            self.ask(node, Question::Commit { group, txn: txn.clone() }, deadline).await
+            self.ask(node, Question::Commit { group, txn: txn.clone(), fare }, deadline).await
         };
         let outcome: Bytes = self.route(self.shard_of(group), deadline, attempt).await?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })

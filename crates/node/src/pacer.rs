@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::Node;
-use crate::admission::Gate;
+use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
+use crate::turnstile::{Backlog, Turnstile};
+use crate::{Config, Error, Node};
 
 const TICK: Duration = Duration::from_millis(10);
 const ADJUST_EVERY: Duration = Duration::from_millis(50);
 const IDLE_TICK: Duration = Duration::from_millis(200);
 
-/// Reads give way first. That also holds back transactions at their start, when least is wasted.
-const RUNTIME_DELAY_FOR_READS: Duration = Duration::from_millis(20);
-const RUNTIME_DELAY_FOR_COMMITS: Duration = Duration::from_millis(60);
+/// Reads give way first, at the turnstile. That also holds back transactions at their start.
+const RUNTIME_DELAY: Duration = Duration::from_millis(60);
+/// Retried requests get more room only while the runtime gets round this quickly.
+const CALM_LAP: Duration = Duration::from_millis(3);
 const JOB_DELAY: Duration = Duration::from_millis(40);
 /// Above any healthy disk's sync, and below what makes a node count as unwell.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
@@ -30,10 +31,8 @@ const CATCH_UP_SHARE: u32 = 8;
 const NARROWEST_WINDOW: usize = 128;
 const WINDOW_GROWTH: f64 = 2560.0;
 
-const MOST_REFUSALS_HELD: usize = 65_536;
-const LONGEST_TURN: Duration = Duration::from_millis(500);
-/// For refusals that get no turn. Sent sooner, they would come back and prolong the overload.
-const LONGEST_HOLD: Duration = Duration::from_secs(1);
+/// Of `max_requests`. A retry that is held takes some 8 KB, and no time.
+const HELD_FOR_EACH_REQUEST: usize = 6;
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(20);
 
@@ -41,68 +40,75 @@ const DELIVERY: Duration = Duration::from_millis(20);
 pub const COMMIT_COST: u64 = 8 << 10;
 
 pub struct Pacer {
-    /// Counts reads.
-    pub reads: Throttle,
+    pub reads: Turnstile,
     /// Counts bytes.
     pub commits: Throttle,
+    retries: Retries,
     runtime_delay: StandingDelay,
-    /// When the next refusal may be sent.
-    next_refusal: Mutex<Instant>,
-    refusing: Arc<Gate>,
-}
-
-impl Default for Pacer {
-    fn default() -> Pacer {
-        Pacer {
-            reads: Throttle::new(500.0),
-            commits: Throttle::new(50.0 * COMMIT_COST as f64),
-            runtime_delay: StandingDelay::default(),
-            next_refusal: Mutex::new(Instant::now()),
-            refusing: Gate::new(MOST_REFUSALS_HELD, 0),
-        }
-    }
 }
 
 impl Pacer {
+    pub fn new(config: &Config) -> Pacer {
+        // The rest of the room is for new requests, which go first.
+        let most_waiting = config.max_requests.div_ceil(3);
+        Pacer {
+            reads: Turnstile::new(config.runtime_threads(), most_waiting),
+            commits: Throttle::new(50.0 * COMMIT_COST as f64, most_waiting),
+            retries: Retries::new(HELD_FOR_EACH_REQUEST * config.max_requests),
+            runtime_delay: StandingDelay::default(),
+        }
+    }
+
     pub fn is_engaged(&self) -> bool {
-        self.reads.is_engaged() || self.commits.is_engaged()
+        self.reads.has_waiters() || self.commits.is_engaged()
     }
 }
 
 impl Node {
-    /// Call before sending a client a retryable error. A refusal costs about a sixth of an answer,
-    /// so clients that retry could use the node up with refusals alone. While overloaded it therefore
-    /// sends no more refusals than answers. Up to twice its capacity, that delays none of them.
-    pub async fn pace_refusal(&self, deadline: Instant) {
-        let pacer = &self.pacer;
-        let Some(_held) = pacer.refusing.admit(0).filter(|_| pacer.is_engaged()) else { return };
-        let spacing = Duration::from_secs_f64(1.0 / pacer.reads.throughput());
-        let turn = {
-            let (mut next, now) = (pacer.next_refusal.lock(), Instant::now());
-            let has_room = *next < now + LONGEST_TURN;
-            *next = (*next + if has_room { spacing } else { Duration::ZERO }).max(now);
-            if has_room { *next } else { now + LONGEST_HOLD }
-        };
-        tokio::time::sleep_until(turn.min(deadline - DELIVERY).into()).await;
+    /// Hold it from a turn that left requests unread in a socket, to the end of the next turn.
+    pub fn note_backlog(&self) -> Backlog<'_> {
+        self.pacer.reads.note_backlog()
+    }
+
+    /// Call when a client's request gets a retryable error.
+    pub fn note_refusal(&self, request: &[u8]) {
+        self.pacer.retries.note_refusal(request);
+    }
+
+    /// Call before serving a request, unless it ends a transaction. If this node has just refused
+    /// the same bytes, it waits until there is capacity to spare, or nearly until the deadline.
+    pub async fn hold_if_retried(&self, request: &[u8], deadline: Instant) -> Result<(), Error> {
+        let Some(turn) = self.pacer.retries.queue(request) else { return Ok(()) };
+        let turn = tokio::time::timeout_at((deadline - DELIVERY).into(), turn).await;
+        turn.ok().and_then(Result::ok).ok_or_else(|| self.overloaded(self.id, false))
     }
 
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.
     pub(crate) fn pace(self: Arc<Self>, runtime: &Handle) {
-        let Pacer { reads, commits, .. } = &self.pacer;
+        let Pacer { reads, commits, retries, .. } = &self.pacer;
+        let mut lap = None;
         let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
         let widest = self.config.settings().catch_up_window;
         let mut window = 0;
         loop {
-            let is_busy = reads.is_busy() || commits.is_busy();
+            let is_busy = lap.is_some() || commits.is_busy() || retries.is_in_use();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
             let now = Instant::now();
             if is_busy {
                 let node = self.clone();
-                runtime.spawn(async move { node.pacer.runtime_delay.observe(now.elapsed()) });
+                runtime.spawn(async move {
+                    // A new task from outside jumps its thread's own queue.
+                    tokio::task::yield_now().await;
+                    node.pacer.runtime_delay.observe(now.elapsed());
+                });
             }
             if now >= adjusted + ADJUST_EVERY {
                 let elapsed = now - std::mem::replace(&mut adjusted, now);
-                let is_strained = self.adjust_throttles(elapsed);
+                lap = reads.take_lap();
+                let is_strained =
+                    self.adjust_throttles(elapsed) || lap > Some(RUNTIME_DELAY / CATCH_UP_SHARE);
+                let has_waiters = reads.has_waiters() || commits.has_waiters();
+                retries.adjust(!is_strained && !has_waiters && lap <= Some(CALM_LAP), elapsed);
                 // Short queues say nothing for a window that is not in use, so it shrinks then too.
                 let wanted = if is_strained || !self.driver.look(|host, _| host.is_catching_up()) {
                     window * 3 / 4
@@ -114,7 +120,8 @@ impl Node {
                     self.driver.act(|host, _| host.set_catch_up_window(wanted));
                 }
             }
-            [reads, commits].iter().for_each(|throttle| throttle.release(now, now - ticked));
+            commits.release(now, now - ticked);
+            retries.release(now, now - ticked);
             ticked = now;
         }
     }
@@ -122,23 +129,18 @@ impl Node {
     /// Returns whether a queue has begun to stand.
     fn adjust_throttles(&self, elapsed: Duration) -> bool {
         let (pacer, driver) = (&self.pacer, &self.driver);
-        let was_engaged = pacer.is_engaged();
+        let was_engaged = pacer.commits.is_engaged();
         let (runtime, jobs, sync) = (pacer.runtime_delay.take(), driver.job_delay(), driver.sync_delay());
         let links = Duration::from_secs_f64(driver.majority_backlog() as f64 / LINK_BYTES_PER_SECOND);
-        pacer.reads.adjust(runtime.map(|delay| delay.saturating_sub(RUNTIME_DELAY_FOR_READS)), elapsed);
 
-        let queues = [
-            (runtime, RUNTIME_DELAY_FOR_COMMITS),
-            (jobs, JOB_DELAY),
-            (sync, SYNC_DELAY),
-            (Some(links), LINK_DELAY),
-        ];
+        let queues =
+            [(runtime, RUNTIME_DELAY), (jobs, JOB_DELAY), (sync, SYNC_DELAY), (Some(links), LINK_DELAY)];
         let excess =
             queues.into_iter().filter_map(|(delay, tolerated)| Some(delay?.saturating_sub(tolerated))).max();
         pacer.commits.adjust(runtime.and(excess), elapsed);
-        match (was_engaged, pacer.is_engaged()) {
+        match (was_engaged, pacer.commits.is_engaged()) {
             (false, true) => {
-                tracing::warn!(?runtime, ?jobs, ?sync, ?links, "overloaded: holding requests back")
+                tracing::warn!(?runtime, ?jobs, ?sync, ?links, "overloaded: holding commits back")
             }
             (true, false) => tracing::info!("no longer overloaded"),
             _ => {}

@@ -14,7 +14,7 @@ use crate::cluster::{self, Command};
 use crate::net::handshake::{Accepted, Purpose};
 use crate::net::responder::{Responder, respond};
 use crate::request::Miss;
-use crate::{Consistency, Node, Pinning, Service};
+use crate::{Consistency, Fare, Node, Pinning, Service};
 
 #[derive(Serialize, Deserialize)]
 pub enum Question<'a> {
@@ -27,6 +27,7 @@ pub enum Question<'a> {
     Commit {
         group: GroupId,
         txn: Txn,
+        fare: Fare,
     },
     /// Gets no answer.
     Unpin(u64),
@@ -125,7 +126,7 @@ impl Node {
             Question::Read { group, how, pinning, read } => {
                 responder.send(self.read_here(group, how, pinning, &read).await)
             }
-            Question::Commit { group, txn } => responder.send(self.commit_here(group, txn).await),
+            Question::Commit { group, txn, fare } => responder.send(self.commit_here(group, txn, fare).await),
             Question::Call(service, request) => {
                 responder.send(self.call_here(service, request, deadline).await)
             }

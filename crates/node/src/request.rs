@@ -14,6 +14,14 @@ pub enum Consistency {
     Snapshot,
 }
 
+/// Whether a commit has yet to wait for its turn, if the node is overloaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fare {
+    Due,
+    /// Its transaction has waited already, with a read for update.
+    Paid,
+}
+
 /// A snapshot of one group, held at the node that served a transaction's first read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {

@@ -1,6 +1,7 @@
 //! Reads and commits at this node's own seats.
 
 use std::cell::Cell;
+use std::future::ready;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,8 +13,7 @@ use quorate_storage::{Error, Reach, Store, View};
 
 use crate::pacer::COMMIT_COST;
 use crate::request::Miss;
-use crate::throttle::Throttle;
-use crate::{Consistency, Node, Pin, Pinning};
+use crate::{Consistency, Fare, Node, Pin, Pinning};
 
 /// How much a read may do on a thread that others are waiting for, in bytes: about 200 µs.
 const INLINE_BUDGET: usize = 256 << 10;
@@ -33,7 +33,11 @@ impl Node {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
             return Ok((self.evaluate(group, Ok(view), read).await?.0, Some(pin)));
         }
-        self.enter(&self.pacer.reads, 1).await?;
+        self.enter(self.pacer.reads.pass()).await?;
+        if how == Consistency::ForUpdate {
+            // A refused commit wastes its transaction, so the commit's turn is waited for here.
+            self.enter(self.pacer.commits.pass(COMMIT_COST)).await?;
+        }
         let shard = self.shard_of(group);
         let tenure = self.driver.tenure(shard);
         let freshness = match how {
@@ -62,10 +66,14 @@ impl Node {
         Ok((reply, pin))
     }
 
-    pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn) -> Result<Bytes, Miss> {
+    pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
         let gate = if txn.body.len() > self.large_entry { &self.committing_large } else { &self.committing };
         let _room = gate.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
-        self.enter(&self.pacer.commits, COMMIT_COST + txn.body.len() as u64).await?;
+        let (commits, bytes) = (&self.pacer.commits, txn.body.len() as u64);
+        match fare {
+            Fare::Due => self.enter(commits.pass(COMMIT_COST + bytes)).await?,
+            Fare::Paid => self.enter(ready(true)).await.inspect(|()| commits.charge(bytes))?,
+        }
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => {
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
@@ -78,11 +86,11 @@ impl Node {
         }
     }
 
-    async fn enter(&self, throttle: &Throttle, cost: u64) -> Result<(), Miss> {
+    async fn enter(&self, passes: impl Future<Output = bool>) -> Result<(), Miss> {
         if self.stopping.load(Relaxed) {
             return Err(Miss::Elsewhere);
         }
-        throttle.pass(cost).await.then_some(()).ok_or(Miss::Overloaded)
+        passes.await.then_some(()).ok_or(Miss::Overloaded)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.

@@ -16,6 +16,7 @@ use crate::driver::{Counter, Driver};
 use crate::net::calls::Calls;
 use crate::net::handshake::{Accepted, Purpose, Transport};
 use crate::net::links::Links;
+use crate::pacer::Pacer;
 use crate::{ClusterMap, Config, Node, disk};
 
 const OWNER: &str = "owner";
@@ -112,7 +113,7 @@ impl Node {
             committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
             committing_large: Gate::new(usize::MAX, MOST_BYTES_IN_BULK),
             large_entry: config.settings().large_entry,
-            pacer: Default::default(),
+            pacer: Pacer::new(&config),
             pins: Default::default(),
             distances: Default::default(),
             handlers: Default::default(),
@@ -130,6 +131,8 @@ impl Node {
     fn spawn_tasks(self: &Arc<Self>, transport: Arc<Transport>, listener: TcpListener) {
         let node = self.clone();
         tokio::spawn(async move { transport.listen(&listener, move |accepted| node.accept(accepted)).await });
+        let node = self.clone();
+        tokio::spawn(async move { node.pacer.reads.turn().await });
         tokio::spawn(self.clone().keep_seats());
         tokio::spawn(self.links.clone().maintain());
         tokio::spawn(self.clone().gossip());

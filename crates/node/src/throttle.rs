@@ -4,23 +4,25 @@
 //! then costs more: it would not recover by itself. So queues are kept short, by a limit on the
 //! rate of new work that falls while they stand, and rises while they do not. Normally there is none.
 
-use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+
+use crate::line::{Line, Turn};
 
 /// A hiccup should delay requests, not fail them.
-const LONGEST_WAIT: Duration = Duration::from_millis(500);
+pub const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// How much unused allowance is kept, in seconds of the rate.
 const BURST: f64 = 0.05;
 /// With a tenth of a second of excess delay, the rate is 40% below the capacity, and the estimate of
-/// the capacity falls by 30% a second. With none it grows by half in a second.
+/// the capacity falls by 30% a second. With none it grows slowly at first and then ever faster,
+/// so that a cut that went too far is undone within two seconds.
 const QUICK_CUT: f64 = 4.0;
 const LASTING_CUT: f64 = 3.0;
-const GROWTH: f64 = 0.4;
+const GROWTH: f64 = 0.3;
+const ACCELERATION: f64 = 2.0;
 const WORST: Duration = Duration::from_millis(500);
 
 /// The shortest wait in some queue lately. A burst leaves it low; only a queue that never empties
@@ -44,6 +46,23 @@ impl StandingDelay {
     }
 }
 
+/// The mean wait in some queue lately: for one that all work passes many times, so that it adds up.
+#[derive(Default)]
+pub struct MeanDelay(Mutex<(Duration, u32)>);
+
+impl MeanDelay {
+    pub fn observe(&self, wait: Duration) {
+        let (sum, count) = &mut *self.0.lock();
+        (*sum, *count) = (*sum + wait, *count + 1);
+    }
+
+    /// `None` if nothing has left the queue since the last call.
+    pub fn take(&self) -> Option<Duration> {
+        let (sum, count) = std::mem::take(&mut *self.0.lock());
+        sum.checked_div(count)
+    }
+}
+
 pub struct Throttle {
     /// Shedding cannot cure a delay that has another cause, so this much a second always passes.
     least_rate: f64,
@@ -63,33 +82,28 @@ struct State {
     allowance: f64,
     /// One long delay is a hiccup, so the smaller of the last two counts.
     last_excess: Duration,
-    /// Bounded by the requests that the node admits at all.
-    waiting: VecDeque<Waiter>,
-}
-
-struct Waiter {
-    since: Instant,
-    cost: u64,
-    go: oneshot::Sender<()>,
+    /// Seconds since there last was an excess.
+    calm_for: f64,
+    waiting: Line,
 }
 
 impl Throttle {
-    pub fn new(least_rate: f64) -> Throttle {
-        Throttle { least_rate, is_engaged: false.into(), spent: 0.into(), state: Mutex::default() }
+    pub fn new(least_rate: f64, most_waiting: usize) -> Throttle {
+        let state = State { waiting: Line::new(most_waiting), ..State::default() };
+        Throttle { least_rate, is_engaged: false.into(), spent: 0.into(), state: Mutex::new(state) }
     }
 
     pub fn is_engaged(&self) -> bool {
         self.is_engaged.load(Relaxed)
     }
 
-    /// Whether it is worth watching closely.
-    pub fn is_busy(&self) -> bool {
-        self.is_engaged() || self.throughput() > self.least_rate
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().waiting.is_empty()
     }
 
-    /// What passes in a second, or the least rate if that is more.
-    pub fn throughput(&self) -> f64 {
-        self.state.lock().throughput.max(self.least_rate)
+    /// Whether it is worth watching closely.
+    pub fn is_busy(&self) -> bool {
+        self.is_engaged() || self.state.lock().throughput > self.least_rate
     }
 
     /// Returns whether the work may go ahead.
@@ -102,29 +116,31 @@ impl Throttle {
         passed
     }
 
-    fn queue(&self, cost: u64) -> Option<oneshot::Receiver<()>> {
+    /// For work that must not wait. What comes after it waits for longer.
+    pub fn charge(&self, cost: u64) {
+        self.spent.fetch_add(cost, Relaxed);
+        if self.is_engaged() {
+            self.state.lock().allowance -= cost as f64;
+        }
+    }
+
+    fn queue(&self, cost: u64) -> Option<Turn> {
         let mut state = self.is_engaged().then(|| self.state.lock())?;
         if state.allowance > 0.0 {
             state.allowance -= cost as f64;
             return None;
         }
-        let (go, turn) = oneshot::channel();
-        state.waiting.push_back(Waiter { since: Instant::now(), cost, go });
-        Some(turn)
+        Some(state.waiting.join(Instant::now() + LONGEST_WAIT, cost))
     }
 
-    /// The newest go first, so that what is served at all is served quickly.
     pub fn release(&self, now: Instant, elapsed: Duration) {
         let mut state = self.state.lock();
-        state.allowance = (state.allowance + state.rate * elapsed.as_secs_f64()).min(state.rate * BURST);
-        while (state.allowance > 0.0 || !self.is_engaged())
-            && let Some(waiter) = state.waiting.pop_back()
-        {
-            if waiter.go.send(()).is_ok() {
-                state.allowance -= waiter.cost as f64;
-            }
+        let allowance = (state.allowance + state.rate * elapsed.as_secs_f64()).min(state.rate * BURST);
+        state.allowance = state.waiting.release(allowance);
+        if !self.is_engaged() {
+            state.waiting.release(f64::INFINITY);
         }
-        while state.waiting.pop_front_if(|waiter| now > waiter.since + LONGEST_WAIT).is_some() {}
+        state.waiting.expire(now);
     }
 
     /// `excess` is by how much the standing delay exceeds what is tolerated, if it is known.
@@ -138,12 +154,13 @@ impl Throttle {
         state.throughput += (passed - state.throughput) / 4.0;
         let Some(latest) = excess else { return };
         let excess = latest.min(std::mem::replace(&mut state.last_excess, latest)).min(WORST).as_secs_f64();
+        state.calm_for = if excess > 0.0 { 0.0 } else { state.calm_for + elapsed };
         if excess > 0.0 {
             let known = if self.is_engaged.swap(true, Relaxed) { state.capacity } else { f64::MAX };
             let plausible = known.min(state.throughput * (1.0 + QUICK_CUT * excess));
             state.capacity = plausible / (1.0 + LASTING_CUT * excess * elapsed.min(0.1));
         } else if self.is_engaged() {
-            state.capacity *= 1.0 + GROWTH * elapsed;
+            state.capacity *= 1.0 + (GROWTH + ACCELERATION * state.calm_for) * elapsed;
             let is_needed = !state.waiting.is_empty() || state.capacity < 1.5 * state.throughput;
             self.is_engaged.store(is_needed, Relaxed);
         }
@@ -161,14 +178,14 @@ mod tests {
     const STEP: Duration = Duration::from_millis(50);
 
     fn strained() -> Throttle {
-        let throttle = Throttle::new(10.0);
+        let throttle = Throttle::new(10.0, 2);
         (0..2).for_each(|_| throttle.adjust(Some(WORST), STEP));
         throttle
     }
 
     #[test]
     fn one_long_delay_is_no_overload() {
-        let throttle = Throttle::new(10.0);
+        let throttle = Throttle::new(10.0, 2);
         [Some(WORST), None, Some(Duration::ZERO), Some(WORST)]
             .into_iter()
             .for_each(|excess| throttle.adjust(excess, STEP));
@@ -182,6 +199,16 @@ mod tests {
         assert_eq!(((&mut older).now_or_never(), (&mut newer).now_or_never()), (None, None));
         throttle.release(Instant::now() + 2 * LONGEST_WAIT, STEP);
         assert_eq!((older.now_or_never(), newer.now_or_never()), (Some(false), Some(true)));
+    }
+
+    #[test]
+    fn what_was_charged_is_waited_for_by_what_follows() {
+        let throttle = strained();
+        throttle.charge(100);
+        let mut next = Box::pin(throttle.pass(1));
+        assert_eq!((&mut next).now_or_never(), None);
+        throttle.release(Instant::now(), STEP);
+        assert_eq!(next.now_or_never(), None);
     }
 
     #[test]

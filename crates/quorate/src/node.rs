@@ -16,6 +16,8 @@ const BLOCKING_THREADS: usize = 32;
 /// A busy thread looks at the sockets this often. A client connection's turn can take milliseconds, and
 /// with the default of 61 a node under load answered pings so late that it lost its leases.
 const TASKS_BETWEEN_POLLS: u32 = 5;
+/// And this often at the tasks that other threads have woken, which is how a synced vote gets sent.
+const TASKS_BETWEEN_OUTSIDERS: u32 = 2;
 
 /// Run one node of a cluster.
 ///
@@ -52,6 +54,7 @@ pub fn run(args: &Args) -> Result<()> {
         .worker_threads(config.runtime_threads())
         .max_blocking_threads(BLOCKING_THREADS)
         .event_interval(TASKS_BETWEEN_POLLS)
+        .global_queue_interval(TASKS_BETWEEN_OUTSIDERS)
         .thread_name("quorate-io")
         .enable_all()
         .build()

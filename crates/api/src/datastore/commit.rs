@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures_util::{StreamExt, stream};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Mutation, Observed, pb};
+use quorate_node::Fare;
 use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
@@ -74,9 +75,10 @@ impl Call<'_> {
         };
         self.release(&open);
         let Some(group) = group else { return Ok(None) };
+        let fare = if open.pin.is_some() { Fare::Paid } else { Fare::Due };
         let txn =
             Commit::new(handle.id, handle.begun, self.node.stamp(), open.observed, mutations).into_txn();
-        match self.node.commit(group, txn, self.deadline).await {
+        match self.node.commit(group, txn, fare, self.deadline).await {
             Ok(outcome) => {
                 self.learn(handle, group, &outcome);
                 errors::verdict(outcome).map(Some)
@@ -130,7 +132,7 @@ impl Call<'_> {
     ) -> Result<Committed, Status> {
         let now = self.node.stamp();
         let txn = Commit::new(id, now, now, Observed::default(), mutations).into_txn();
-        match self.node.commit(group, txn, self.deadline).await {
+        match self.node.commit(group, txn, Fare::Due, self.deadline).await {
             Ok(outcome) => errors::verdict(outcome),
             Err(error) if error.may_take_effect() => Err(errors::failed(
                 error,

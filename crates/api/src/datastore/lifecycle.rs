@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use quorate_entity::pb::transaction_options::Mode;
 use quorate_entity::{Commit, Outcome, pb};
+use quorate_node::Fare;
 use quorate_protocol::GroupId;
 use tonic::Status;
 
@@ -74,7 +75,7 @@ impl Call<'_> {
             return Err(cannot_tell());
         }
         let cancellation = Commit::cancel(handle.id, handle.begun).into_txn();
-        let outcome = self.node.commit(group, cancellation, self.deadline).await;
+        let outcome = self.node.commit(group, cancellation, Fare::Due, self.deadline).await;
         let outcome = outcome.map_err(|error| errors::failed(error, MAY_STILL_COMMIT))?;
         self.learn(handle, group, &outcome);
         Ok(outcome)

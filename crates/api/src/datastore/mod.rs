@@ -69,9 +69,9 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        let answer = watch.stop(self.admit(method, bytes, grant, deadline).await);
+        let answer = watch.stop(self.admit(method, bytes.clone(), grant, deadline).await);
         if answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable) {
-            self.node.pace_refusal(deadline).await;
+            self.node.note_refusal(&bytes);
         }
         answer
     }
@@ -83,8 +83,11 @@ impl Datastore {
         grant: Option<&Grant>,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
+        if !request.ends_a_transaction() {
+            self.node.hold_if_retried(&bytes, deadline).await.map_err(errors::failed_harmlessly)?;
+        }
+        let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&project)));
         check(request.needs())?;
         let database = [project.as_str(), database.as_str()];

@@ -104,6 +104,10 @@ impl Request {
         }
     }
 
+    pub fn ends_a_transaction(&self) -> bool {
+        matches!(self, Request::Commit(_) | Request::Rollback(_)) && self.transaction().is_some()
+    }
+
     /// The transaction that it belongs to, if an earlier call began one.
     pub fn transaction(&self) -> Option<&Bytes> {
         let options = match self {

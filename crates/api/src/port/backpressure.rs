@@ -13,19 +13,28 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// Bytes after which a connection deals with what it has read before it reads on.
 const RATION: usize = 8 << 10;
+/// A connection that cannot catch up reads one ration more in each turn, up to this many. Otherwise its
+/// backlog would stay in the socket, where it grows to seconds while the node sees no queue.
+const MOST_RATIONS: usize = 8;
 
 /// What a connection has read in this turn. Its task starts each turn afresh.
 #[derive(Default)]
-pub struct Turn(AtomicUsize);
+pub struct Turn {
+    read: AtomicUsize,
+    /// How many turns in a row have ended with more to read.
+    behind: AtomicUsize,
+}
 
 impl Turn {
     pub fn begin(&self) {
-        self.0.store(0, Relaxed);
+        let behind = if self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
+        self.behind.store(behind.min(MOST_RATIONS - 1), Relaxed);
+        self.read.store(0, Relaxed);
     }
 
     /// The ration is used up, so more requests are probably waiting.
     pub fn is_over(&self) -> bool {
-        self.0.load(Relaxed) >= RATION
+        self.read.load(Relaxed) >= RATION * (1 + self.behind.load(Relaxed))
     }
 }
 
@@ -57,7 +66,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
         }
         let before = into.filled().len();
         let read = Pin::new(&mut self.socket).poll_read(cx, into);
-        self.turn.0.fetch_add(into.filled().len() - before, Relaxed);
+        self.turn.read.fetch_add(into.filled().len() - before, Relaxed);
         read
     }
 }
@@ -113,12 +122,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_flood_is_read_a_turn_at_a_time() {
+    async fn a_flood_is_read_a_turn_at_a_time_and_the_turns_grow_only_so_far() {
         let turn = Turn::default();
         let mut flood = Backpressure::new(tokio::io::repeat(0), &turn);
-        for _ in 0..2 {
+        for rations in (1..=MOST_RATIONS).chain([MOST_RATIONS]) {
             turn.begin();
-            flood.read_exact(&mut [0; RATION]).await.unwrap();
+            flood.read_exact(&mut vec![0; rations * RATION]).await.unwrap();
             assert!(flood.read_u8().now_or_never().is_none());
         }
     }

@@ -1,10 +1,9 @@
 //! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
 //! is answered without a hand-over, and the answers to calls that came together leave in one write.
-//! Only a backlog is spread over tasks. journal/client-port.md compares this with hyper and tonic.
+//! journal/client-port.md compares this with hyper and tonic.
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -23,12 +22,14 @@ use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
 const MOST_STREAMS: u32 = 1 << 16;
+/// A full turn that brings fewer is reading a large request, and not a backlog.
+const MANY_CALLS: usize = 16;
 const STREAM_WINDOW: u32 = 1 << 20;
 const CONNECTION_WINDOW: u32 = 4 << 20;
 
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
-    dispatcher: Arc<Dispatcher>,
+    dispatcher: Dispatcher,
 ) -> Result<(), h2::Error> {
     let turn = Turn::default();
     let handshake = h2::server::Builder::new()
@@ -39,23 +40,24 @@ pub async fn converse(
         .handshake(Backpressure::new(socket, &turn));
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
+    let mut _backlog = None;
     poll_fn(|cx| {
         turn.begin();
+        let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            if turn.is_over() {
-                // A backlog left in the socket is hidden from admission, which then sheds nothing.
-                let dispatcher = dispatcher.clone();
-                tokio::spawn(async move { call(&dispatcher, request, respond).await });
-            } else {
-                // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
-                calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
-            }
+            // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
+            calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
         }
+        let is_behind = turn.is_over() && calls.len() - before >= MANY_CALLS;
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+        _backlog = is_behind.then(|| dispatcher.services.node.note_backlog());
+        if is_behind {
+            cx.waker().wake_by_ref();
+        }
         Poll::Pending
     })
     .await

@@ -127,7 +127,7 @@ async fn converse(
     dispatcher: Dispatcher,
 ) {
     let broken = if is_http2 {
-        settle(http2::converse(socket, Arc::new(dispatcher))).await.err().map(|error| error.to_string())
+        settle(http2::converse(socket, dispatcher)).await.err().map(|error| error.to_string())
     } else {
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
         let conversation = http1::Builder::new()

@@ -7,7 +7,7 @@ use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, v
 use quorate_entity::{Catalog, Commit, Invalid, Mutation, Observed, Outcome, Read, Scope};
 use quorate_protocol::{GroupId, TxnId};
 
-use crate::{ClusterMap, Consistency, Error, Node, Pinning};
+use crate::{ClusterMap, Consistency, Error, Fare, Node, Pinning};
 
 /// No key hashes to this, so no client can reach it.
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
@@ -70,7 +70,7 @@ impl Node {
             after.version += 1;
             let (id, now) = (TxnId(rand::random()), self.stamp());
             let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
-            match self.commit(SYSTEM_GROUP, txn, deadline).await? {
+            match self.commit(SYSTEM_GROUP, txn, Fare::Paid, deadline).await? {
                 Outcome::Committed(_) => {
                     self.adopt(after).await;
                     return Ok(());

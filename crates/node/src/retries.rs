@@ -1,0 +1,138 @@
+//! Requests that come back after a refusal get only the capacity that new ones leave.
+//!
+//! An overload leaves a backlog in its clients, which keep trying for many seconds. If those calls competed
+//! with new ones, the overload would last until the backlog had gone. Refusing them again is no cure,
+//! since it costs a good part of an answer and brings them back. So a first refusal is quick, and a
+//! request that returns is held. We know it by its bytes, so clients need do nothing.
+
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::{FxBuildHasher, FxHashSet};
+
+use crate::line::{Line, Turn};
+
+/// A refusal is remembered for one or two of these, and so for longer than clients first back off.
+const MEMORY: Duration = Duration::from_secs(1);
+const MOST_REMEMBERED: usize = 1 << 17;
+/// Larger ones are never held, since they would take the memory that new requests need.
+const LARGEST: usize = 32 << 10;
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
+/// Requests a second, so that none is shut out by a delay that has another cause.
+const LEAST_RATE: f64 = 50.0;
+const FIRST_RATE: f64 = 2000.0;
+/// At each adjustment.
+const GROWTH: f64 = 1.1;
+const CUT: f64 = 0.7;
+
+pub struct Retries {
+    /// Spares every request of a calm node the lock.
+    is_in_use: AtomicBool,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The fingerprints of the requests that were refused lately, and of those before.
+    refused: [FxHashSet<u64>; 2],
+    age: Duration,
+    held: Line,
+    rate: f64,
+    allowance: f64,
+}
+
+fn fingerprint(request: &[u8]) -> Option<u64> {
+    (request.len() <= LARGEST).then(|| FxBuildHasher.hash_one(request))
+}
+
+impl Retries {
+    pub fn new(most_held: usize) -> Retries {
+        let state =
+            State { held: Line::new(most_held), rate: FIRST_RATE, allowance: 1.0, ..State::default() };
+        Retries { is_in_use: false.into(), state: Mutex::new(state) }
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.is_in_use.load(Relaxed)
+    }
+
+    pub fn note_refusal(&self, request: &[u8]) {
+        let fingerprint = fingerprint(request);
+        let mut state = self.state.lock();
+        if state.refused[0].len() < MOST_REMEMBERED {
+            state.refused[0].extend(fingerprint);
+        }
+        self.is_in_use.store(true, Relaxed);
+    }
+
+    /// `None` if the request may go ahead.
+    pub fn queue(&self, request: &[u8]) -> Option<Turn> {
+        let fingerprint = self.is_in_use().then(|| fingerprint(request))??;
+        let mut state = self.state.lock();
+        state.refused.iter_mut().any(|refused| refused.remove(&fingerprint)).then_some(())?;
+        if state.allowance > 0.0 {
+            state.allowance -= 1.0;
+            return None;
+        }
+        Some(state.held.join(Instant::now() + LONGEST_HOLD, 1))
+    }
+
+    pub fn release(&self, now: Instant, elapsed: Duration) {
+        let mut state = self.state.lock();
+        let allowance = state.allowance.min(0.0) + state.rate * elapsed.as_secs_f64();
+        state.allowance = state.held.release(allowance);
+        state.held.expire(now);
+    }
+
+    /// `has_room` says that no new request has had to wait, and that all queues are short.
+    pub fn adjust(&self, has_room: bool, elapsed: Duration) {
+        let mut state = self.state.lock();
+        state.rate = match has_room {
+            true if state.held.is_empty() => state.rate.max(FIRST_RATE),
+            true => state.rate * GROWTH + LEAST_RATE,
+            false => (state.rate * CUT).max(LEAST_RATE),
+        };
+        state.age += elapsed;
+        if state.age >= MEMORY {
+            state.age = Duration::ZERO;
+            state.refused[1] = std::mem::take(&mut state.refused[0]);
+            self.is_in_use.store(!state.refused[1].is_empty() || !state.held.is_empty(), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(50);
+
+    fn without_room() -> Retries {
+        let retries = Retries::new(2);
+        retries.state.lock().allowance = 0.0;
+        retries
+    }
+
+    #[test]
+    fn each_refusal_holds_one_request_with_the_same_bytes_until_there_is_room() {
+        let retries = without_room();
+        retries.note_refusal(b"ada");
+        assert!(retries.queue(b"bob").is_none());
+        let mut turn = retries.queue(b"ada").unwrap();
+        assert!(retries.queue(b"ada").is_none());
+        assert!(turn.try_recv().is_err());
+        retries.release(Instant::now(), STEP);
+        assert_eq!(turn.try_recv(), Ok(()));
+    }
+
+    #[test]
+    fn a_refusal_is_forgotten() {
+        let retries = without_room();
+        retries.note_refusal(b"ada");
+        (0..2).for_each(|_| retries.adjust(false, MEMORY));
+        assert!(!retries.is_in_use() && retries.queue(b"ada").is_none());
+    }
+}

@@ -1,0 +1,145 @@
+//! Reads take the runtime's time only as fast as it gets round to everything else.
+//!
+//! A batch of them may start, and the next only once a task has gone round the runtime's queue. So however
+//! many wait, pings and votes never stand behind more than one batch, and no thread is idle while any
+//! waits. There is no rate to guess.
+//!
+//! Reading sockets comes before serving what was read. A backlog left there is served oldest first, so
+//! every request would be late, and none refused.
+
+use std::sync::atomic::AtomicIsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::line::Line;
+use crate::throttle::{LONGEST_WAIT, MeanDelay};
+
+/// Under a millisecond of work.
+const BATCH_FOR_EACH_THREAD: usize = 16;
+
+pub struct Turnstile {
+    batch: isize,
+    /// Of this batch.
+    left: AtomicIsize,
+    waiting: Mutex<Line>,
+    is_low: Notify,
+    laps: MeanDelay,
+    backlogs: AtomicIsize,
+    backlog_read: Notify,
+}
+
+/// While there are any, a batch may start only when one is dropped.
+pub struct Backlog<'a>(&'a Turnstile);
+
+impl Drop for Backlog<'_> {
+    fn drop(&mut self) {
+        self.0.backlogs.fetch_sub(1, Relaxed);
+        self.0.backlog_read.notify_one();
+    }
+}
+
+impl Turnstile {
+    pub fn new(threads: usize, most_waiting: usize) -> Turnstile {
+        let batch = (threads * BATCH_FOR_EACH_THREAD) as isize;
+        let waiting = Mutex::new(Line::new(most_waiting));
+        Turnstile {
+            batch,
+            left: batch.into(),
+            waiting,
+            is_low: Notify::new(),
+            laps: MeanDelay::default(),
+            backlogs: 0.into(),
+            backlog_read: Notify::new(),
+        }
+    }
+
+    /// Returns whether the read may go ahead.
+    pub async fn pass(&self) -> bool {
+        let left = self.left.fetch_sub(1, Relaxed);
+        if left > 0 {
+            // In good time, so that on a calm node none waits.
+            if left == self.batch / 2 {
+                self.is_low.notify_one();
+            }
+            return true;
+        }
+        let turn = self.waiting.lock().join(Instant::now() + LONGEST_WAIT, 1);
+        self.is_low.notify_one();
+        turn.await.is_ok()
+    }
+
+    pub fn note_backlog(&self) -> Backlog<'_> {
+        self.backlogs.fetch_add(1, Relaxed);
+        Backlog(self)
+    }
+
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.lock().is_empty()
+    }
+
+    /// How long going round the queue has taken since the last call, if there were reads enough to tell.
+    pub fn take_lap(&self) -> Option<Duration> {
+        self.laps.take()
+    }
+
+    pub async fn turn(&self) {
+        loop {
+            self.is_low.notified().await;
+            let began = Instant::now();
+            tokio::task::yield_now().await;
+            if self.backlogs.load(Relaxed) > 0 {
+                self.backlog_read.notified().await;
+            }
+            self.laps.observe(began.elapsed());
+            let mut waiting = self.waiting.lock();
+            let left = waiting.release(self.batch as f64) as isize;
+            waiting.expire(began);
+            self.left.store(left, Relaxed);
+            if left < self.batch / 2 {
+                self.is_low.notify_one();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use futures_util::FutureExt;
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    const BATCH: usize = BATCH_FOR_EACH_THREAD;
+
+    #[tokio::test]
+    async fn a_flood_passes_a_batch_at_a_time_and_loses_its_oldest() {
+        let turnstile = Turnstile::new(1, BATCH);
+        let mut reads: Vec<_> = (0..3 * BATCH).map(|_| Box::pin(turnstile.pass())).collect();
+        reads.retain_mut(|read| read.now_or_never().is_none());
+        tokio::select! {
+            passed = join_all(reads) => assert_eq!(passed, [[false; BATCH], [true; BATCH]].concat()),
+            () = turnstile.turn() => {}
+        }
+    }
+
+    #[tokio::test]
+    async fn no_batch_starts_until_a_backlog_has_been_read() {
+        let turnstile = Arc::new(Turnstile::new(1, BATCH));
+        let turning = turnstile.clone();
+        tokio::spawn(async move { turning.turn().await });
+        let backlog = turnstile.note_backlog();
+        join_all((0..BATCH).map(|_| turnstile.pass())).await;
+        let mut read = Box::pin(turnstile.pass());
+        for _ in 0..10 {
+            assert_eq!((&mut read).now_or_never(), None);
+            tokio::task::yield_now().await;
+        }
+        drop(backlog);
+        assert!(read.await);
+    }
+}
