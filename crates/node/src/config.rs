@@ -37,6 +37,8 @@ pub struct Config {
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
     pub threads: Option<usize>,
+    #[serde(default = "number::<2000>")]
+    pub longest_beat_us: usize,
     pub indexes: Option<PathBuf>,
     pub advertise: Option<String>,
     #[serde(default)]
@@ -151,10 +153,9 @@ impl Config {
         Ok(config)
     }
 
-    /// How many threads the async runtime should have. More than four mostly wake each other.
+    /// The most threads that serve requests at once. All but one sleep until they are needed.
     pub fn runtime_threads(&self) -> usize {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.threads.unwrap_or(if cores <= 4 { cores } else { (cores / 4).clamp(4, 8) })
+        self.threads.unwrap_or(std::thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
     /// The peer address that this node asks to be known by, unless the map is to keep what it has.
@@ -185,6 +186,7 @@ impl Config {
         self.cluster.seat(&self.region)?;
         let sizes = [
             ("threads", self.threads.unwrap_or(1), 1024),
+            ("longest_beat_us", self.longest_beat_us.max(1), 10_000),
             ("pipeline", self.pipeline.unwrap_or(1), 1024),
             ("batch", self.batch.unwrap_or(1), 4096),
             ("cache_mib", self.cache_mib, 1 << 24),

@@ -5,9 +5,11 @@
 //! links (`net`). `cluster` decides who holds what.
 
 mod admission;
+mod beat;
 mod clock;
 mod cluster;
 mod config;
+mod crew;
 mod disk;
 mod driver;
 mod line;
@@ -16,6 +18,7 @@ mod node;
 mod notices;
 mod pacer;
 mod pins;
+mod pool;
 mod questions;
 mod request;
 mod retries;
@@ -28,6 +31,7 @@ mod turnstile;
 pub use admission::Permit;
 pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
+pub use crew::Crew;
 pub use net::cert::issue_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};

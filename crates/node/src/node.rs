@@ -25,7 +25,7 @@ use crate::pacer::Pacer;
 use crate::pins::Pins;
 use crate::questions::Question;
 use crate::request::Miss;
-use crate::{ClusterMap, Config, Consistency, Error, Fare, Permit, Pin, Pinning, Service, disk};
+use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
 
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -37,6 +37,7 @@ type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + 
 pub struct Node {
     pub(crate) config: Config,
     pub(crate) id: NodeId,
+    pub(crate) crew: Arc<Crew>,
     pub(crate) clock: WallClock,
     pub(crate) store: Arc<Store>,
     pub(crate) driver: Arc<Driver>,
@@ -86,6 +87,11 @@ impl Node {
 
     pub fn shard_of(&self, group: GroupId) -> Shard {
         group.shard(self.config.cluster.shards)
+    }
+
+    /// Where the tasks that serve clients run.
+    pub fn crew(&self) -> &Arc<Crew> {
+        &self.crew
     }
 
     /// Microseconds since 1970, by the regions' median. A correction may move it backwards.

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::runtime::Handle;
-
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Turnstile};
@@ -84,7 +82,7 @@ impl Node {
     }
 
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.
-    pub(crate) fn pace(self: Arc<Self>, runtime: &Handle) {
+    pub(crate) fn pace(self: Arc<Self>) {
         let Pacer { reads, commits, retries, .. } = &self.pacer;
         let mut lap = None;
         let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
@@ -96,11 +94,7 @@ impl Node {
             let now = Instant::now();
             if is_busy {
                 let node = self.clone();
-                runtime.spawn(async move {
-                    // A new task from outside jumps its thread's own queue.
-                    tokio::task::yield_now().await;
-                    node.pacer.runtime_delay.observe(now.elapsed());
-                });
+                self.crew.spawn(async move { node.pacer.runtime_delay.observe(now.elapsed()) }).detach();
             }
             if now >= adjusted + ADJUST_EVERY {
                 let elapsed = now - std::mem::replace(&mut adjusted, now);

@@ -109,10 +109,11 @@ impl Node {
                     return responder.send::<()>(Err(Miss::Overloaded));
                 };
                 let node = self.clone();
-                tokio::spawn(async move {
+                let answering = async move {
                     node.answer(question, responder).await;
                     drop(permit);
-                });
+                };
+                self.crew.spawn(answering).detach();
             }
         }
     }

@@ -17,7 +17,7 @@ use crate::net::calls::Calls;
 use crate::net::handshake::{Accepted, Purpose, Transport};
 use crate::net::links::Links;
 use crate::pacer::Pacer;
-use crate::{ClusterMap, Config, Node, disk};
+use crate::{ClusterMap, Config, Crew, Node, disk};
 
 const OWNER: &str = "owner";
 /// Half of what a link may queue.
@@ -35,8 +35,8 @@ pub type StartError = Box<dyn std::error::Error + Send + Sync>;
 
 impl Node {
     /// `create` counts only at a founder's very first start, and then waits for other founders.
-    /// Must be called on a multi-threaded runtime.
-    pub async fn start(config: Config, create: bool) -> Result<Arc<Node>, StartError> {
+    /// Must be called on the crew's runtime.
+    pub async fn start(config: Config, crew: Arc<Crew>, create: bool) -> Result<Arc<Node>, StartError> {
         let counter = outwait(|| Counter::lock(&config.counter_dir, &config.cluster.id, &config.name))?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
@@ -73,11 +73,11 @@ impl Node {
         }
 
         let host = Host::new(config.settings(), id, saved, rand::random(), clock::now());
-        let driver = Driver::new(host, store.clone(), config.cluster.shards);
+        let driver = Driver::new(host, store.clone(), crew.beat.clone(), config.cluster.shards);
         driver.start(counter, config.runtime_threads())?;
-        let node = Node::assemble(config, id, store, driver, &transport, Directory::new(map), witness);
-        let (pacing, runtime) = (node.clone(), tokio::runtime::Handle::current());
-        std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace(&runtime))?;
+        let node = Node::assemble(config, id, crew, driver, &transport, Directory::new(map), witness);
+        let pacing = node.clone();
+        std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace())?;
         node.spawn_tasks(transport, listener);
         // A transaction that a wrong clock has stamped as old would be answered "outcome unknown".
         let began = Instant::now();
@@ -95,7 +95,7 @@ impl Node {
     fn assemble(
         config: Config,
         id: NodeId,
-        store: Arc<Store>,
+        crew: Arc<Crew>,
         driver: Arc<Driver>,
         transport: &Arc<Transport>,
         directory: Arc<Directory>,
@@ -121,7 +121,8 @@ impl Node {
             stopping: false.into(),
             closed: false.into(),
             config,
-            store,
+            crew,
+            store: driver.store.clone(),
             driver,
             directory,
             witness,
@@ -132,10 +133,13 @@ impl Node {
         let node = self.clone();
         tokio::spawn(async move { transport.listen(&listener, move |accepted| node.accept(accepted)).await });
         let node = self.clone();
-        tokio::spawn(async move { node.pacer.reads.turn().await });
+        self.crew.spawn(async move { node.pacer.reads.turn().await }).detach();
         tokio::spawn(self.clone().keep_seats());
         tokio::spawn(self.links.clone().maintain());
         tokio::spawn(self.clone().gossip());
+        tokio::spawn(
+            self.crew.beat.clone().follow_load(Duration::from_micros(self.config.longest_beat_us as u64)),
+        );
         let node = self.clone();
         tokio::spawn(async move {
             loop {

@@ -36,6 +36,8 @@ pub(crate) enum Work {
         entries: Vec<Entry>,
         head: Head,
         background: bool,
+        /// No request waits for it, and this seat is no reader, so one is unlikely to.
+        can_wait: bool,
     },
     Install {
         group: GroupId,
@@ -131,6 +133,11 @@ impl Job {
             | Work::Supply { background, .. } => background,
             Work::Survey { .. } | Work::Sift { .. } => true,
         }
+    }
+
+    /// A few milliseconds would cost nobody anything.
+    pub fn can_wait(&self) -> bool {
+        matches!(self.0, Work::Apply { can_wait: true, background: false, .. })
     }
 
     /// It only reads one group's small records, so it is safe to try on a cache and run again on a miss.

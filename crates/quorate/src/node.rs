@@ -3,26 +3,14 @@
 use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
-use quorate_node::{Config, Node};
+use quorate_node::{Config, Crew, Node};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// Reads that wait for the disk, at once.
-const BLOCKING_THREADS: usize = 32;
-
-/// A busy thread looks at the sockets this often. A client connection's turn can take milliseconds, and
-/// with the default of 61 a node under load answered pings so late that it lost its leases.
-const TASKS_BETWEEN_POLLS: u32 = 5;
-/// And this often at the tasks that other threads have woken, which is how a synced vote gets sent.
-const TASKS_BETWEEN_OUTSIDERS: u32 = 2;
-
-/// Run one node of a cluster.
-///
-/// It recovers by itself from an old, empty or damaged data folder. SIGTERM stops it gracefully.
-/// RUST_LOG sets how much it logs.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
@@ -49,17 +37,9 @@ pub fn run(args: &Args) -> Result<()> {
         std::process::abort();
     }));
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
-    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.runtime_threads())
-        .max_blocking_threads(BLOCKING_THREADS)
-        .event_interval(TASKS_BETWEEN_POLLS)
-        .global_queue_interval(TASKS_BETWEEN_OUTSIDERS)
-        .thread_name("quorate-io")
-        .enable_all()
-        .build()
-        .context("cannot start threads")?;
-    runtime.block_on(serve(config, security, args.create))?;
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
+    runtime.block_on(serve(config, crew, security, args.create))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }
@@ -73,9 +53,9 @@ fn start_logging(json: bool) {
     if json { logger.json().init() } else { logger.init() }
 }
 
-async fn serve(config: Config, security: Security, create: bool) -> Result<()> {
+async fn serve(config: Config, crew: Arc<Crew>, security: Security, create: bool) -> Result<()> {
     let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
-    let node = Node::start(config, create).await.map_err(|error| anyhow!(error))?;
+    let node = Node::start(config, crew, create).await.map_err(|error| anyhow!(error))?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");

@@ -49,8 +49,7 @@ pub async fn converse(
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            // Once the task's budget is spent, every waiting call would be polled in vain, again and again.
-            calls.push(tokio::task::unconstrained(call(&dispatcher, request, respond)));
+            calls.push(call(&dispatcher, request, respond));
         }
         let is_behind = turn.is_over() && calls.len() - before >= MANY_CALLS;
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}

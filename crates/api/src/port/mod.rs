@@ -8,7 +8,6 @@ mod grpc;
 mod health;
 mod http2;
 mod rest;
-mod settle;
 pub mod tls;
 
 use std::convert::Infallible;
@@ -36,7 +35,6 @@ use connections::Connections;
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
-use settle::settle;
 
 const MOST_CONNECTIONS: u64 = 8192;
 const MOST_HEADER_BYTES: usize = 16 << 10;
@@ -77,7 +75,7 @@ pub async fn serve(
             accepted = listener.accept() => match accepted {
                 Ok((socket, _)) => connections.spawn(|connection| {
                     let dispatcher = Dispatcher { services: services.clone(), connection, guard: guard.clone() };
-                    greet(socket, tls.clone(), dispatcher)
+                    services.node.crew().spawn(greet(socket, tls.clone(), dispatcher))
                 }),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -127,7 +125,7 @@ async fn converse(
     dispatcher: Dispatcher,
 ) {
     let broken = if is_http2 {
-        settle(http2::converse(socket, dispatcher)).await.err().map(|error| error.to_string())
+        http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
     } else {
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
         let conversation = http1::Builder::new()

@@ -5,7 +5,7 @@
 //! messages come after it.
 
 mod counter;
-mod pool;
+mod jobs;
 mod threads;
 mod warm;
 
@@ -15,8 +15,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 pub use counter::Counter;
+use jobs::Jobs;
 use parking_lot::{Condvar, Mutex};
-use pool::Pool;
 use quorate_protocol::{
     Answer, Done, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, SEATS, Seats, Shard, Ticket,
 };
@@ -25,17 +25,22 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use warm::Warm;
 
+use crate::beat::Beat;
 use crate::clock;
 use crate::net::session::Session;
 use crate::throttle::StandingDelay;
 
+/// The host's lock and the wake-ups after it cost as much as a small job, so background jobs share them.
+const BULK_TURN: Duration = Duration::from_millis(1);
+
 pub struct Driver {
     core: Mutex<Core>,
-    store: Arc<Store>,
+    pub store: Arc<Store>,
+    beat: Arc<Beat>,
     batch_ready: Condvar,
     alarm_moved: Notify,
-    foreground: Pool<Job>,
-    background: Pool<Job>,
+    foreground: Jobs,
+    background: Jobs,
     sync_delay: StandingDelay,
     /// How often each shard has been released.
     releases: Vec<AtomicU32>,
@@ -70,7 +75,7 @@ enum Asked {
 }
 
 impl Driver {
-    pub fn new(host: Host, store: Arc<Store>, shards: u16) -> Arc<Driver> {
+    pub fn new(host: Host, store: Arc<Store>, beat: Arc<Beat>, shards: u16) -> Arc<Driver> {
         let core = Core {
             host,
             sessions: FxHashMap::default(),
@@ -84,8 +89,9 @@ impl Driver {
             store,
             batch_ready: Condvar::new(),
             alarm_moved: Notify::new(),
-            foreground: Pool::new(8),
-            background: Pool::new(0),
+            foreground: Jobs::new(beat.clone(), Duration::ZERO),
+            background: Jobs::new(beat.clone(), BULK_TURN),
+            beat,
             sync_delay: StandingDelay::default(),
             releases: (0..shards).map(|_| AtomicU32::new(0)).collect(),
             halted: false.into(),
@@ -232,17 +238,17 @@ impl Driver {
         (result, self.dispatch(effects.jobs))
     }
 
-    fn dispatch(&self, mut jobs: Vec<Job>) -> Vec<Done> {
+    fn dispatch(&self, jobs: Vec<Job>) -> Vec<Done> {
         let mut loaded = Vec::new();
-        if jobs.is_empty() || self.is_halted() {
-            return loaded;
+        for job in jobs.into_iter().filter(|_| !self.is_halted()) {
+            if job.is_background() {
+                self.background.add(job);
+            } else if let Some(Ok(done)) = job.is_load().then(|| job.clone().run(&Warm(&self.store))) {
+                loaded.push(done);
+            } else {
+                self.foreground.add(job);
+            }
         }
-        self.background.add(jobs.extract_if(.., |job| job.is_background()).collect());
-        jobs.retain(|job| {
-            let done = job.is_load().then(|| job.clone().run(&Warm(&self.store)).ok()).flatten();
-            done.map(|done| loaded.push(done)).is_none()
-        });
-        self.foreground.add(jobs);
         loaded
     }
 }

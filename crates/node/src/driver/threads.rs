@@ -3,35 +3,25 @@
 use std::io;
 use std::sync::Arc;
 use std::thread::Builder;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use quorate_protocol::{Batch, Job};
+use quorate_protocol::Batch;
 
-use super::{Counter, Driver, Pool};
+use super::{Counter, Driver};
 use crate::clock;
 
 /// More of them queue for the store's one writer, and together get less done.
 const MOST_JOB_THREADS: usize = 4;
-/// The host's lock and the wake-ups after it cost as much as a small job, so background jobs share them.
-const BULK_TURN: Duration = Duration::from_millis(1);
+/// A sync costs several times what a packet does.
+const BEATS_PER_SYNC: u32 = 2;
 
 impl Driver {
     /// `width` is the number of the runtime's threads. Jobs wait for the disk, so they get more.
     pub fn start(self: &Arc<Self>, counter: Counter, width: usize) -> io::Result<()> {
         let driver = self.clone();
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
-        for _ in 0..(2 * width).min(MOST_JOB_THREADS) {
-            let driver = self.clone();
-            Builder::new()
-                .name("quorate-jobs".into())
-                .spawn(move || driver.run_jobs(&driver.foreground, Duration::ZERO))?;
-        }
-        for _ in 0..width.min(MOST_JOB_THREADS) {
-            let driver = self.clone();
-            Builder::new()
-                .name("quorate-bulk".into())
-                .spawn(move || driver.run_jobs(&driver.background, BULK_TURN))?;
-        }
+        self.staff("quorate-jobs", (2 * width).min(MOST_JOB_THREADS), |driver| &driver.foreground)?;
+        self.staff("quorate-bulk", width.min(MOST_JOB_THREADS), |driver| &driver.background)?;
         tokio::spawn(self.clone().keep_time());
         Ok(())
     }
@@ -41,7 +31,9 @@ impl Driver {
         let (name, help) = ("quorate_disk_sync_seconds", "Time to write and sync one batch of votes.");
         let buckets = vec![0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.1, 0.5, 2.5];
         let syncs = prometheus::register_histogram!(name, help, buckets).expect("a process has one writer");
+        let mut metronome = self.beat.metronome(BEATS_PER_SYNC);
         loop {
+            metronome.rest();
             let batch = self.next_batch();
             let stamp = batch.stamp;
             let began = Instant::now();
@@ -67,20 +59,6 @@ impl Driver {
                 core.writer_waits = true;
             }
             self.batch_ready.wait(&mut core);
-        }
-    }
-
-    /// Background jobs run at the same priority: one that was preempted in the store would hold up all.
-    /// The jobs that begin within one `turn` are reported together.
-    fn run_jobs(&self, pool: &Pool<Job>, turn: Duration) {
-        while !self.is_halted() {
-            let (first, began) = (pool.take(), Instant::now());
-            let more = std::iter::from_fn(|| (began.elapsed() < turn).then(|| pool.try_take())?);
-            let jobs = std::iter::once(first).chain(more);
-            match jobs.map(|job| job.run(&*self.store)).collect::<Result<Vec<_>, _>>() {
-                Ok(done) => self.act(|host, now| done.into_iter().for_each(|done| host.done(now, done))),
-                Err(error) => self.halt(error),
-            }
         }
     }
 

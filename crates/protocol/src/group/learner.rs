@@ -270,6 +270,7 @@ impl Group {
                 entries,
                 head: self.learner.released,
                 background: self.is_background(cx),
+                can_wait: !self.has_clients() && !self.learner.released.readers.contains(cx.seat()),
             }
         } else {
             return;

@@ -1,0 +1,86 @@
+//! A queue of work for a foreman and some helpers.
+//!
+//! Waking a thread costs more than most work does, and work that changes cores finds cold caches. So the
+//! foreman does it all for as long as it keeps up. A helper is called when work is late, and stays until none is left.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::beat::Beat;
+
+/// Work that is this late, not counting the beat, is worth another thread.
+const CALL_HELP_AFTER: Duration = Duration::from_micros(400);
+
+/// Its users bound the queue: a task is in it once at most, and a group has only a few jobs out.
+pub struct Pool<T> {
+    queue: Mutex<Queue<T>>,
+    helpers: Condvar,
+    beat: Arc<Beat>,
+}
+
+struct Queue<T> {
+    /// In the order in which they are due.
+    items: VecDeque<(Instant, T)>,
+    /// When a helper was last called. One is given time to make a difference before the next.
+    called: Instant,
+}
+
+impl<T> Pool<T> {
+    pub fn new(beat: Arc<Beat>) -> Pool<T> {
+        let queue = Mutex::new(Queue { items: VecDeque::new(), called: Instant::now() });
+        Pool { queue, helpers: Condvar::new(), beat }
+    }
+
+    /// Waking the foreman is the caller's business. Returns whether the queue was empty.
+    pub fn add(&self, item: T, may_wait: Duration) -> bool {
+        self.change(|items, now| {
+            let due = now + may_wait;
+            let later = items.iter().rev().take_while(|(other, _)| *other > due).count();
+            items.insert(items.len() - later, (due, item));
+            items.len() == 1
+        })
+    }
+
+    /// The next item, and how late it is.
+    pub fn take(&self) -> Option<(T, Duration)> {
+        self.change(|items, now| items.pop_front().map(|(due, item)| (item, now - due)))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.lock().items.is_empty()
+    }
+
+    pub fn wait_until_called(&self) {
+        self.helpers.wait(&mut self.queue.lock());
+    }
+
+    fn change<R>(&self, change: impl FnOnce(&mut VecDeque<(Instant, T)>, Instant) -> R) -> R {
+        let (now, patience) = (Instant::now(), CALL_HELP_AFTER + self.beat.length());
+        let mut queue = self.queue.lock();
+        let result = change(&mut queue.items, now);
+        if queue.items.front().is_some_and(|&(due, _)| now > due.max(queue.called) + patience) {
+            queue.called = now;
+            drop(queue);
+            self.helpers.notify_one();
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_can_wait_is_overtaken() {
+        let pool = Pool::new(Arc::default());
+        let (never, hour) = (Duration::ZERO, Duration::from_secs(3600));
+        let was_empty =
+            [(3, hour), (1, never), (4, hour), (2, never)].map(|(item, wait)| pool.add(item, wait));
+        assert_eq!(was_empty, [true, false, false, false]);
+        assert!(std::iter::from_fn(|| pool.take()).map(|(item, _)| item).eq(1..=4));
+    }
+}
