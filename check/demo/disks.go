@@ -41,14 +41,16 @@ func (s *Storms) oldDisk() bool {
 	}
 	if nodes := s.idle(func(m *member) bool { return !m.copied }); len(nodes) > 0 {
 		nodes[0].copied = true
-		s.episode(nodes[0], 0, func(m *member, _ time.Duration) {
-			s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
-			s.note("copy the folder of %s", m.Name)
-			s.fail(run("cp", "-a", m.Data, s.olderFolder(m)))
-			s.inject("resume", m.Name)
-		})
+		s.episode(nodes[0], 0, s.copyFolder)
 	}
 	return false
+}
+
+func (s *Storms) copyFolder(m *member, _ time.Duration) {
+	s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
+	s.note("copy the folder of %s", m.Name)
+	s.fail(run("cp", "-a", m.Data, s.olderFolder(m)))
+	s.inject("resume", m.Name)
 }
 
 func (s *Storms) olderFolder(m *member) string { return filepath.Join(s.demo.dir, m.Name+".older") }

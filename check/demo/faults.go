@@ -45,6 +45,9 @@ func FaultNames() []string {
 	for _, f := range faults {
 		names = append(names, f.name)
 	}
+	for _, a := range ambushes {
+		names = append(names, a.name)
+	}
 	return names
 }
 

@@ -56,26 +56,70 @@ func (s *Storms) Nodes() []Node {
 // storm begins, when it must be accepted, and is carried out under the faults.
 func (s *Storms) reshape() {
 	region := pick(s.random, s.targets)
-	nodes := s.idle(func(m *member) bool { return m.Region == region })
+	nodes := s.idle(in(region))
 	holders := slices.DeleteFunc(slices.Clone(nodes), func(m *member) bool { return m.drained })
 	switch m := nodes[0]; {
 	case m.drained:
-		m.drained = false
-		s.order("add", m.Name)
+		s.addAgain(m)
 	case len(holders) == 1 || len(nodes) < mostNodes && s.random.IntN(3) == 0:
-		s.order("add", "--new", "1", "--region", region)
-		s.fail(s.discover())
-		s.fail(s.NodesChanged(s.Nodes()))
+		s.grow(region)
 	case s.random.IntN(2) == 0:
-		m.drained = true
-		s.order("drain", m.Name)
+		s.drain(m)
 	default:
-		m.replaced, m.lost = true, true
-		s.inject("pause", m.Name)
-		time.Sleep(silence)
+		s.writeOff(m)
 		s.order("replace", m.Name)
 		s.episode(m, s.lasting(), s.haunt)
 	}
+}
+
+// roles returns a region's nodes that hold shards, and those that hold none.
+func (s *Storms) roles(region string) (holders, spares []*member) {
+	for _, m := range s.idle(in(region)) {
+		if m.drained {
+			spares = append(spares, m)
+		} else {
+			holders = append(holders, m)
+		}
+	}
+	return holders, spares
+}
+
+func (s *Storms) addAgain(m *member) {
+	m.drained = false
+	s.order("add", m.Name)
+}
+
+func (s *Storms) drain(m *member) {
+	m.drained = true
+	s.order("drain", m.Name)
+}
+
+func (s *Storms) grow(region string) *member {
+	s.order("add", "--new", "1", "--region", region)
+	return s.welcome()
+}
+
+// startSpare starts a node that joins, and is given nothing.
+func (s *Storms) startSpare(region string) *member {
+	s.note("start a spare in %s", region)
+	s.fail(run(s.demo.binary, "demo", "add-node", "--dir", s.demo.dir, region))
+	spare := s.welcome()
+	s.fail(s.awaitReady())
+	return spare
+}
+
+// welcome has clients use the node that was just started, and returns it.
+func (s *Storms) welcome() *member {
+	s.fail(s.discover())
+	s.fail(s.NodesChanged(s.Nodes()))
+	return s.members[len(s.members)-1]
+}
+
+// writeOff silences a node, so that it may be replaced.
+func (s *Storms) writeOff(m *member) {
+	m.replaced, m.lost = true, true
+	s.inject("pause", m.Name)
+	time.Sleep(silence)
 }
 
 func (s *Storms) haunt(m *member, after time.Duration) {
@@ -97,7 +141,7 @@ func (s *Storms) cluster(arguments ...string) error {
 }
 
 func (s *Storms) running() *member {
-	return s.members[slices.IndexFunc(s.members, func(m *member) bool { return !m.replaced })]
+	return s.members[slices.IndexFunc(s.members, func(m *member) bool { return !m.replaced && !m.busy.Load() })]
 }
 
 // settle waits for the moves that were ordered, and retires replaced nodes.

@@ -25,12 +25,13 @@ const recoveryLimit = 90 * time.Second
 // regions must answer. Every third storm hits only two regions, and the other
 // three must answer while those are still broken.
 type Storms struct {
-	demo    *Demo
-	length  time.Duration
-	kinds   []fault
-	random  *rand.Rand
-	log     io.Writer
-	members []*member
+	demo     *Demo
+	length   time.Duration
+	kinds    []fault
+	ambushes []ambush
+	random   *rand.Rand
+	log      io.Writer
+	members  []*member
 	// known are the names of all nodes that there have ever been.
 	known   map[string]bool
 	regions []string
@@ -60,6 +61,10 @@ func NewStorms(demo *Demo, seed uint64, length time.Duration, kinds []string, lo
 			s.reshapes = true
 			continue
 		}
+		if i := slices.IndexFunc(ambushes, func(a ambush) bool { return a.name == name }); i >= 0 {
+			s.ambushes = append(s.ambushes, ambushes[i])
+			continue
+		}
 		i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("unknown fault %q: choose from %s", name, strings.Join(FaultNames(), ","))
@@ -80,6 +85,11 @@ func (s *Storms) Storm(ctx context.Context) ([]string, error) {
 	s.note("storm %d, on %s", s.storms, strings.Join(s.targets, " "))
 	if s.reshapes && ctx.Err() == nil && s.random.IntN(2) == 0 {
 		s.reshape()
+	} else if len(s.ambushes) > 0 && ctx.Err() == nil && !minority {
+		a := pick(s.random, s.ambushes)
+		s.note("ambush: %s", a.name)
+		a.spring(s, pick(s.random, s.regions))
+		s.Faults[a.name]++
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.length)
 	defer cancel()
@@ -111,7 +121,7 @@ func (s *Storms) keepBroken() {
 			s.inject("dark", region)
 			s.Faults["dark"]++
 		case 1:
-			for _, m := range s.idle(func(m *member) bool { return m.Region == region }) {
+			for _, m := range s.idle(in(region)) {
 				s.episode(m, math.MaxInt64, s.crash)
 				s.Faults["kill"]++
 			}

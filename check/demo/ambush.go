@@ -1,0 +1,148 @@
+package demo
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// ambush plays one order of events around a change of nodes, which chance draws
+// once in hours. An order must be accepted, so it opens a storm, and the storm's
+// own faults then fall on the recovery.
+type ambush struct {
+	name   string
+	spring func(s *Storms, region string)
+}
+
+var ambushes = []ambush{
+	{"handover", (*Storms).handover},
+	{"heir", (*Storms).heir},
+}
+
+// handover loses two regions' disks in the last step of a third region's move:
+// the new node has superseded the old one, and has not yet copied the votes.
+func (s *Storms) handover(region string) {
+	others := shuffled(s.random, s.regionsBut(region))
+	witnesses, absent := others[:2], others[2:]
+	older := map[string]bool{witnesses[0]: s.random.IntN(4) > 0, witnesses[1]: s.random.IntN(2) > 0}
+	for _, m := range s.idle(func(m *member) bool { return older[m.Region] && !m.copied }) {
+		m.copied = true
+		s.copyFolder(m, 0)
+	}
+	sources, targets := s.moveShards(region)
+
+	// The move waits for the absent, while writes reach only the old node and the witnesses.
+	s.splitOff(absent)
+	time.Sleep(3 * time.Second)
+	s.waylay(sources, 3*time.Second, s.pause, s.crash, s.reboot, s.reboot)
+
+	// It may go on, but what the witnesses know travels slowly, and only to the new node.
+	s.inject("heal")
+	for _, witness := range witnesses {
+		s.inject("slow", witness, "700")
+		s.inject("cut", witness, absent[0])
+		s.inject("cut", witness, absent[1])
+	}
+	time.Sleep(s.within(2500 * time.Millisecond))
+	for _, m := range s.idle(in(witnesses...)) {
+		s.episode(m, s.lasting(), s.loseDisk(m, older[m.Region]))
+	}
+	s.waylay(targets, 0, s.crash, s.reboot)
+	time.Sleep(time.Second)
+	s.inject("heal")
+}
+
+// moveShards orders a move within a region, and returns who gives and who takes.
+func (s *Storms) moveShards(region string) (sources, targets []*member) {
+	holders, spares := s.roles(region)
+	switch {
+	case len(spares) > 0:
+		s.addAgain(spares[0])
+		return holders, spares[:1]
+	case len(holders) == 1:
+		return holders, []*member{s.grow(region)}
+	}
+	s.drain(holders[0])
+	return holders[:1], holders[1:]
+}
+
+// heir replaces a node in one region or two, and reboots all the others. Every shard of
+// the dead, perhaps the map's own, then needs its heirs in order to recover.
+func (s *Storms) heir(region string) {
+	bereaved := append([]string{region}, shuffled(s.random, s.regionsBut(region))[:s.random.IntN(2)]...)
+	var wills []will
+	for _, region := range bereaved {
+		wills = append(wills, s.drawWill(region))
+	}
+	for _, w := range wills {
+		s.writeOff(w.dead)
+	}
+	for _, w := range wills {
+		s.execute(w)
+	}
+	time.Sleep(s.within(pick(s.random, []time.Duration{100 * time.Millisecond, 2 * time.Second})))
+	for _, m := range s.idle(in(s.regionsBut(bereaved...)...)) {
+		s.episode(m, s.within(2*time.Second), s.reboot)
+	}
+	time.Sleep(s.within(4 * time.Second))
+	for _, w := range wills {
+		s.waylayHeir(w.heir, 0)
+	}
+}
+
+// twoOrders is about how long it takes to replace two nodes, since each is first given time to answer.
+const twoOrders = 7 * time.Second
+
+// will says which node is to die, and one that inherits from it.
+type will struct {
+	dead, heir *member
+	// sole means that the heir is a spare, which the order names.
+	sole bool
+}
+
+func (s *Storms) drawWill(region string) will {
+	holders, spares := s.roles(region)
+	switch {
+	case len(spares) > 0:
+		spares[0].drained = false
+		return will{holders[0], spares[0], true}
+	case len(holders) == 1:
+		return will{holders[0], s.startSpare(region), true}
+	}
+	return will{holders[0], holders[1], false}
+}
+
+// execute gives the order. The heir may be kept from acting on it, or from hearing of it.
+func (s *Storms) execute(w will) {
+	if w.sole {
+		s.order("replace", w.dead.Name, "--with", w.heir.Name) // Refused unless the heir answers.
+		s.waylayHeir(w.heir, twoOrders)
+	} else {
+		s.waylayHeir(w.heir, twoOrders)
+		s.order("replace", w.dead.Name)
+	}
+	// The dead node mostly stays silent: as a zombie it could stand in for its heir.
+	s.episode(w.dead, pick(s.random, []time.Duration{math.MaxInt64, math.MaxInt64, s.lasting()}), s.haunt)
+}
+
+// waylayHeir may wipe it too, since its region counts as a lost disk already.
+func (s *Storms) waylayHeir(heir *member, atLeast time.Duration) {
+	s.waylay([]*member{heir}, atLeast, s.pause, s.crash, s.reboot, s.loseDisk(heir, false))
+}
+
+// waylay does one of the harms, or none, to those of the nodes that are idle.
+func (s *Storms) waylay(nodes []*member, atLeast time.Duration, harms ...harm) {
+	if i := s.random.IntN(len(harms) + 1); i < len(harms) {
+		for _, m := range s.idle(func(m *member) bool { return slices.Contains(nodes, m) }) {
+			s.episode(m, atLeast+s.lasting(), harms[i])
+		}
+	}
+}
+
+func (s *Storms) within(most time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(most)))
+}
+
+func in(regions ...string) func(*member) bool {
+	return func(m *member) bool { return slices.Contains(regions, m.Region) }
+}
