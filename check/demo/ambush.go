@@ -2,6 +2,7 @@ package demo
 
 import (
 	"math"
+	"os"
 	"slices"
 	"time"
 )
@@ -16,6 +17,7 @@ type ambush struct {
 
 var ambushes = []ambush{
 	{"handover", (*Storms).handover},
+	{"relapse", (*Storms).relapse},
 	{"heir", (*Storms).heir},
 }
 
@@ -52,6 +54,30 @@ func (s *Storms) handover(region string) {
 	s.inject("heal")
 }
 
+// relapse copies a node's disk in the last step of a move to it, and puts that copy
+// back while the shards wait to move on. Other regions reboot, so that they need it.
+func (s *Storms) relapse(region string) {
+	sources, targets := s.moveShards(region)
+	source, target := sources[0], targets[0]
+	source.awaitLog("Superseded", 5*time.Second)
+	s.fail(os.RemoveAll(s.olderFolder(target)))
+	s.copyFolder(target, 0)
+	s.fail(s.cluster("rebalance", "--at-once", "256"))
+
+	if source.drained {
+		s.addAgain(source)
+	} else {
+		s.drain(target)
+	}
+	others := shuffled(s.random, s.regionsBut(region))
+	s.inject("dark", others[0])
+	time.Sleep(3 * time.Second)
+	s.episode(target, s.lasting(), s.loseDisk(target, true))
+	s.rebootAll(others[s.random.IntN(3):])
+	time.Sleep(time.Second)
+	s.inject("heal")
+}
+
 // moveShards orders a move within a region, and returns who gives and who takes.
 func (s *Storms) moveShards(region string) (sources, targets []*member) {
 	holders, spares := s.roles(region)
@@ -81,9 +107,7 @@ func (s *Storms) heir(region string) {
 		s.execute(w)
 	}
 	time.Sleep(s.within(pick(s.random, []time.Duration{100 * time.Millisecond, 2 * time.Second})))
-	for _, m := range s.idle(in(s.regionsBut(bereaved...)...)) {
-		s.episode(m, s.within(2*time.Second), s.reboot)
-	}
+	s.rebootAll(s.regionsBut(bereaved...))
 	time.Sleep(s.within(4 * time.Second))
 	for _, w := range wills {
 		s.waylayHeir(w.heir, 0)
@@ -128,6 +152,12 @@ func (s *Storms) execute(w will) {
 // waylayHeir may wipe it too, since its region counts as a lost disk already.
 func (s *Storms) waylayHeir(heir *member, atLeast time.Duration) {
 	s.waylay([]*member{heir}, atLeast, s.pause, s.crash, s.reboot, s.loseDisk(heir, false))
+}
+
+func (s *Storms) rebootAll(regions []string) {
+	for _, m := range s.idle(in(regions...)) {
+		s.episode(m, s.within(2*time.Second), s.reboot)
+	}
 }
 
 // waylay does one of the harms, or none, to those of the nodes that are idle.

@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -137,6 +138,17 @@ func run(program string, arguments ...string) error {
 		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(program), strings.Join(arguments, " "), err, output)
 	}
 	return nil
+}
+
+// awaitLog waits until the node logs that text, but no longer than limit. It only aims a fault.
+func (n Node) awaitLog(text string, limit time.Duration) {
+	count := func() int {
+		log, _ := os.ReadFile(filepath.Join(filepath.Dir(n.Data), "node.log"))
+		return bytes.Count(log, []byte(text))
+	}
+	for before, deadline := count(), time.Now().Add(limit); count() == before && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 var web = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
