@@ -8,7 +8,8 @@ for a serial order is exponential in both. And a check that gives up on the hard
 where the bugs are.
 
 The clients and the judges were written from the brief and the Datastore API, before there was a store to run
-them on. Their author has never read `crates/`. Faults were added later from the documents, `protocol.md` among them.
+them on. Their author has never read `crates/`. Faults were added later from the documents, `protocol.md` among them, and the
+last few by a reviewer of the recovery code.
 
 ## Options
 
@@ -79,6 +80,19 @@ These four need races a few messages wide. A pass here says nothing about them: 
 
 Each of the last two came once in 3.7 hours of storms, and in none of the hour or so of shorter runs before that.
 [Their fixes](a-move-is-not-a-lost-disk.md) have a page of their own.
+
+So three *ambushes* now play such orders of events on purpose (`check/demo/ambush.go`). Each was run alone, once,
+on the commit before its fix:
+
+| Ambush | Failed at its | As |
+|---|---|---|
+| `handover` | second try | **an acknowledged write lost**, which no random storm had shown |
+| `heir`, one region | first | shards stuck |
+| `heir`, one region or two, after the first fix | third | shards stuck: the two heirs did not know of each other |
+| `relapse` | first | shards stuck: an old disk named a predecessor that had long gone |
+
+The last two were found by reading the fixes, and the ambushes were written afterwards. So was a crash between
+sending a fence and syncing it, which only a script can time.
 
 No check was loosened for any of these. The check itself was wrong once: it stalled the disk of a node that
 was still starting, and failed when the demo refused. It now repeats that order until it takes effect.
