@@ -122,7 +122,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let (to_vote, votes) = mpsc::sync_channel(256);
     let payload = |mailboxes: &[Mailbox]| mailboxes.iter().map(|mailbox| mailbox.written).sum::<usize>();
     let (payload_before, mut read_times) = (payload(mailboxes), Vec::new());
-    let (making, reading, syncs) = thread::scope(|scope| -> Result<_> {
+    let (making, reading, Replicated { syncs, voting, applying }) = thread::scope(|scope| -> Result<_> {
         let replica = scope.spawn(move || replicate(store, &votes));
         let reader =
             scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
@@ -132,14 +132,17 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
             Ok(to_vote.send(bunch)?)
         });
         drop(to_vote);
-        let syncs = replica.join().expect("no panic")?;
-        Ok((making?, reader.join().expect("no panic")?, syncs))
+        let replicated = replica.join().expect("no panic")?;
+        Ok((making?, reader.join().expect("no panic")?, replicated))
     })?;
     let writes = (args.rate as u64 * args.seconds) as f64;
+    let each = |cpu: Duration| cpu.as_secs_f64() * 1e6 / writes;
     println!(
-        "{:.0} writes/s | CPU us: write {:.1}, read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {}, log {}",
+        "{:.0} writes/s | CPU us: write {:.1} (vote {:.1}, apply {:.1}), read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {}, log {}",
         writes / wall.elapsed().as_secs_f64(),
-        (cpu.elapsed() - making - reading).as_secs_f64() * 1e6 / writes,
+        each(cpu.elapsed() - making - reading),
+        each(voting),
+        each(applying),
         reading.checked_div(read_times.len() as u32).unwrap_or_default().as_secs_f64() * 1e6,
         percentiles(syncs),
         percentiles(read_times),
@@ -158,17 +161,25 @@ fn propose(args: &Args, mailboxes: &mut [Mailbox], now: u64) -> (GroupId, Vote) 
     (mail::group(user), Vote { slot: mailboxes[user].slot, ballot: Default::default(), entry })
 }
 
-/// Loads, votes, and later applies, as a seat does. Returns how long each synced write took.
-fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Vec<Duration>> {
+struct Replicated {
+    /// How long each synced write took.
+    syncs: Vec<Duration>,
+    /// The CPU time of the two threads. RocksDB's own come on top.
+    voting: Duration,
+    applying: Duration,
+}
+
+/// Loads, votes, and later applies, as a seat does.
+fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated> {
     let (to_apply, chosen) = mpsc::sync_channel::<Bunch>(256);
     let (to_unvote, applied) = mpsc::channel();
     thread::scope(|scope| {
-        let applier = scope.spawn(move || -> Result<()> {
+        let applier = scope.spawn(move || -> Result<Duration> {
             for (group, vote) in chosen.into_iter().flatten() {
                 store.apply(group, &[vote.entry], Head { applied: vote.slot, ..Head::default() })?;
                 to_unvote.send(Record::Unvote(group, vote.slot))?;
             }
-            Ok(())
+            Ok(ThreadTime::now().as_duration())
         });
         let (mut syncs, mut undecided) = (Vec::new(), std::collections::VecDeque::new());
         while let Ok(first) = votes.recv() {
@@ -189,7 +200,8 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Vec<Duratio
         }
         undecided.into_iter().try_for_each(|bunch| to_apply.send(bunch))?;
         drop(to_apply);
-        applier.join().expect("no panic").map(|()| syncs)
+        let applying = applier.join().expect("no panic")?;
+        Ok(Replicated { syncs, voting: ThreadTime::now().as_duration(), applying })
     })
 }
 
