@@ -1,10 +1,10 @@
 //! The unsynced way in: chosen entries become rows.
 
+use bytes::Bytes;
 use quorate_entity::{Applied, Catalog};
 use quorate_protocol::{Entry, GroupId, Head};
-use rocksdb::WriteBatch;
 
-use crate::engine::{Engine, Reach};
+use crate::engine::{Engine, Reach, sized_batch};
 use crate::layout::{self, State};
 use crate::log::Log;
 use crate::rows::GroupRows;
@@ -18,9 +18,9 @@ pub fn apply(
     entries: &[Entry],
     head: Head,
 ) -> Result<Applied> {
-    let _exclusive = engine.lock(group);
+    let _exclusive = engine.fronts.lock(group);
     let reader = engine.latest(Reach::Disk);
-    let front = reader.front(group)?.unwrap_or_default();
+    let front = engine.front(group, Reach::Disk)?;
     let State { head: old, mut digest, generation, mut trail } = front.state;
     if old.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(
@@ -41,7 +41,8 @@ pub fn apply(
         trail = log.append(group, slot, trail, &encoded);
     }
 
-    let mut batch = WriteBatch::default();
+    let rows_bytes = applied.changes.iter().map(|(key, row)| key.len() + row.as_ref().map_or(0, Bytes::len));
+    let mut batch = sized_batch(rows_bytes.chain([front.size()]));
     let mut front = rows.revise(&mut batch, &applied.changes);
     front.state = State { head, digest, generation, trail };
     engine.commit_front(batch, group, &front)?;

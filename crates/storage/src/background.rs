@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use quorate_protocol::Shard;
+use rocksdb::Cache;
 
 use crate::engine::Engine;
 use crate::indexer::Indexer;
@@ -26,6 +27,8 @@ pub struct Parts {
     pub log: Log,
     pub transfers: Transfers,
     pub indexer: Indexer,
+    pub blocks: Cache,
+    /// For the blocks and the fronts together.
     pub cache_bytes: usize,
     /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
     pub forgotten: Mutex<BTreeSet<Shard>>,
@@ -95,7 +98,7 @@ impl Drop for Background {
 /// Keeps what is sized in proportion to the data in proportion, and expires transfers.
 fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
     let (mut round, mut sizes, mut shape) = (0, Sizes::default(), None);
-    move |Parts { engine, log, transfers, cache_bytes, .. }| {
+    move |Parts { engine, log, transfers, blocks, cache_bytes, .. }| {
         if round % ROUNDS_PER_SIZING == 0 {
             sizes = engine.sizes();
             let wanted = tuning::table_shape(sizes, *cache_bytes);
@@ -107,6 +110,8 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
             }
         }
         round += 1;
+        let left = cache_bytes.saturating_sub(engine.fronts.bytes() as usize);
+        blocks.clone().set_capacity(left.max(tuning::LEAST_BLOCK_BYTES));
         engine.flush_beyond((sizes.live / 6).max(LEAST_WAL_BYTES))?;
         transfers.age(engine)?;
         log.tape.trim_to(Log::allowance(sizes))?;

@@ -5,18 +5,17 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, MutexGuard};
 use quorate_protocol::{GroupId, Head};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::cache::Fronts;
 use crate::folder::Folder;
 use crate::front::Front;
 use crate::layout::{self, Family};
 use crate::{Error, Result};
 
-const STRIPES: usize = 4096;
 const MOST_ROWS_FROM_MEMORY: usize = 1000;
 
 /// Where a read may look.
@@ -49,8 +48,7 @@ pub(crate) struct Engine {
     pub db: DB,
     pub shards: u16,
     pub folder: Folder,
-    /// Whoever changes a group's rows or state holds its stripe.
-    stripes: Box<[Mutex<()>]>,
+    pub fronts: Fronts,
     /// Damage, or a failed sync: after one, the kernel may drop the pages and let the next succeed.
     fatal: OnceLock<Error>,
     /// Bytes committed since the last [`Engine::flush_beyond`] that flushed.
@@ -58,21 +56,12 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    pub fn new(db: DB, folder: Folder, shards: u16) -> Engine {
-        let stripes = (0..STRIPES).map(|_| Mutex::new(())).collect();
-        Engine { db, shards, folder, stripes, fatal: OnceLock::new(), unflushed: 0.into() }
+    pub fn new(db: DB, folder: Folder, shards: u16, fronts: Fronts) -> Engine {
+        Engine { db, shards, folder, fronts, fatal: OnceLock::new(), unflushed: 0.into() }
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
         self.db.cf_handle(family.name()).expect("every family is opened with the database")
-    }
-
-    pub fn lock(&self, group: GroupId) -> MutexGuard<'_, ()> {
-        self.stripes[usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES].lock()
-    }
-
-    pub fn lock_all(&self) -> Vec<MutexGuard<'_, ()>> {
-        self.stripes.iter().map(Mutex::lock).collect()
     }
 
     /// Every failure passes through here, so that damage is remembered whoever finds it.
@@ -94,9 +83,16 @@ impl Engine {
 
     /// [`Engine::commit`], with a group's new front. The caller holds the group's lock.
     pub fn commit_front(&self, mut batch: WriteBatch, group: GroupId, front: &Front) -> Result<()> {
-        batch.put_cf(self.family(Family::Fronts), group.0, front.encode());
+        let encoded = front.encode();
+        batch.put_cf(self.family(Family::Fronts), group.0, &encoded);
         self.put(&mut batch, Family::Groups, &layout::head_key(group), &front.state.head);
-        self.commit(batch)
+        // Not `front` itself, which may share memory with the one before it.
+        self.fronts.change(group, Front::decode(encoded.into())?, || self.commit(batch))
+    }
+
+    /// The group's newest front.
+    pub fn front(&self, group: GroupId, reach: Reach) -> Result<Front> {
+        self.fronts.watch(group).cached().map_or_else(|| self.latest(reach).front(group), Ok)
     }
 
     /// Makes all earlier commits durable. Later ones do not wait for it.
@@ -156,6 +152,12 @@ impl Engine {
     }
 }
 
+/// A batch with room for values of about these sizes. One that grows copies all that it holds each time.
+pub(crate) fn sized_batch(values: impl Iterator<Item = usize>) -> WriteBatch {
+    const KEY_BYTES: usize = 64;
+    WriteBatch::with_capacity_bytes(values.map(|bytes| KEY_BYTES + bytes).sum::<usize>() + 4 * KEY_BYTES)
+}
+
 #[derive(Clone, Copy)]
 pub(crate) struct Reader<'a> {
     pub engine: &'a Engine,
@@ -192,9 +194,10 @@ impl Reader<'_> {
         record.transpose().map_err(|error| self.engine.failed(error))
     }
 
-    /// `None` if the group has no rows here, and no head.
-    pub fn front(self, group: GroupId) -> Result<Option<Front>> {
-        self.get(Family::Fronts, &group.0, Bytes::copy_from_slice)?.map(Front::decode).transpose()
+    /// As the disk has it.
+    pub fn front(self, group: GroupId) -> Result<Front> {
+        let value = self.get(Family::Fronts, &group.0, Bytes::copy_from_slice)?;
+        value.map_or_else(|| Ok(Front::default()), Front::decode)
     }
 
     pub fn head(self, group: GroupId) -> Result<Head> {

@@ -52,11 +52,15 @@ impl Front {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut value = layout::encode(&self.state);
-        value.reserve_exact(4 + self.behind.start.len() + self.behind.end.len() + self.rows.len());
+        let mut value = layout::encode_with_room(&self.state, self.size());
         put_pair(&mut value, (&self.behind.start, &self.behind.end));
         value.extend_from_slice(&self.rows);
         value
+    }
+
+    /// The bytes that it takes, beside its state.
+    pub fn size(&self) -> usize {
+        size(&[(&self.behind.start, &self.behind.end)]) + self.rows.len()
     }
 
     pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {

@@ -134,11 +134,12 @@ fn sweep_from(engine: &Engine, catalog: &Catalog, first: GroupId) -> Result<Opti
 /// scanning for want of this very index, and one step between each two of them would take hours.
 fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
     let asked = Instant::now();
-    let _exclusive = engine.lock(group);
+    let _exclusive = engine.fronts.lock(group);
     let until = Instant::now() + asked.elapsed();
     let reader = engine.latest(Reach::Sweep);
     let mut changed = false;
-    while let Some(front) = reader.front(group)? {
+    loop {
+        let front = engine.front(group, Reach::Sweep)?;
         let rows = GroupRows { reader, group, front: &front };
         let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { break };
         let mut batch = WriteBatch::default();

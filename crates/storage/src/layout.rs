@@ -93,8 +93,13 @@ pub struct State {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    encode_with_room(value, 0)
+}
+
+/// Leaves room for exactly `more` bytes.
+pub fn encode_with_room(value: &impl Serialize, more: usize) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(value).expect("records are plain data");
-    postcard::to_extend(value, Vec::with_capacity(size)).expect("records are plain data")
+    postcard::to_extend(value, Vec::with_capacity(size + more)).expect("records are plain data")
 }
 
 fn tagged(group: GroupId, tag: u8) -> [u8; GROUP_LEN + 1] {

@@ -6,6 +6,7 @@
 
 mod apply;
 mod background;
+mod cache;
 mod engine;
 mod error;
 mod folder;

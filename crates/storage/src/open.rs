@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use quorate_protocol::{GroupId, Saved, SeatRecord, Shard, Slot};
 use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 
+use crate::cache::Fronts;
 use crate::engine::{Engine, Reach};
 use crate::folder::Folder;
 use crate::layout::{self, Family, Format, GROUP_LEN};
@@ -21,7 +22,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
     let families =
         Family::ALL.map(|family| ColumnFamilyDescriptor::new(family.name(), tuning.family(family)));
     let db = DB::open_cf_descriptors(&tuning.state()?, folder.state(), families)?;
-    let engine = Engine::new(db, folder.clone(), shards);
+    let engine = Engine::new(db, folder.clone(), shards, Fronts::new(tuning.front_bytes));
 
     let mut tidy = WriteBatch::default();
     match engine.latest(Reach::Disk).record(Family::Meta, layout::FORMAT)? {

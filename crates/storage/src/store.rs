@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use quorate_entity::{Catalog, Index};
 use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Page, Pledge, Saved, Slot, Stored};
-use rocksdb::{Cache, WriteBatch};
+use rocksdb::WriteBatch;
 
 use crate::background::{Background, Parts};
 use crate::folder::Folder;
@@ -21,7 +21,6 @@ use crate::{Error, Options, Reach, Result, Sizes, View, apply, groups, open, wri
 pub struct Store {
     _background: Background,
     parts: Arc<Parts>,
-    cache: Cache,
 }
 
 impl Store {
@@ -35,12 +34,13 @@ impl Store {
             log: Log::open(&folder.log())?,
             indexer: Indexer::load(&engine)?,
             engine: Arc::new(engine),
+            blocks: tuning.cache,
             cache_bytes: options.cache_bytes,
             transfers: Default::default(),
             forgotten: Default::default(),
         });
         let _background = Background::start(&parts)?;
-        Ok((Store { _background, parts, cache: tuning.cache }, saved))
+        Ok((Store { _background, parts }, saved))
     }
 
     /// Writes the batches atomically, and makes them and all that was visible before them durable.
@@ -65,7 +65,7 @@ impl Store {
 
     /// The group's entries that are still logged, from `last` downwards.
     pub fn logged(&self, group: GroupId, last: Slot) -> Result<impl Iterator<Item = (Slot, Entry)>> {
-        let front = self.parts.engine.latest(Reach::Disk).front(group)?.unwrap_or_default();
+        let front = self.parts.engine.front(group, Reach::Disk)?;
         Ok(self.parts.log.newest(group, front.state, last))
     }
 
@@ -115,7 +115,7 @@ impl Store {
     pub fn sizes(&self) -> Sizes {
         Sizes {
             log: self.parts.log.tape.bytes(),
-            cache: self.cache.get_usage() as u64,
+            cache: self.parts.blocks.get_usage() as u64 + self.parts.engine.fronts.bytes(),
             ..self.parts.engine.sizes()
         }
     }
@@ -155,7 +155,7 @@ impl Disk for Store {
     }
 
     fn install(&self, group: GroupId, page: &Page) -> Result<()> {
-        let _exclusive = self.parts.engine.lock(group);
+        let _exclusive = self.parts.engine.fronts.lock(group);
         self.parts.transfers.install(&self.parts.engine, group, page)
     }
 }

@@ -106,7 +106,7 @@ impl Transfers {
         let content =
             Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
         let reader = engine.latest(Reach::Sweep);
-        let old = reader.front(group)?.unwrap_or_default();
+        let old = engine.front(group, Reach::Sweep)?;
         if page.next.is_none() && page.head.applied < old.state.head.applied {
             return Err(refuse("is older than the stored state"));
         }
@@ -154,7 +154,7 @@ impl Transfers {
             abandoned.extend((staged.rounds >= STAGING_ROUNDS).then_some(group));
         }
         for group in abandoned {
-            let _exclusive = engine.lock(group);
+            let _exclusive = engine.fronts.lock(group);
             if self.staged.lock().get(&group).is_some_and(|staged| staged.rounds >= STAGING_ROUNDS) {
                 self.staged.lock().remove(&group);
                 let mut batch = WriteBatch::default();
@@ -202,7 +202,7 @@ fn stage(old: &GroupRows, batch: &mut WriteBatch, last: Option<State>, new: &Con
 }
 
 fn discard_staged(engine: &Engine, batch: &mut WriteBatch, group: GroupId) -> Result<()> {
-    let live = engine.latest(Reach::Disk).front(group)?.unwrap_or_default().state.generation;
+    let live = engine.front(group, Reach::Disk)?.state.generation;
     engine.delete_span(batch, Family::Rows, &layout::row_span(group, live.spare()));
     batch.delete_cf(engine.family(Family::Meta), layout::staged_key(group));
     Ok(())

@@ -9,26 +9,31 @@ use crate::layout::{Family, GROUP_LEN};
 use crate::{Result, Sizes};
 
 const MIB: usize = 1 << 20;
+pub const LEAST_BLOCK_BYTES: usize = 4 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The cluster's number of shards. A folder that was made with another is refused.
     pub shards: u16,
-    /// Holds all blocks, indexes and filters. Write buffers take up to half as much again.
+    /// Holds fronts, and all blocks, indexes and filters. Write buffers take up to half as much again.
     pub cache_bytes: usize,
 }
 
 /// Makes the settings of the database and its families, which share one cache.
 pub(crate) struct Tuning {
     pub cache: Cache,
+    /// How much of the cache groups' fronts may take from the blocks.
+    pub front_bytes: usize,
     /// The size of the rows' write buffer. The others, and the WAL's limit, are in proportion.
     buffer: usize,
 }
 
 impl Tuning {
     pub fn new(options: &Options) -> Tuning {
+        let front_bytes = options.cache_bytes / 2;
         Tuning {
-            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(4 * MIB), 0),
+            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(LEAST_BLOCK_BYTES), 0),
+            front_bytes,
             buffer: (options.cache_bytes / 8).clamp(2 * MIB, 64 * MIB),
         }
     }

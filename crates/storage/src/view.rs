@@ -24,10 +24,12 @@ self_cell::self_cell!(
     }
 );
 
-/// A snapshot of a group. While it is held, compaction keeps the old rows of *every* group.
+/// A snapshot of a group. While it is held, compaction may keep the old rows of *every* group.
 #[derive(Clone)]
 pub struct View {
-    moment: Arc<Moment>,
+    engine: Arc<Engine>,
+    /// Not needed if all rows are in the front.
+    moment: Option<Arc<Moment>>,
     group: GroupId,
     front: Front,
     reach: Reach,
@@ -45,9 +47,23 @@ pub struct Checksum {
 
 impl View {
     pub(crate) fn new(engine: &Arc<Engine>, group: GroupId, reach: Reach) -> Result<View> {
+        let watch = engine.fronts.watch(group);
+        // A sweep is to see what the disk holds, and to leave the cache as it is.
+        let caching = reach != Reach::Sweep;
+        let view = |moment, front| View { engine: engine.clone(), moment, group, front, reach };
+        let cached = match caching.then(|| watch.cached()).flatten() {
+            Some(front) if front.behind().is_empty() => return Ok(view(None, front)),
+            cached => cached,
+        };
         let moment = Arc::new(Moment::new(engine.clone(), |engine| engine.db.snapshot()));
-        let front = engine.at(moment.borrow_dependent(), reach).front(group)?.unwrap_or_default();
-        Ok(View { moment, group, front, reach })
+        if let Some(front) = cached.filter(|_| watch.is_calm()) {
+            return Ok(view(Some(moment), front));
+        }
+        let front = engine.at(moment.borrow_dependent(), reach).front(group)?;
+        if caching {
+            watch.offer(&front);
+        }
+        Ok(view((!front.behind().is_empty()).then_some(moment), front))
     }
 
     pub fn group(&self) -> GroupId {
@@ -93,7 +109,10 @@ impl View {
     }
 
     fn rows(&self) -> GroupRows<'_> {
-        let reader = self.moment.borrow_owner().at(self.moment.borrow_dependent(), self.reach);
+        let reader = match &self.moment {
+            Some(moment) => self.engine.at(moment.borrow_dependent(), self.reach),
+            None => self.engine.latest(self.reach),
+        };
         GroupRows { reader, group: self.group, front: &self.front }
     }
 }

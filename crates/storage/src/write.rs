@@ -6,14 +6,18 @@ use quorate_protocol::{Batch, Record, Shard};
 use rocksdb::WriteBatch;
 
 use crate::Result;
-use crate::engine::Engine;
+use crate::engine::{Engine, sized_batch};
 use crate::layout::{self, Family};
 
 /// Commits the batches as one, without syncing. Returns the shards that they forgot.
 pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
-    let mut write = WriteBatch::default();
+    let records = batches.iter().flat_map(|batch| &batch.records);
+    let mut write = sized_batch(records.clone().map(|record| match record {
+        Record::Vote(_, vote) => vote.entry.size(),
+        _ => 0,
+    }));
     let mut forgotten = Vec::new();
-    for record in batches.iter().flat_map(|batch| &batch.records) {
+    for record in records {
         match record {
             Record::Pledge(group, pledge) => {
                 engine.put(&mut write, Family::Groups, &layout::pledge_key(*group), pledge);
@@ -36,9 +40,13 @@ pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
     if let Some(last) = batches.last() {
         engine.put(&mut write, Family::Meta, layout::STAMP, &last.stamp);
     }
-    // Or the index builder could put rows back into a group that it read before.
-    let _exclusive = (!forgotten.is_empty()).then(|| engine.lock_all());
-    engine.commit(write)?;
+    if forgotten.is_empty() {
+        engine.commit(write)?;
+    } else {
+        engine
+            .fronts
+            .forget(|group| forgotten.contains(&group.shard(engine.shards)), || engine.commit(write))?;
+    }
     Ok(forgotten)
 }
 

@@ -122,11 +122,15 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let (to_vote, votes) = mpsc::sync_channel(256);
     let payload = |mailboxes: &[Mailbox]| mailboxes.iter().map(|mailbox| mailbox.written).sum::<usize>();
     let (payload_before, mut read_times) = (payload(mailboxes), Vec::new());
+    let mut peak = 0;
     let (making, reading, Replicated { syncs, voting, applying }) = thread::scope(|scope| -> Result<_> {
         let replica = scope.spawn(move || replicate(store, &votes));
         let reader =
             scope.spawn(|| args.paced(|| read(args, store, args.reads / per_second(), &mut read_times)));
         let making = args.paced(|| {
+            if fastrand::usize(..per_second() / 10) == 0 {
+                peak = peak.max(store.folder_bytes());
+            }
             let now = 2 + began.elapsed().as_micros() as u64 * args.hasten;
             let bunch: Bunch = (0..args.rate / per_second()).map(|_| propose(args, mailboxes, now)).collect();
             Ok(to_vote.send(bunch)?)
@@ -138,7 +142,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let writes = (args.rate as u64 * args.seconds) as f64;
     let each = |cpu: Duration| cpu.as_secs_f64() * 1e6 / writes;
     println!(
-        "{:.0} writes/s | CPU us: write {:.1} (vote {:.1}, apply {:.1}), read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {}, log {}",
+        "{:.0} writes/s | CPU us: write {:.1} (vote {:.1}, apply {:.1}), read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {} (peak {}), log {}",
         writes / wall.elapsed().as_secs_f64(),
         each(cpu.elapsed() - making - reading),
         each(voting),
@@ -149,6 +153,7 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
         (bytes_written()? - written) as f64 / (payload(mailboxes) - payload_before) as f64,
         mailboxes.iter().map(Mailbox::live_bytes).sum::<usize>() / 1_000_000,
         store.folder_bytes() / 1_000_000,
+        peak / 1_000_000,
         store.sizes().log / 1_000_000,
     );
     Ok(())

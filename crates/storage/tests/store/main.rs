@@ -5,4 +5,5 @@ mod fixture;
 mod groups;
 mod indexes;
 mod log;
+mod moments;
 mod transfer;

@@ -1,0 +1,117 @@
+//! The fronts of recently used groups, and the locks that keep them the same as the disk's.
+//!
+//! Groups share a lock, and a count of changes, by stripe. The count is odd from before a front
+//! changes on disk until it has changed here. So a reader that sees one even count before and after
+//! it looks knows that the cache, the disk and any snapshot that it took all agreed meanwhile.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use parking_lot::{Mutex, MutexGuard};
+use quick_cache::Weighter;
+use quorate_protocol::GroupId;
+
+use crate::Result;
+use crate::front::Front;
+
+const STRIPES: usize = 4096;
+/// What the cache and the allocator take for each front, beside its rows.
+const OVERHEAD_BYTES: usize = 400;
+const USUAL_BYTES: usize = 1200;
+
+pub struct Fronts {
+    cached: quick_cache::sync::Cache<GroupId, Front, BySize>,
+    stripes: Box<[Stripe]>,
+}
+
+#[derive(Default)]
+struct Stripe {
+    lock: Mutex<()>,
+    changes: AtomicU64,
+}
+
+#[derive(Clone)]
+struct BySize;
+
+impl Weighter<GroupId, Front> for BySize {
+    fn weight(&self, _: &GroupId, front: &Front) -> u64 {
+        (OVERHEAD_BYTES + front.size()) as u64
+    }
+}
+
+impl Fronts {
+    pub fn new(bytes: usize) -> Fronts {
+        Fronts {
+            cached: quick_cache::sync::Cache::with_weighter(bytes / USUAL_BYTES + 1, bytes as u64, BySize),
+            stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
+        }
+    }
+
+    fn stripe(&self, group: GroupId) -> &Stripe {
+        &self.stripes[usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES]
+    }
+
+    /// Whoever changes a group's rows or state holds this.
+    pub fn lock(&self, group: GroupId) -> MutexGuard<'_, ()> {
+        self.stripe(group).lock.lock()
+    }
+
+    pub fn watch(&self, group: GroupId) -> Watch<'_> {
+        Watch { fronts: self, group, changes: self.stripe(group).changes.load(SeqCst) }
+    }
+
+    /// `commit` puts `front` on disk. The caller holds the group's lock.
+    pub fn change(&self, group: GroupId, front: Front, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+        let changes = &self.stripe(group).changes;
+        changes.fetch_add(1, SeqCst);
+        let committed = commit();
+        match committed {
+            Ok(()) => self.cached.insert(group, front),
+            Err(_) => drop(self.cached.remove(&group)),
+        }
+        changes.fetch_add(1, SeqCst);
+        committed
+    }
+
+    /// `commit` deletes the groups that are `gone`. It runs with every lock held, or a writer could
+    /// put back what it read before.
+    pub fn forget(&self, gone: impl Fn(GroupId) -> bool, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+        let _exclusive: Vec<_> = self.stripes.iter().map(|stripe| stripe.lock.lock()).collect();
+        let count = || self.stripes.iter().for_each(|stripe| _ = stripe.changes.fetch_add(1, SeqCst));
+        count();
+        let committed = commit();
+        self.cached.retain(|&group, _| !gone(group));
+        count();
+        committed
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.cached.weight()
+    }
+}
+
+/// One reader's look at one group.
+pub struct Watch<'a> {
+    fronts: &'a Fronts,
+    group: GroupId,
+    changes: u64,
+}
+
+impl Watch<'_> {
+    /// No change of the group has been under way since the watch began.
+    pub fn is_calm(&self) -> bool {
+        self.changes.is_multiple_of(2) && self.fronts.stripe(self.group).changes.load(SeqCst) == self.changes
+    }
+
+    pub fn cached(&self) -> Option<Front> {
+        self.fronts.cached.get(&self.group).filter(|_| self.is_calm())
+    }
+
+    /// Keeps a front that was read during the watch, unless it may be out of date. Never waits.
+    pub fn offer(&self, front: &Front) {
+        if let Some(_exclusive) = self.fronts.stripe(self.group).lock.try_lock()
+            && self.is_calm()
+        {
+            self.fronts.cached.insert(self.group, front.clone());
+        }
+    }
+}
