@@ -13,8 +13,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 /// The beat grows from nothing to its longest between these shares of the cores in use.
-const AT_EASE: f64 = 0.4;
-const PRESSED: f64 = 0.8;
+const AT_EASE: f64 = 0.55;
+const PRESSED: f64 = 0.85;
 /// A node that uses less of one core has nothing to batch, however busy its neighbours are.
 const NEARLY_IDLE: f64 = 0.1;
 

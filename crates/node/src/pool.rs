@@ -5,9 +5,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use crate::beat::Beat;
 
@@ -17,7 +18,6 @@ const CALL_HELP_AFTER: Duration = Duration::from_micros(400);
 /// Its users bound the queue: a task is in it once at most, and a group has only a few jobs out.
 pub struct Pool<T> {
     queue: Mutex<Queue<T>>,
-    helpers: Condvar,
     beat: Arc<Beat>,
 }
 
@@ -26,12 +26,14 @@ struct Queue<T> {
     items: VecDeque<(Instant, T)>,
     /// When a helper was last called. One is given time to make a difference before the next.
     called: Instant,
+    /// The last to have worked is called first, since its caches are the warmest.
+    helpers: Vec<Thread>,
 }
 
 impl<T> Pool<T> {
     pub fn new(beat: Arc<Beat>) -> Pool<T> {
-        let queue = Mutex::new(Queue { items: VecDeque::new(), called: Instant::now() });
-        Pool { queue, helpers: Condvar::new(), beat }
+        let queue = Mutex::new(Queue { items: VecDeque::new(), called: Instant::now(), helpers: Vec::new() });
+        Pool { queue, beat }
     }
 
     /// Waking the foreman is the caller's business. Returns whether the queue was empty.
@@ -54,7 +56,11 @@ impl<T> Pool<T> {
     }
 
     pub fn wait_until_called(&self) {
-        self.helpers.wait(&mut self.queue.lock());
+        let me = thread::current();
+        self.queue.lock().helpers.push(me.clone());
+        while self.queue.lock().helpers.iter().any(|helper| helper.id() == me.id()) {
+            thread::park();
+        }
     }
 
     fn change<R>(&self, change: impl FnOnce(&mut VecDeque<(Instant, T)>, Instant) -> R) -> R {
@@ -63,8 +69,9 @@ impl<T> Pool<T> {
         let result = change(&mut queue.items, now);
         if queue.items.front().is_some_and(|&(due, _)| now > due.max(queue.called) + patience) {
             queue.called = now;
+            let helper = queue.helpers.pop();
             drop(queue);
-            self.helpers.notify_one();
+            helper.iter().for_each(Thread::unpark);
         }
         result
     }
