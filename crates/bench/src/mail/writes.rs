@@ -1,6 +1,6 @@
 //! The four writes.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tonic::{Code, Status};
 
@@ -10,6 +10,9 @@ use super::mailer::{Mailer, Operation};
 use super::users::Kind;
 use crate::client::request::{delete, insert, upsert};
 use crate::client::{Found, Reading, Session, pb};
+
+/// Longer than a client keeps sending a delivery, and a node then keeps trying it.
+const IN_DOUBT: Duration = Duration::from_secs(20);
 
 /// What a read-modify-write does. It is chosen once, and kept through every retry.
 #[derive(Clone, Copy)]
@@ -45,18 +48,25 @@ impl Mailer {
         session.transact(async |session| self.attempt(session, write, edit).await).await
     }
 
+    fn now(&self) -> Duration {
+        self.worker.clock.unix_start + self.worker.clock.start.elapsed()
+    }
+
     /// The time, with the region in its lowest bits so that no two processes choose the same.
     fn new_message_id(&self, write: Operation) -> i64 {
-        let now = (self.worker.clock.unix_start + self.worker.clock.start.elapsed()).as_micros() as i64;
+        let now = self.now().as_micros() as i64;
         self.last_delivery.update(|last| (last + 1).max(now / 8));
         self.last_delivery.get() * 8 + write.origin.index() as i64
     }
 
-    /// A mailbox's last message is never deleted, so that there is always one to change.
+    /// A mailbox's last message is never deleted, so that there is always one to change. Nor is one whose
+    /// delivery may yet be sent again: only the message's existence keeps that from applying twice.
     fn choose_change(&self, user: u32) -> Edit {
         let (id, has_others) = self.pick_message(&self.ledger(user), user, PAGE);
+        let is_delivered =
+            self.ledger(user).note(id).delivered || id < (self.now() - IN_DOUBT).as_micros() as i64;
         let change = match fastrand::u8(..5) {
-            0 if has_others => Change::Delete,
+            0 if has_others && is_delivered => Change::Delete,
             1 => Change::Move,
             _ => Change::Flag,
         };
