@@ -28,7 +28,7 @@ pub struct SiteOptions {
     /// Decides the data and the arrivals [default: a fresh one]
     #[arg(long, help_heading = "The load generator")]
     pub seed: Option<u32>,
-    /// Threads that send load [default: one for each core, or for each six beside a demo]
+    /// Threads that send load [default: one for each core, or for each six beside a demo; each two with --overload]
     #[arg(long, help_heading = "The load generator", value_name = "N")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub threads: Option<u32>,

@@ -60,6 +60,8 @@ pub struct Session<'a> {
     pub aborts: u64,
     /// How long the last commit took, with its resends.
     pub commit_took: Duration,
+    /// With its resends.
+    pub longest_call: Duration,
     /// The size of the last commit's mutations.
     pub commit_bytes: u64,
 }
@@ -76,6 +78,7 @@ impl<'a> Session<'a> {
             errors: Vec::new(),
             aborts: 0,
             commit_took: Duration::ZERO,
+            longest_call: Duration::ZERO,
             commit_bytes: 0,
         }
     }
@@ -176,6 +179,13 @@ impl<'a> Session<'a> {
     }
 
     async fn call(&mut self, method: Method, request: Bytes) -> Result<Bytes, Status> {
+        let began = Instant::now();
+        let answer = self.call_until_answered(method, request).await;
+        self.longest_call = self.longest_call.max(began.elapsed());
+        answer
+    }
+
+    async fn call_until_answered(&mut self, method: Method, request: Bytes) -> Result<Bytes, Status> {
         let mut backoff = FIRST_BACKOFF;
         loop {
             let status = match self.call_once(method, request.clone()).await {

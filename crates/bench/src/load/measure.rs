@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 /// "Alone" means that the client had no other write to the group in flight meanwhile. "Settled"
 /// means, besides, that the user has devices in one region only. "Excess" is time over the floor.
+/// A "bystander" has no device in the faulty region, or no data on the faulty node. An "orphan" lives in
+/// a region that has been faulty for five seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Measure {
@@ -14,6 +16,7 @@ pub enum Measure {
     WriteHome,
     WriteRemote,
     WriteBystander,
+    WriteNeverAborted,
     ModifySettled,
     ModifySettledExcess,
     Commit,
@@ -22,6 +25,8 @@ pub enum Measure {
     CommitSettledExcess,
     CommitRemoteAlone,
     CommitRemoteAloneExcess,
+    CommitOrphanFirstExcess,
+    CommitOrphanLaterExcess,
     Read,
     ReadHome,
     ReadHomeAlone,
@@ -29,6 +34,9 @@ pub enum Measure {
     ReadBystander,
     ReadStale,
     ReadUntouched,
+    LongestCall,
+    LongestCallBystander,
+    LargeWrite,
     Snapshot,
     Probe,
     HotWrite,
@@ -43,7 +51,10 @@ impl Measure {
             Measure::Write => "write transaction",
             Measure::WriteHome => "  from home",
             Measure::WriteRemote => "  from elsewhere",
-            Measure::WriteBystander => "  of users with no device in the faulty region",
+            Measure::WriteBystander | Measure::ReadBystander | Measure::LongestCallBystander => {
+                "  of users whom the fault does not concern"
+            }
+            Measure::WriteNeverAborted => "  that was never aborted",
             Measure::ModifySettled => "read-modify-write at home, one region, alone",
             Measure::ModifySettledExcess => "  read-modify-write at home, over the floor",
             Measure::Commit => "commit call",
@@ -52,11 +63,14 @@ impl Measure {
             Measure::CommitSettledExcess => "    over the floor, users with one region",
             Measure::CommitRemoteAlone => "  from elsewhere, alone",
             Measure::CommitRemoteAloneExcess => "    over the remote floor",
+            Measure::CommitOrphanFirstExcess => "first commit to its groups, over two floors",
+            Measure::CommitOrphanLaterExcess => "  later ones, over one floor",
+            Measure::LongestCall => "each operation's longest call",
+            Measure::LargeWrite => "write of a megabyte",
             Measure::Read => "current read",
             Measure::ReadHome => "  from home",
             Measure::ReadHomeAlone => "  from home, no write in flight",
             Measure::ReadRemote => "  from elsewhere",
-            Measure::ReadBystander => "  of users with no device in the faulty region",
             Measure::ReadStale => "  of groups that the region missed",
             Measure::ReadUntouched => "  of groups that it did not miss",
             Measure::Snapshot => "snapshot read in the faulty region",
@@ -75,7 +89,7 @@ impl Measure {
 
     /// Whether it counts whole operations that no other such measure counts.
     pub fn is_operation(self) -> bool {
-        self.has_timeline() || matches!(self, Measure::Snapshot | Measure::Probe)
+        self.has_timeline() || matches!(self, Measure::Snapshot | Measure::Probe | Measure::LargeWrite)
     }
 }
 

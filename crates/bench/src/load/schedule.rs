@@ -1,6 +1,7 @@
 //! What a run offers and breaks, phase by phase. It is fixed beforehand, so that processes on many
 //! machines need agree on nothing but when it starts.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
@@ -19,8 +20,13 @@ pub struct Phase {
     pub reads: f64,
     pub hot_writes: f64,
     pub hot_reads: f64,
+    /// Of a megabyte each, to `mail`'s users.
+    pub large_writes: f64,
     /// The region that is dark or slow. Totals and floors leave it out.
     pub faulty: Option<Region>,
+    /// For each user, whether the node that is faulty holds their group.
+    #[serde(skip)]
+    pub victims: Option<Arc<[bool]>>,
     /// The link that is cut. Its ends' floors leave each other out.
     pub cut: Option<(Region, Region)>,
     /// It only prepares the next phase, so the table leaves it out. The timeline shows it.
@@ -46,6 +52,10 @@ impl Phase {
 
     pub fn interlude(&self, name: &str, seconds: u32) -> Phase {
         Phase { interlude: true, ..self.then(name, seconds) }
+    }
+
+    pub fn mail_rate(&self) -> f64 {
+        self.writes + self.reads + self.large_writes
     }
 
     pub fn times(self, load: f64) -> Phase {
@@ -115,6 +125,15 @@ impl Schedule {
             let first = std::mem::replace(next, *next + phase.seconds);
             Some((number, first, phase))
         })
+    }
+
+    /// For how long a region had been faulty when that was due.
+    pub fn faulty_for(&self, due: Due) -> Duration {
+        let faulty = self.phases[due.phase].faulty;
+        let ailing = |phase: &&Phase| phase.faulty == faulty && !phase.interlude;
+        let before = self.phases[..=due.phase].iter().rev().skip_while(ailing);
+        due.since_start
+            .saturating_sub(Duration::from_secs(before.map(|phase| u64::from(phase.seconds)).sum()))
     }
 
     pub fn seconds(&self) -> u32 {

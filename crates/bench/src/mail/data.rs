@@ -12,6 +12,7 @@ pub const PAGE: usize = 20;
 /// With its key and other properties, a message then takes about 400 bytes.
 const HEADERS_BYTES: usize = 250;
 const CARD_BYTES: usize = 200;
+const ATTACHMENT_BYTES: usize = 1_000_000;
 /// Preloaded messages are numbered from 1. A delivered one's id is its time, in microseconds, and
 /// so above this.
 const YEAR_2020: i64 = 1_577_836_800_000_000;
@@ -174,6 +175,12 @@ impl Data {
         };
         let start = random.usize(..self.noise.len() - length);
         self.noise.slice(start..start + length)
+    }
+
+    pub fn attachment(&self, user: u32) -> pb::Entity {
+        let start = fastrand::usize(..self.noise.len() - ATTACHMENT_BYTES);
+        let contents = request::blob(self.noise.slice(start..start + ATTACHMENT_BYTES));
+        entity(self.child(user, "Attachment", 1), [("contents", contents)])
     }
 
     fn letters(&self, user: u32, id: i64, length: usize) -> &str {

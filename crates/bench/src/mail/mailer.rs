@@ -1,24 +1,28 @@
 //! One worker's mail clients: sends operations, and files each latency under its populations.
 
 use std::cell::{Cell, RefCell};
+use std::collections::hash_map::Entry;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use quorate_lab::Region;
+use rustc_hash::FxHashMap;
 
 use super::data::Data;
 use super::history::History;
 use super::ledger::{Ledger, Sight, Verdict};
 use super::users::{Kind, Popularity, Users};
 use crate::client::Reading;
+use crate::client::request::upsert;
 use crate::load::{Count, Due, Measure, Phase, Worker, dice, floor};
 
 /// One in this many remote writes is read back at the user's home, if another process plays it.
 const PROBE_EVERY: u32 = 50;
 /// One in this many reads in a faulty region is repeated as a snapshot read.
 const SNAPSHOT_EVERY: u32 = 20;
+const ORPHANED_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Operation {
@@ -39,6 +43,8 @@ pub struct Timing {
     pub commit: Option<Duration>,
     /// No other write to the mailbox was in flight.
     alone: bool,
+    longest_call: Option<Duration>,
+    was_aborted: bool,
 }
 
 pub struct Mailer {
@@ -50,6 +56,8 @@ pub struct Mailer {
     /// A read keeps the ledger as it was when it began; a change meanwhile copies it.
     ledgers: RefCell<Vec<Option<Rc<Ledger>>>>,
     blank: Rc<Ledger>,
+    /// Who wrote first to a user of a faulty region, by the user and the start of the fault.
+    stand_ins: RefCell<FxHashMap<(u32, Duration), Region>>,
     pub(super) last_delivery: Cell<i64>,
 }
 
@@ -68,6 +76,7 @@ impl Mailer {
             fresh,
             ledgers,
             blank: Rc::default(),
+            stand_ins: RefCell::default(),
             last_delivery: Cell::new(0),
         })
     }
@@ -81,15 +90,17 @@ impl Mailer {
         let popularity: Vec<_> = worker.schedule.phases.iter().map(by_rate).collect();
         let run = (!self.fresh).then_some(worker.clock.unix_start);
         let random = dice((users.seed, slice.index, &worker.origins, run));
-        let rate = |phase: &Phase| (phase.writes + phase.reads) / f64::from(slice.count);
+        let rate = |phase: &Phase| phase.mail_rate() / f64::from(slice.count);
         let arrive = |due: Due, random: &mut fastrand::Rng| {
             let phase = &worker.schedule.phases[due.phase];
-            let writes = random.f64() * (phase.writes + phase.reads) < phase.writes;
-            let kind = if writes { Kind::some_write(random) } else { Kind::some_read(random) };
+            let draw = random.f64() * phase.mail_rate();
+            let kind = if draw < phase.writes { Kind::some_write(random) } else { Kind::some_read(random) };
             let Some(user) = popularity[due.phase].pick(slice, random) else { return };
             let origin = users.origin(user, kind, random);
-            if worker.origins.contains(&origin) {
-                self.launch(due, Operation { user, origin, kind }, None);
+            match worker.origins.contains(&origin) {
+                true if draw >= phase.writes + phase.reads => self.launch_large(due, user, origin),
+                true => self.launch(due, Operation { user, origin, kind }, None),
+                false => {}
             }
         };
         worker.offer(random, rate, arrive).await
@@ -111,6 +122,17 @@ impl Mailer {
         if faulty && operation.kind == Kind::State && fastrand::u32(..SNAPSHOT_EVERY) == 0 {
             self.launch_aside(due, Measure::Snapshot, operation, Reading::Snapshot);
         }
+    }
+
+    fn launch_large(self: &Rc<Self>, due: Due, user: u32, origin: Region) {
+        let mailer = self.clone();
+        self.worker.launch(due, Measure::LargeWrite, origin, async move {
+            let mut session = mailer.worker.session(origin, user, due);
+            let answer = session.commit_at_once(vec![upsert(mailer.data.attachment(user))]).await;
+            mailer.worker.note_setbacks(due, origin, &session);
+            let latency = answer.ok().map(|_| due.at.elapsed());
+            mailer.worker.record.borrow_mut().time(due, Measure::LargeWrite, origin, latency);
+        });
     }
 
     /// The home's own process never hears of this write, so only we can tell if the home is stale.
@@ -154,6 +176,8 @@ impl Mailer {
             whole: succeeded.then(|| due.at.elapsed()),
             commit: succeeded.then_some(session.commit_took),
             alone: self.ledger(user).writes_begun - ended_before == u32::from(kind.is_write()),
+            longest_call: succeeded.then_some(session.longest_call),
+            was_aborted: session.aborts > 0,
         };
         self.worker.note_setbacks(due, origin, &session);
         self.worker.record.borrow_mut().count(
@@ -163,6 +187,7 @@ impl Mailer {
             u64::from(succeeded) * session.commit_bytes,
         );
         self.file(due, operation, &timing);
+        self.file_if_orphan(due, operation, &timing);
         timing
     }
 
@@ -171,7 +196,8 @@ impl Mailer {
         let (users, home) = (&self.data.users, Users::home(user));
         let phase @ &Phase { faulty, .. } = &self.worker.schedule.phases[due.phase];
         let (at_home, alone) = (origin == home, timing.alone);
-        let bystander = faulty.is_some_and(|faulty| origin != faulty && !users.has_device_in(user, faulty));
+        let bystander = faulty.is_some_and(|faulty| origin != faulty && !users.has_device_in(user, faulty))
+            || phase.victims.as_ref().is_some_and(|victims| !victims[user as usize]);
         let mut record = self.worker.record.borrow_mut();
         let mut file = |applies: bool, measure, latency| {
             if applies {
@@ -179,6 +205,8 @@ impl Mailer {
             }
         };
         file(true, operation.measure(), timing.whole);
+        file(true, Measure::LongestCall, timing.longest_call);
+        file(bystander, Measure::LongestCallBystander, timing.longest_call);
         if !kind.is_write() {
             file(true, if at_home { Measure::ReadHome } else { Measure::ReadRemote }, timing.whole);
             file(at_home && alone, Measure::ReadHomeAlone, timing.whole);
@@ -190,6 +218,7 @@ impl Mailer {
         let remote = !at_home && alone && Some(home) != faulty;
         file(true, if at_home { Measure::WriteHome } else { Measure::WriteRemote }, timing.whole);
         file(bystander, Measure::WriteBystander, timing.whole);
+        file(!timing.was_aborted, Measure::WriteNeverAborted, timing.whole);
         file(settled && kind != Kind::DeliverAtOnce, Measure::ModifySettled, timing.whole);
         file(settled && kind != Kind::DeliverAtOnce, Measure::ModifySettledExcess, excess(timing.whole));
         file(true, Measure::Commit, timing.commit);
@@ -198,6 +227,29 @@ impl Mailer {
         file(settled, Measure::CommitSettledExcess, excess(timing.commit));
         file(remote, Measure::CommitRemoteAlone, timing.commit);
         file(remote, Measure::CommitRemoteAloneExcess, excess(timing.commit));
+    }
+
+    /// The region that writes first to a group of a faulty region takes it over. So the floor of that
+    /// commit is the region's own, and a later one's is by way of it.
+    fn file_if_orphan(&self, due: Due, Operation { user, origin, kind }: Operation, timing: &Timing) {
+        let (schedule, home) = (&self.worker.schedule, Users::home(user));
+        if !kind.is_write() || schedule.phases[due.phase].faulty != Some(home) || origin == home {
+            return;
+        }
+        let faulty_for = schedule.faulty_for(due);
+        let (measure, least) = match self.stand_ins.borrow_mut().entry((user, due.since_start - faulty_for)) {
+            Entry::Occupied(leader) => {
+                (Measure::CommitOrphanLaterExcess, floor(origin, *leader.get(), Some(home)))
+            }
+            Entry::Vacant(first) => {
+                first.insert(origin);
+                (Measure::CommitOrphanFirstExcess, 2 * floor(origin, origin, Some(home)))
+            }
+        };
+        if timing.alone && faulty_for >= ORPHANED_AFTER {
+            let excess = timing.commit.map(|latency| latency.saturating_sub(least));
+            self.worker.record.borrow_mut().time(due, measure, origin, excess);
+        }
     }
 
     pub(super) fn ledger(&self, user: u32) -> Rc<Ledger> {

@@ -21,9 +21,10 @@ use anyhow::Result;
 pub use mailer::{Mailer, Operation};
 pub use users::{Kind, Users};
 
+use crate::client::pb;
 use crate::load::{Clock, Crew, Phase, Record, Schedule, progress_bar};
 use crate::options::rate;
-use data::Data;
+use data::{Data, Item};
 use history::History;
 use preload::Preload;
 
@@ -47,7 +48,7 @@ pub struct MailOptions {
     no_locality: bool,
     /// Leave out the one body in a thousand that is 200 KB to 1 MB
     #[arg(long)]
-    no_large_bodies: bool,
+    pub no_large_bodies: bool,
     /// The most groups that this process preloads at a time
     #[arg(long, value_name = "N", default_value_t = 16_384)]
     preload_window: u32,
@@ -95,6 +96,10 @@ impl Mail {
 
     pub fn users(&self) -> Users {
         self.data.users
+    }
+
+    pub fn key_of(&self, user: u32) -> pb::Key {
+        self.data.key(user, Item::User)
     }
 
     /// Returns the bytes that were stored.

@@ -172,9 +172,13 @@ impl Turns {
         report.brief = &[
             Measure::Write,
             Measure::WriteBystander,
+            Measure::WriteNeverAborted,
             Measure::ModifySettledExcess,
+            Measure::CommitOrphanFirstExcess,
+            Measure::CommitOrphanLaterExcess,
             Measure::Read,
             Measure::ReadBystander,
+            Measure::LongestCall,
             Measure::Snapshot,
         ];
         add_the_worst(&mut report);
@@ -192,13 +196,25 @@ fn add_the_worst(report: &mut Report) {
     let slowest = |phases, measures| {
         totals(phases, measures).iter().filter(|t| t.count > 0).map(|t| t.max_ms).fold(f64::NAN, f64::max)
     };
-    let adapted = ailing.iter().filter(|phase| phase.name.ends_with(ADAPTED));
-    let excess = adapted.map(|phase| phase.total(Measure::ModifySettledExcess).p99_ms).fold(0.0, f64::max);
+    let adapted = || ailing.iter().filter(|phase| phase.name.ends_with(ADAPTED));
+    let worst_p99 = |measure| {
+        let totals = adapted().map(|phase| phase.total(measure)).filter(|total| total.count > 0);
+        totals.map(|total| total.p99_ms).fold(f64::NAN, f64::max)
+    };
     let figures = &mut report.figures;
     figures
         .add("failed_in_other_regions", totals(&ailing, all).iter().map(|total| total.failed as f64).sum());
     figures.add("slowest_in_other_regions_ms", slowest(&ailing, all));
     figures.add("slowest_of_users_with_no_device_there_ms", slowest(&ailing, bystanders));
-    figures.add("worst_home_write_p99_over_floor_from_2_s_ms", excess);
+    figures.add("longest_call_in_other_regions_ms", slowest(&ailing, [Measure::LongestCall; 2]));
+    figures.add("worst_home_write_p99_over_floor_from_2_s_ms", worst_p99(Measure::ModifySettledExcess));
+    figures.add(
+        "worst_first_commit_p99_over_two_floors_from_5_s_ms",
+        worst_p99(Measure::CommitOrphanFirstExcess),
+    );
+    figures.add(
+        "worst_later_commit_p99_over_one_floor_from_5_s_ms",
+        worst_p99(Measure::CommitOrphanLaterExcess),
+    );
     figures.add("slowest_anywhere_once_mended_ms", slowest(&mended, all));
 }

@@ -1,13 +1,17 @@
 //! `quorate bench grow`, `kill` and `idle`: what it costs to have many nodes, and to change them.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use quorate_lab::{Cluster, Fault, Region};
+use anyhow::{Context, Ok, Result, ensure};
+use futures_util::future::try_join_all;
+use quorate_lab::{Cluster, Fault, NodeInfo, Region};
+use serde_json::Value;
 
 use super::offer_mail;
 use crate::Report;
-use crate::load::{Clock, Measure, Schedule};
+use crate::load::{Clock, Measure, Phase, Schedule};
 use crate::mail::{Mail, MailOptions};
 use crate::meter::Sample;
 use crate::options::{SiteOptions, seconds};
@@ -108,7 +112,7 @@ impl Grow {
                 .output()
                 .await?;
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-            let progress: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+            let progress: Value = serde_json::from_slice(&output.stdout)?;
             progress["moves_left"].as_f64().context("`quorate cluster` did not say how many seats move")
         };
         tokio::time::sleep_until(at.into()).await;
@@ -132,7 +136,8 @@ impl Kill {
         let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
         mail.preload().await?;
 
-        let (load, node) = (self.mail.load(), || victim.name.clone());
+        let victims = Some(users_held_by(&victim, &mail).await.context("cannot ask who holds what")?);
+        let (load, node) = (Phase { victims, ..self.mail.load() }, || victim.name.clone());
         let mut phases = vec![load.interlude("warm-up", WARM_UP), load.then("no fault", self.seconds)];
         for (name, fault) in [
             ("killed", Fault::Kill { node: node() }),
@@ -147,9 +152,41 @@ impl Kill {
         }
         let mut report = Report::new(site.seed);
         report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);
-        report.brief = &[Measure::Write, Measure::Read];
+        report.brief = &[
+            Measure::Write,
+            Measure::WriteBystander,
+            Measure::WriteNeverAborted,
+            Measure::Read,
+            Measure::ReadBystander,
+            Measure::LongestCall,
+            Measure::LongestCallBystander,
+        ];
+        for phase in &report.phases[1..] {
+            for (whose, measure) in [("all", Measure::LongestCall), ("other", Measure::LongestCallBystander)]
+            {
+                let name = format!("{}:_longest_call_to_{whose}_shards_ms", phase.name);
+                report.figures.add(name, phase.total(measure).max_ms);
+            }
+        }
         Ok(report)
     }
+}
+
+/// Asks about one group of each shard, as `quorate log` does.
+async fn users_held_by(node: &NodeInfo, mail: &Mail) -> Result<Arc<[bool]>> {
+    let get =
+        async |path: &str| Ok(serde_json::from_str::<Value>(&quorate_lab::get(&node.endpoint, path).await?)?);
+    let shards = get("/admin/status").await?["shards"].as_u64().context("the status has no shards")?;
+    let groups = (0..mail.users().count).map(|user| Ok(quorate_entity::group_of(&mail.key_of(user))?));
+    let groups = groups.collect::<Result<Vec<_>>>()?;
+    let samples: BTreeMap<_, _> = groups.iter().map(|group| (group.shard(shards as u16), group)).collect();
+    let answers = samples.into_iter().map(async |(shard, group)| {
+        let log = get(&format!("/admin/log/{group}?limit=0")).await?;
+        let replicas = log["replicas"].as_array().context("the log has no replicas")?;
+        Ok((shard, replicas.iter().any(|replica| replica["node"] == node.name)))
+    });
+    let held: BTreeMap<_, _> = try_join_all(answers).await?.into_iter().collect();
+    Ok(groups.iter().map(|group| held[&group.shard(shards as u16)]).collect())
 }
 
 impl Idle {

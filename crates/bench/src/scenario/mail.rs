@@ -111,7 +111,11 @@ impl FromStr for Step {
 
 impl Options {
     pub async fn run(&self) -> Result<Report> {
-        let site = Site::open(&self.site).await?;
+        let mut site = Site::open(&self.site).await?;
+        if self.overload.is_some() && self.site.threads.is_none() && site.cluster.is_some() {
+            // Otherwise the backlog would be the load generator's own, and the nodes never see the overload.
+            site.crew.threads *= 3;
+        }
         let crew = self.many.crew(site.crew.clone());
         let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
         mail.fresh = self.many.stage != Some(Stage::LaterRun);

@@ -3,6 +3,7 @@
 mod faults;
 mod fleet;
 mod hot;
+mod large;
 mod mail;
 mod parts;
 mod rejoin;
@@ -21,6 +22,7 @@ pub enum Benchmark {
     Dark(faults::Dark),
     Slow(faults::Slow),
     Hot(hot::Options),
+    Large(large::Options),
     Rejoin(rejoin::Options),
     Travel(travel::Options),
     Grow(fleet::Grow),
@@ -36,6 +38,7 @@ impl Benchmark {
             Benchmark::Dark(options) => options.run().await,
             Benchmark::Slow(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,
+            Benchmark::Large(options) => options.run().await,
             Benchmark::Rejoin(options) => options.run().await,
             Benchmark::Travel(options) => options.run().await,
             Benchmark::Grow(options) => options.run().await,
