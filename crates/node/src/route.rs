@@ -19,6 +19,9 @@ use crate::{Error, Node};
 const PATIENCE: Duration = Duration::from_millis(4500);
 /// A node that shows signs of life, but has not answered by now, gets a rival.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// One that shows none gets a rival sooner. We look this long after asking it, and then often.
+const FIRST_LOOK: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 
 /// What the attempts at one request have come to.
@@ -45,10 +48,14 @@ impl Node {
         let give_up = deadline.min(began + PATIENCE);
         let first = self.directory.first_choice(shard, self.id);
         let mut opening = std::pin::pin!(attempt(first, give_up));
-        let miss = match timeout_at(give_up.min(began + HEDGE_AFTER).into(), &mut opening).await {
-            Ok(Ok(answer)) => return Ok(answer),
-            Ok(Err(miss)) => Some(miss),
-            Err(_) => None,
+        let (hedge, mut look) = (give_up.min(began + HEDGE_AFTER), began + FIRST_LOOK);
+        let miss = loop {
+            match timeout_at(look.min(hedge).into(), &mut opening).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(miss)) => break Some(miss),
+                Err(_) if look >= hedge || self.calls.is_quiet(first) => break None,
+                Err(_) => look = Instant::now() + LOOK_EVERY,
+            }
         };
 
         let mut search = Search {

@@ -29,6 +29,8 @@ use crate::request::Miss;
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// Two round trips are added to this.
 const TOLERATED_SILENCE: Duration = Duration::from_millis(400);
+/// After this and a round trip, a ping is overdue. That is reason to ask another node as well.
+const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(190);
 const REDIAL_EVERY: Duration = Duration::from_millis(200);
 /// A first connection to another region takes three round trips, of a length not yet known.
 const FIRST_DIAL_ABROAD: Duration = Duration::from_millis(1200);
@@ -66,6 +68,7 @@ struct Line {
     last_id: AtomicU64,
     busy: Notify,
     heard: AtomicBool,
+    is_quiet: AtomicBool,
     round_trip_us: AtomicU64,
 }
 
@@ -104,6 +107,15 @@ impl Calls {
     /// `None` unless the peer is connected.
     pub fn round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.connected(peer).map(|line| line.round_trip())
+    }
+
+    /// Whether the peer has been called, and has shown no sign of life for longer than it should.
+    pub fn is_quiet(&self, peer: NodeId) -> bool {
+        self.channels.read().get(&(peer, false)).is_some_and(|channel| match &*channel.state.borrow() {
+            State::Dialing => false,
+            State::Up(line) => line.is_quiet.load(Relaxed),
+            State::Down => true,
+        })
     }
 
     /// Takes note of how long a call took that the peer answered without delay.
@@ -229,6 +241,7 @@ impl Line {
             last_id: PING.into(),
             busy: Notify::new(),
             heard: false.into(),
+            is_quiet: false.into(),
             round_trip_us: (round_trip.as_micros() as u64).into(),
         }
     }
@@ -292,9 +305,11 @@ impl Line {
             loop {
                 sleep(PING_EVERY).await;
                 if self.heard.swap(false, Relaxed) {
+                    self.is_quiet.store(false, Relaxed);
                     break;
                 }
                 silence += PING_EVERY;
+                self.is_quiet.store(silence >= SUSPICIOUS_SILENCE + self.round_trip(), Relaxed);
                 if silence >= TOLERATED_SILENCE + 2 * self.round_trip() {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
