@@ -51,8 +51,7 @@ impl Line {
         allowance
     }
 
-    /// Refuses the oldest, up to the first that may wait on.
     pub fn expire(&mut self, now: Instant) {
-        while self.waiting.pop_front_if(|waiter| waiter.until < now).is_some() {}
+        self.waiting.retain(|waiter| now <= waiter.until);
     }
 }

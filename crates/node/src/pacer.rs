@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Turnstile};
-use crate::{Config, Error, Node};
+use crate::{Config, Node};
 
 const TICK: Duration = Duration::from_millis(10);
 const ADJUST_EVERY: Duration = Duration::from_millis(50);
@@ -29,10 +29,10 @@ const CATCH_UP_SHARE: u32 = 8;
 const NARROWEST_WINDOW: usize = 128;
 const WINDOW_GROWTH: f64 = 2560.0;
 
-/// Of `max_requests`. A retry that is held takes some 8 KB, and no time.
-const HELD_FOR_EACH_REQUEST: usize = 6;
+/// Of `max_requests`. A retry that is held takes a few KB, and no time.
+const HELD_FOR_EACH_REQUEST: usize = 10;
 /// Time for a refusal to reach a client before it gives up by itself.
-const DELIVERY: Duration = Duration::from_millis(20);
+const DELIVERY: Duration = Duration::from_millis(30);
 
 /// A commit costs as much as this many bytes, on top of its own.
 pub const COMMIT_COST: u64 = 8 << 10;
@@ -47,11 +47,10 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(config: &Config) -> Pacer {
-        // The rest of the room is for new requests, which go first.
-        let most_waiting = config.max_requests.div_ceil(3);
         Pacer {
-            reads: Turnstile::new(config.runtime_threads(), most_waiting),
-            commits: Throttle::new(50.0 * COMMIT_COST as f64, most_waiting),
+            reads: Turnstile::new(config.runtime_threads(), config.max_requests.div_ceil(2)),
+            // These have been admitted, and must leave room for new requests.
+            commits: Throttle::new(50.0 * COMMIT_COST as f64, config.max_requests.div_ceil(3)),
             retries: Retries::new(HELD_FOR_EACH_REQUEST * config.max_requests),
             runtime_delay: StandingDelay::default(),
         }
@@ -69,16 +68,22 @@ impl Node {
     }
 
     /// Call when a client's request gets a retryable error.
-    pub fn note_refusal(&self, request: &[u8]) {
-        self.pacer.retries.note_refusal(request);
+    pub fn note_refusal(&self, request: &[u8], deadline: Instant) {
+        // It would not come back, and a new request with the same bytes would be held in its place.
+        if Instant::now() + DELIVERY < deadline {
+            self.pacer.retries.note_refusal(request);
+        }
     }
 
-    /// Call before serving a request, unless it ends a transaction. If this node has just refused
-    /// the same bytes, it waits until there is capacity to spare, or nearly until the deadline.
-    pub async fn hold_if_retried(&self, request: &[u8], deadline: Instant) -> Result<(), Error> {
-        let Some(turn) = self.pacer.retries.queue(request) else { return Ok(()) };
-        let turn = tokio::time::timeout_at((deadline - DELIVERY).into(), turn).await;
-        turn.ok().and_then(Result::ok).ok_or_else(|| self.overloaded(self.id, false))
+    /// Call before serving a client's request, which must be refused if this returns false. One with the
+    /// same bytes as one that was just refused waits until there is capacity to spare.
+    pub async fn await_turn(&self, request: &[u8], is_read: bool, deadline: Instant) -> bool {
+        if let Some(turn) = self.pacer.retries.queue(request, deadline - DELIVERY)
+            && turn.await.is_err()
+        {
+            return false;
+        }
+        !is_read || self.pacer.reads.pass(deadline - DELIVERY).await
     }
 
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.
@@ -89,7 +94,7 @@ impl Node {
         let widest = self.config.settings().catch_up_window;
         let mut window = 0;
         loop {
-            let is_busy = lap.is_some() || commits.is_busy() || retries.is_in_use();
+            let is_busy = lap.is_some() || reads.has_waiters() || commits.is_busy() || retries.is_in_use();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
             let now = Instant::now();
             if is_busy {
@@ -104,7 +109,8 @@ impl Node {
                 let has_waiters = reads.has_waiters() || commits.has_waiters();
                 retries.adjust(!is_strained && !has_waiters && lap <= Some(CALM_LAP), elapsed);
                 // Short queues say nothing for a window that is not in use, so it shrinks then too.
-                let wanted = if is_strained || !self.driver.look(|host, _| host.is_catching_up()) {
+                let must_give_way = is_strained || retries.has_waiters();
+                let wanted = if must_give_way || !self.driver.look(|host, _| host.is_catching_up()) {
                     window * 3 / 4
                 } else {
                     window + (WINDOW_GROWTH * elapsed.as_secs_f64()) as usize
@@ -114,8 +120,9 @@ impl Node {
                     self.driver.act(|host, _| host.set_catch_up_window(wanted));
                 }
             }
+            reads.expire(now);
             commits.release(now, now - ticked);
-            retries.release(now, now - ticked);
+            retries.release(now - ticked);
             ticked = now;
         }
     }

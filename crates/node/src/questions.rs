@@ -123,6 +123,9 @@ impl Node {
         if Instant::now() >= deadline {
             return responder.send::<()>(Err(Miss::Elsewhere));
         }
+        if matches!(question, Question::Read { .. }) && !self.pacer.reads.pass(deadline).await {
+            return responder.send::<()>(Err(Miss::Overloaded));
+        }
         match question {
             Question::Read { group, how, pinning, read } => {
                 responder.send(self.read_here(group, how, pinning, &read).await)

@@ -59,6 +59,10 @@ impl Retries {
         self.is_in_use.load(Relaxed)
     }
 
+    pub fn has_waiters(&self) -> bool {
+        !self.state.lock().held.is_empty()
+    }
+
     pub fn note_refusal(&self, request: &[u8]) {
         let fingerprint = fingerprint(request);
         let mut state = self.state.lock();
@@ -69,7 +73,7 @@ impl Retries {
     }
 
     /// `None` if the request may go ahead.
-    pub fn queue(&self, request: &[u8]) -> Option<Turn> {
+    pub fn queue(&self, request: &[u8], until: Instant) -> Option<Turn> {
         let fingerprint = self.is_in_use().then(|| fingerprint(request))??;
         let mut state = self.state.lock();
         state.refused.iter_mut().any(|refused| refused.remove(&fingerprint)).then_some(())?;
@@ -77,14 +81,13 @@ impl Retries {
             state.allowance -= 1.0;
             return None;
         }
-        Some(state.held.join(Instant::now() + LONGEST_HOLD, 1))
+        Some(state.held.join(until.min(Instant::now() + LONGEST_HOLD), 1))
     }
 
-    pub fn release(&self, now: Instant, elapsed: Duration) {
+    pub fn release(&self, elapsed: Duration) {
         let mut state = self.state.lock();
         let allowance = state.allowance.min(0.0) + state.rate * elapsed.as_secs_f64();
         state.allowance = state.held.release(allowance);
-        state.held.expire(now);
     }
 
     /// `has_room` says that no new request has had to wait, and that all queues are short.
@@ -95,6 +98,8 @@ impl Retries {
             true => state.rate * GROWTH + LEAST_RATE,
             false => (state.rate * CUT).max(LEAST_RATE),
         };
+        // Going through them all is dear, so it is done only now, for those that cannot wait until next time.
+        state.held.expire(Instant::now() + elapsed);
         state.age += elapsed;
         if state.age >= MEMORY {
             state.age = Duration::ZERO;
@@ -120,11 +125,11 @@ mod tests {
     fn each_refusal_holds_one_request_with_the_same_bytes_until_there_is_room() {
         let retries = without_room();
         retries.note_refusal(b"ada");
-        assert!(retries.queue(b"bob").is_none());
-        let mut turn = retries.queue(b"ada").unwrap();
-        assert!(retries.queue(b"ada").is_none());
+        assert!(retries.queue(b"bob", Instant::now() + MEMORY).is_none());
+        let mut turn = retries.queue(b"ada", Instant::now() + MEMORY).unwrap();
+        assert!(retries.queue(b"ada", Instant::now() + MEMORY).is_none());
         assert!(turn.try_recv().is_err());
-        retries.release(Instant::now(), STEP);
+        retries.release(STEP);
         assert_eq!(turn.try_recv(), Ok(()));
     }
 
@@ -133,6 +138,6 @@ mod tests {
         let retries = without_room();
         retries.note_refusal(b"ada");
         (0..2).for_each(|_| retries.adjust(false, MEMORY));
-        assert!(!retries.is_in_use() && retries.queue(b"ada").is_none());
+        assert!(!retries.is_in_use() && retries.queue(b"ada", Instant::now() + MEMORY).is_none());
     }
 }

@@ -1,7 +1,6 @@
 //! Reads and commits at this node's own seats.
 
 use std::cell::Cell;
-use std::future::ready;
 use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -33,10 +32,10 @@ impl Node {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
             return Ok((self.evaluate(group, Ok(view), read).await?.0, Some(pin)));
         }
-        self.enter(self.pacer.reads.pass()).await?;
+        self.check_in_service()?;
         if how == Consistency::ForUpdate {
             // A refused commit wastes its transaction, so the commit's turn is waited for here.
-            self.enter(self.pacer.commits.pass(COMMIT_COST)).await?;
+            self.wait_to_commit(0).await?;
         }
         let shard = self.shard_of(group);
         let tenure = self.driver.tenure(shard);
@@ -69,10 +68,10 @@ impl Node {
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
         let gate = if txn.body.len() > self.large_entry { &self.committing_large } else { &self.committing };
         let _room = gate.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
-        let (commits, bytes) = (&self.pacer.commits, txn.body.len() as u64);
+        self.check_in_service()?;
         match fare {
-            Fare::Due => self.enter(commits.pass(COMMIT_COST + bytes)).await?,
-            Fare::Paid => self.enter(ready(true)).await.inspect(|()| commits.charge(bytes))?,
+            Fare::Due => self.wait_to_commit(txn.body.len()).await?,
+            Fare::Paid => self.pacer.commits.charge(txn.body.len() as u64),
         }
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => {
@@ -86,11 +85,12 @@ impl Node {
         }
     }
 
-    async fn enter(&self, passes: impl Future<Output = bool>) -> Result<(), Miss> {
-        if self.stopping.load(Relaxed) {
-            return Err(Miss::Elsewhere);
-        }
-        passes.await.then_some(()).ok_or(Miss::Overloaded)
+    fn check_in_service(&self) -> Result<(), Miss> {
+        if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
+    }
+
+    async fn wait_to_commit(&self, bytes: usize) -> Result<(), Miss> {
+        self.pacer.commits.pass(COMMIT_COST + bytes as u64).await.then_some(()).ok_or(Miss::Overloaded)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.

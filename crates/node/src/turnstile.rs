@@ -57,7 +57,7 @@ impl Turnstile {
     }
 
     /// Returns whether the read may go ahead.
-    pub async fn pass(&self) -> bool {
+    pub async fn pass(&self, until: Instant) -> bool {
         let left = self.left.fetch_sub(1, Relaxed);
         if left > 0 {
             // In good time, so that on a calm node none waits.
@@ -66,7 +66,7 @@ impl Turnstile {
             }
             return true;
         }
-        let turn = self.waiting.lock().join(Instant::now() + LONGEST_WAIT, 1);
+        let turn = self.waiting.lock().join(until.min(Instant::now() + LONGEST_WAIT), 1);
         self.is_low.notify_one();
         turn.await.is_ok()
     }
@@ -74,6 +74,10 @@ impl Turnstile {
     pub fn note_backlog(&self) -> Backlog<'_> {
         self.backlogs.fetch_add(1, Relaxed);
         Backlog(self)
+    }
+
+    pub fn expire(&self, now: Instant) {
+        self.waiting.lock().expire(now);
     }
 
     pub fn has_waiters(&self) -> bool {
@@ -94,9 +98,7 @@ impl Turnstile {
                 self.backlog_read.notified().await;
             }
             self.laps.observe(began.elapsed());
-            let mut waiting = self.waiting.lock();
-            let left = waiting.release(self.batch as f64) as isize;
-            waiting.expire(began);
+            let left = self.waiting.lock().release(self.batch as f64) as isize;
             self.left.store(left, Relaxed);
             if left < self.batch / 2 {
                 self.is_low.notify_one();
@@ -119,7 +121,7 @@ mod tests {
     #[tokio::test]
     async fn a_flood_passes_a_batch_at_a_time_and_loses_its_oldest() {
         let turnstile = Turnstile::new(1, BATCH);
-        let mut reads: Vec<_> = (0..3 * BATCH).map(|_| Box::pin(turnstile.pass())).collect();
+        let mut reads: Vec<_> = (0..3 * BATCH).map(|_| Box::pin(turnstile.pass(Instant::now()))).collect();
         reads.retain_mut(|read| read.now_or_never().is_none());
         tokio::select! {
             passed = join_all(reads) => assert_eq!(passed, [[false; BATCH], [true; BATCH]].concat()),
@@ -133,8 +135,8 @@ mod tests {
         let turning = turnstile.clone();
         tokio::spawn(async move { turning.turn().await });
         let backlog = turnstile.note_backlog();
-        join_all((0..BATCH).map(|_| turnstile.pass())).await;
-        let mut read = Box::pin(turnstile.pass());
+        join_all((0..BATCH).map(|_| turnstile.pass(Instant::now()))).await;
+        let mut read = Box::pin(turnstile.pass(Instant::now()));
         for _ in 0..10 {
             assert_eq!((&mut read).now_or_never(), None);
             tokio::task::yield_now().await;

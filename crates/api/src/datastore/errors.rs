@@ -58,6 +58,10 @@ pub fn failed(error: Error, advice: &str) -> Status {
     Status::new(code, format!("{error}. {advice}"))
 }
 
+pub fn overloaded() -> Status {
+    Status::unavailable("this node is overloaded. This call did nothing. Try again.")
+}
+
 pub fn failed_harmlessly(error: Error) -> Status {
     failed(error, "This call did nothing. Try again.")
 }

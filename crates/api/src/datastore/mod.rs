@@ -69,9 +69,14 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        let answer = watch.stop(self.admit(method, bytes.clone(), grant, deadline).await);
-        if answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable) {
-            self.node.note_refusal(&bytes);
+        // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
+        let answer = watch.stop(match self.node.await_turn(&bytes, method.reads(), deadline).await {
+            true => Box::pin(self.admit(method, bytes.clone(), grant, deadline)).await,
+            false => Err(errors::overloaded()),
+        });
+        let is_refused = answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable);
+        if is_refused && !method.ends_a_transaction(&bytes) {
+            self.node.note_refusal(&bytes, deadline);
         }
         answer
     }
@@ -83,11 +88,8 @@ impl Datastore {
         grant: Option<&Grant>,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let (request, [project, database]) = Request::decode(method, bytes.clone())?;
-        if !request.ends_a_transaction() {
-            self.node.hold_if_retried(&bytes, deadline).await.map_err(errors::failed_harmlessly)?;
-        }
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
+        let (request, [project, database]) = Request::decode(method, bytes.clone())?;
         let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&project)));
         check(request.needs())?;
         let database = [project.as_str(), database.as_str()];

@@ -49,6 +49,16 @@ impl Method {
     pub fn writes(self) -> bool {
         self == Method::Commit
     }
+
+    pub fn reads(self) -> bool {
+        matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery)
+    }
+
+    pub fn ends_a_transaction(self, request: &Bytes) -> bool {
+        matches!(self, Method::Commit | Method::Rollback)
+            && Request::decode(self, request.clone())
+                .is_ok_and(|(request, _)| request.transaction().is_some())
+    }
 }
 
 pub enum Request {
@@ -102,10 +112,6 @@ impl Request {
             Request::AllocateIds(_) | Request::ReserveIds(_) => Access::Write,
             _ => Access::Read,
         }
-    }
-
-    pub fn ends_a_transaction(&self) -> bool {
-        matches!(self, Request::Commit(_) | Request::Rollback(_)) && self.transaction().is_some()
     }
 
     /// The transaction that it belongs to, if an earlier call began one.
