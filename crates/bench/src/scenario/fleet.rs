@@ -30,6 +30,9 @@ pub struct Grow {
     /// As for `quorate cluster add`
     #[arg(long, value_name = "N")]
     at_once: Option<u16>,
+    /// Send no load, and compare the bytes that move with the least that could
+    #[arg(long, conflicts_with = "seconds")]
+    bytes: bool,
     #[command(flatten)]
     mail: MailOptions,
     #[command(flatten)]
@@ -71,6 +74,10 @@ impl Grow {
         let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
         mail.preload().await?;
 
+        if self.bytes {
+            return self.count_bytes(&site, &added).await;
+        }
+
         let load = self.mail.load();
         let spans = [("2 nodes", REST), ("growing", self.seconds), ("8 nodes", REST)];
         let spans = spans.into_iter().chain([("shrinking", self.seconds * 2 / 3), ("4 nodes", REST)]);
@@ -91,6 +98,41 @@ impl Grow {
         for (name, (seats, took)) in changes {
             report.figures.add(format!("{name}_moved_seats"), seats);
             report.figures.add(format!("{name}_took_seconds"), took.as_secs_f64());
+        }
+        Ok(report)
+    }
+
+    /// One copy of the data is what a region fetches when it has lost its disks. Each of five regions has to
+    /// move three quarters of that to grow, and a half to shrink.
+    async fn count_bytes(&self, site: &Site, added: &[String]) -> Result<Report> {
+        let demo = site.demo()?;
+        let founders = demo.nodes().await?.into_iter().filter(|node| !added.contains(&node.name));
+        let wiped: Vec<_> =
+            founders.filter(|node| node.region == Region::EuEast).map(|node| node.name).collect();
+        for node in &wiped {
+            demo.inject(Fault::Wipe { node: node.clone() }).await?;
+        }
+        let mut before = bytes_moved(demo).await?;
+        for node in wiped {
+            demo.inject(Fault::Start { node }).await?;
+        }
+        let mut since_last = async || {
+            demo.ready(Duration::from_secs(600)).await?;
+            let [fetched, wan] = bytes_moved(demo).await?;
+            let [fetched_before, wan_before] = std::mem::replace(&mut before, [fetched, wan]);
+            Ok([("fetched", fetched - fetched_before), ("all_wan", wan - wan_before)])
+        };
+        let (copy, mut report) = (since_last().await?, Report::new(site.seed));
+        for (what, bytes) in copy {
+            report.figures.add(format!("one_copy_{what}_mib"), bytes / f64::from(1 << 20));
+        }
+        for (name, verb, nodes, copies) in
+            [("growing", "add", added, 3.75), ("shrinking", "drain", &added[10..], 2.5)]
+        {
+            self.order(demo, Instant::now(), verb, nodes).await?;
+            for ((what, bytes), (_, copy)) in since_last().await?.into_iter().zip(copy) {
+                report.figures.add_ratio(&format!("{name}_{what}_bytes_over_least"), bytes, copies * copy);
+            }
         }
         Ok(report)
     }
@@ -172,16 +214,27 @@ impl Kill {
     }
 }
 
+async fn get(node: &NodeInfo, path: &str) -> Result<Value> {
+    Ok(serde_json::from_str(&quorate_lab::get(&node.endpoint, path).await?)?)
+}
+
+/// The data that the running nodes have fetched, and all that has crossed the WAN, pings and the map included.
+async fn bytes_moved(demo: &Cluster) -> Result<[f64; 2]> {
+    let wan = demo.traffic().await?.total() as f64;
+    let status = get(&demo.nodes().await?[0], "/admin/status").await?;
+    let items = |list: &Value| list.as_array().cloned().unwrap_or_default();
+    let nodes = items(&status["regions"]).into_iter().flat_map(|region| items(&region["nodes"]));
+    Ok([nodes.filter_map(|node| node["status"]["catch_up"]["fetched_bytes"].as_f64()).sum(), wan])
+}
+
 /// Asks about one group of each shard, as `quorate log` does.
 async fn users_held_by(node: &NodeInfo, mail: &Mail) -> Result<Arc<[bool]>> {
-    let get =
-        async |path: &str| Ok(serde_json::from_str::<Value>(&quorate_lab::get(&node.endpoint, path).await?)?);
-    let shards = get("/admin/status").await?["shards"].as_u64().context("the status has no shards")?;
+    let shards = get(node, "/admin/status").await?["shards"].as_u64().context("the status has no shards")?;
     let groups = (0..mail.users().count).map(|user| Ok(quorate_entity::group_of(&mail.key_of(user))?));
     let groups = groups.collect::<Result<Vec<_>>>()?;
     let samples: BTreeMap<_, _> = groups.iter().map(|group| (group.shard(shards as u16), group)).collect();
     let answers = samples.into_iter().map(async |(shard, group)| {
-        let log = get(&format!("/admin/log/{group}?limit=0")).await?;
+        let log = get(node, &format!("/admin/log/{group}?limit=0")).await?;
         let replicas = log["replicas"].as_array().context("the log has no replicas")?;
         Ok((shard, replicas.iter().any(|replica| replica["node"] == node.name)))
     });

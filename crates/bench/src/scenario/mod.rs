@@ -2,6 +2,7 @@
 
 mod faults;
 mod fleet;
+mod hostile;
 mod hot;
 mod large;
 mod mail;
@@ -28,6 +29,7 @@ pub enum Benchmark {
     Grow(fleet::Grow),
     Kill(fleet::Kill),
     Idle(fleet::Idle),
+    Hostile(hostile::Options),
     Merge(parts::Options),
 }
 
@@ -44,6 +46,7 @@ impl Benchmark {
             Benchmark::Grow(options) => options.run().await,
             Benchmark::Kill(options) => options.run().await,
             Benchmark::Idle(options) => options.run().await,
+            Benchmark::Hostile(options) => options.run().await,
             Benchmark::Merge(options) => options.run(),
         }
     }
