@@ -10,6 +10,7 @@ use quorate_api::admin::ClusterStatus;
 use quorate_lab::Region::{EuEast, EuWest, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use quorate_node::{Config, Progress, Role};
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::load::Load;
 use crate::operator::SHARDS;
@@ -159,6 +160,40 @@ async fn all_other_regions_reboot_before_an_heir_has_its_seats() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_other_regions_reboot_before_two_heirs_have_their_seats() {
     the_others_reboot_before_heirs_have_their_seats(&[EuWest, EuEast]).await;
+}
+
+/// A node cannot join while its region is dark, although it listens.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn add_waits_for_a_new_node_to_join() {
+    let rig = Rig::with_few_shards().await;
+    rig.inject(Fault::Dark { region: EuEast }).await;
+    let mut command = tokio::process::Command::new(BINARY);
+    command
+        .args(["cluster", "add", "--new", "1", "--region", "eu-east", "--no-wait", "--dir"])
+        .arg(rig.demo.dir());
+    let mut add = command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut said = BufReader::new(add.stderr.take().unwrap()).lines();
+    assert_eq!(said.next_line().await.unwrap().unwrap(), "started eu-east-2");
+    // An order given now would be refused, and that would end the command.
+    assert!(rig.refusal("add eu-east-2").contains("has joined"));
+
+    rig.inject(Fault::Heal).await;
+    assert!(add.wait().await.unwrap().success(), "{:?}", said.next_line().await);
+    assert_eq!(share(&rig.cluster("rebalance"), "eu-east-2"), (Role::Active, (SHARDS / 2).into()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_added_node_joins_again_when_its_regions_founder_is_gone() {
+    let rig = Rig::with_few_shards().await;
+    rig.cluster("add --new 1 --region eu-east");
+    rig.inject(Fault::Kill { node: "eu-east-1".into() }).await;
+    rig.cluster("replace eu-east-1");
+
+    rig.inject(Fault::Wipe { node: "eu-east-2".into() }).await;
+    rig.inject(Fault::Start { node: "eu-east-2".into() }).await;
+    let added = rig.demo.nodes().await.unwrap().pop().unwrap();
+    eventually("it is ready", async || quorate_lab::get(&added.endpoint, "/readyz").await.is_ok()).await;
+    assert_eq!(share(&rig.cluster("list"), &added.name), (Role::Active, SHARDS.into()));
 }
 
 /// With neither disk nor counter, only the other founders know that it has run before.
