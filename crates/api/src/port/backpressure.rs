@@ -26,8 +26,8 @@ pub struct Turn {
 }
 
 impl Turn {
-    pub fn begin(&self) {
-        let behind = if self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
+    pub fn begin(&self, may_grow: bool) {
+        let behind = if may_grow && self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
         self.behind.store(behind.min(MOST_RATIONS - 1), Relaxed);
         self.read.store(0, Relaxed);
     }
@@ -126,7 +126,7 @@ mod tests {
         let turn = Turn::default();
         let mut flood = Backpressure::new(tokio::io::repeat(0), &turn);
         for rations in (1..=MOST_RATIONS).chain([MOST_RATIONS]) {
-            turn.begin();
+            turn.begin(true);
             flood.read_exact(&mut vec![0; rations * RATION]).await.unwrap();
             assert!(flood.read_u8().now_or_never().is_none());
         }

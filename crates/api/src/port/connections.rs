@@ -46,6 +46,7 @@ pub struct Connection {
     proven: AtomicBool,
     /// Calls since its last success that were not even ours to answer.
     nonsense: AtomicUsize,
+    failures: AtomicUsize,
 }
 
 /// One call's share of the memory, given back when it is dropped.
@@ -81,6 +82,7 @@ impl Connections {
             moved: AtomicU64::new(self.now.load(Relaxed)),
             proven: AtomicBool::new(false),
             nonsense: AtomicUsize::new(0),
+            failures: AtomicUsize::new(0),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most {
@@ -144,6 +146,19 @@ impl Connection {
     /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed.
     pub fn is_hopeless(&self) -> bool {
         self.nonsense.load(Relaxed) > MOST_NONSENSE
+    }
+
+    pub fn failed(&self) {
+        self.failures.fetch_add(1, Relaxed);
+    }
+
+    /// Whether many of its calls have ended, and not one of them well.
+    pub fn has_only_failed(&self) -> bool {
+        !self.is_proven() && self.failures.load(Relaxed) > MOST_NONSENSE
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proven.load(Relaxed)
     }
 
     pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {

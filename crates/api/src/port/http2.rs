@@ -42,7 +42,7 @@ pub async fn converse(
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let mut _backlog = None;
     poll_fn(|cx| {
-        turn.begin();
+        turn.begin(dispatcher.connection.is_proven());
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
@@ -53,7 +53,12 @@ pub async fn converse(
         }
         let is_behind = turn.is_over() && calls.len() - before >= MANY_CALLS;
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
-        _backlog = is_behind.then(|| dispatcher.services.node.note_backlog());
+        if is_behind && dispatcher.connection.has_only_failed() {
+            return Poll::Ready(Ok(()));
+        }
+        // Others' reads wait for this, so a stranger cannot claim it.
+        let is_client = dispatcher.connection.is_proven();
+        _backlog = (is_behind && is_client).then(|| dispatcher.services.node.note_backlog());
         if is_behind {
             cx.waker().wake_by_ref();
         }
@@ -65,7 +70,8 @@ pub async fn converse(
 async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
     // Answering fails only if the client has given up on the call.
     if grpc::is_grpc(request.headers()) {
-        _ = grpc::respond(dispatcher.over_grpc(request.map(Incoming)).await, respond);
+        let answer = dispatcher.over_grpc(request.map(Incoming)).await;
+        _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {
         // gRPC's refusals say 200, which a health check or a scraper would take for success.
         dispatcher.connection.made_nonsense();

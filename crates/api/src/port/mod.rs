@@ -11,6 +11,7 @@ mod rest;
 pub mod tls;
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -31,6 +32,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::access::Security;
 use crate::datastore::Datastore;
 use crate::routes::routes;
+use backpressure::{Backpressure, Turn};
 use connections::Connections;
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
@@ -128,12 +130,17 @@ async fn converse(
         http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
     } else {
         let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
-        let conversation = http1::Builder::new()
+        let turn = Turn::default();
+        let mut conversation = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE)
             .max_buf_size(2 * MOST_HEADER_BYTES)
-            .serve_connection(TokioIo::new(socket), service);
-        conversation.await.err().map(|error| error.to_string())
+            .serve_connection(TokioIo::new(Backpressure::new(socket, &turn)), service);
+        let in_turns = poll_fn(|cx| {
+            turn.begin(false);
+            conversation.poll_unpin(cx)
+        });
+        in_turns.await.err().map(|error| error.to_string())
     };
     if let Some(error) = broken {
         tracing::debug!(error, "a client's connection broke");
