@@ -11,15 +11,14 @@ use rocksdb::Cache;
 
 use crate::engine::Engine;
 use crate::indexer::Indexer;
-use crate::layout::Family;
 use crate::log::Log;
+use crate::space::Space;
 use crate::transfer::Transfers;
-use crate::{Result, Sizes, tuning, write};
+use crate::{Result, tuning, write};
 
 const ROUND: Duration = Duration::from_secs(1);
-const ROUNDS_PER_SIZING: u64 = 10;
-/// The WAL has a fixed limit too, but that alone would dwarf a small store's data.
-const LEAST_WAL_BYTES: u64 = 32 << 20;
+/// Sizing looks at every table, so for each this many bytes of them it skips one more round.
+const BYTES_PER_ROUND: u64 = 32 << 30;
 
 /// What the store shares with its threads.
 pub struct Parts {
@@ -97,24 +96,24 @@ impl Drop for Background {
 
 /// Keeps what is sized in proportion to the data in proportion, and expires transfers.
 fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
-    let (mut round, mut sizes, mut shape) = (0, Sizes::default(), None);
+    let (mut round, mut space, mut settings) = (0, Space::default(), None);
     move |Parts { engine, log, transfers, blocks, cache_bytes, .. }| {
-        if round % ROUNDS_PER_SIZING == 0 {
-            sizes = engine.sizes();
-            let wanted = tuning::table_shape(sizes, *cache_bytes);
-            if shape != Some(wanted) {
-                for family in [Family::Groups, Family::Fronts, Family::Rows] {
-                    engine.db.set_options_cf(engine.family(family), &wanted)?;
+        if round % (1 + space.sizes.tables / BYTES_PER_ROUND) == 0 {
+            space.note(engine.sizes());
+            let wanted = tuning::changing(&space, *cache_bytes);
+            if settings.as_ref() != Some(&wanted) {
+                for (family, name, value) in &wanted {
+                    engine.db.set_options_cf(engine.family(*family), &[(name, value)])?;
                 }
-                shape = Some(wanted);
+                settings = Some(wanted);
             }
         }
         round += 1;
         let left = cache_bytes.saturating_sub(engine.fronts.bytes() as usize);
         blocks.clone().set_capacity(left.max(tuning::LEAST_BLOCK_BYTES));
-        engine.flush_beyond((sizes.live / 6).max(LEAST_WAL_BYTES))?;
+        engine.flush_beyond(space.wal_bytes())?;
         transfers.age(engine)?;
-        log.tape.trim_to(Log::allowance(sizes))?;
+        log.tape.trim_to(space.log_bytes())?;
         Ok(ROUND)
     }
 }

@@ -5,8 +5,9 @@ use rocksdb::{
     DBRecoveryMode, LogLevel, SliceTransform,
 };
 
+use crate::Result;
 use crate::layout::{Family, GROUP_LEN};
-use crate::{Result, Sizes};
+use crate::space::Space;
 
 const MIB: usize = 1 << 20;
 pub const LEAST_BLOCK_BYTES: usize = 4 * MIB;
@@ -34,7 +35,7 @@ impl Tuning {
         Tuning {
             cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(LEAST_BLOCK_BYTES), 0),
             front_bytes,
-            buffer: (options.cache_bytes / 8).clamp(2 * MIB, 64 * MIB),
+            buffer: buffer(options.cache_bytes),
         }
     }
 
@@ -97,8 +98,7 @@ impl Tuning {
         options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
         options.set_blob_cache(&self.cache);
-        // A deleted body is seen to be garbage only when compaction brings the deletion to its
-        // reference. References are small, so upper levels of the usual size would hide gigabytes.
+        // See `changing`.
         options.set_level_zero_file_num_compaction_trigger(2);
         options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
         options.set_enable_blob_gc(true);
@@ -117,16 +117,26 @@ impl Tuning {
     }
 }
 
-/// Split indexes and filters cost each lookup two more searches, but a miss reads only a small
-/// piece. They take up to 3% of the tables, so they are kept whole for as long as they fit the cache
-/// with room to spare. The result is a change of options, for tables written from then on.
-pub fn table_shape(sizes: Sizes, cache_bytes: usize) -> [(&'static str, &'static str); 1] {
-    let shape = if sizes.tables / 8 < cache_bytes as u64 {
+fn buffer(cache_bytes: usize) -> usize {
+    (cache_bytes / 8).clamp(2 * MIB, 64 * MIB)
+}
+
+/// The settings that follow the data, each with its family and its name.
+pub fn changing(space: &Space, cache_bytes: usize) -> Vec<(Family, &'static str, String)> {
+    // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
+    // piece. They take up to 3% of the tables, so they are kept whole for as long as they fit the
+    // cache with room to spare.
+    let shape = if space.sizes.tables / 8 < cache_bytes as u64 {
         "{partition_filters=false;index_type=kBinarySearch;}"
     } else {
         "{partition_filters=true;index_type=kTwoLevelIndexSearch;}"
     };
-    [("block_based_table_factory", shape)]
+    let shaped = [Family::Groups, Family::Fronts, Family::Rows];
+    let shapes = shaped.map(|family| (family, "block_based_table_factory", shape.to_owned()));
+    // A deleted body is seen to be garbage only when compaction brings the deletion to its
+    // reference. References are small, so upper levels of the usual size would hide gigabytes.
+    let upper = buffer(cache_bytes) / if space.is_churning() { 6 } else { 2 };
+    shapes.into_iter().chain([(Family::Rows, "max_bytes_for_level_base", upper.to_string())]).collect()
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {

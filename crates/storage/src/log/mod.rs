@@ -15,12 +15,10 @@ use std::path::Path;
 use quorate_protocol::{Entry, GroupId, Slot};
 use serde::{Deserialize, Serialize};
 
+use crate::Result;
 use crate::layout::{self, State};
-use crate::{Result, Sizes};
 use tape::Tape;
 
-const LEAST_BYTES: u64 = 32 << 20;
-const MOST_WAL_BYTES: u64 = 256 << 20;
 /// A trail leads to the last slot that is a multiple of each of these.
 const STRIDES: [u64; 4] = [1, 16, 256, 4096];
 const HEADER_BYTES: usize = 8 * (2 + STRIDES.len());
@@ -78,14 +76,6 @@ impl Log {
         let header = self.tape.read(place, HEADER_BYTES as u64)?;
         let word = |n: usize| u64::from_le_bytes(header.as_chunks().0[n]);
         Some((word(0), word(1), Trail(std::array::from_fn(|n| word(2 + n)))))
-    }
-
-    /// The whole folder is to stay under twice the live data, and the log takes what is left of
-    /// that. The margin is for the write-ahead log, and for garbage that the estimate takes for live.
-    /// The write-ahead log stops growing with the data, so a large store needs less of a margin.
-    pub fn allowance(sizes: Sizes) -> u64 {
-        let margin = (sizes.live / 5 * 2).min(sizes.live / 5 + MOST_WAL_BYTES);
-        (2 * sizes.live - margin).saturating_sub(sizes.tables).max(LEAST_BYTES)
     }
 }
 
