@@ -155,6 +155,14 @@ pub struct Page {
     pub rows: Bytes,
 }
 
+/// The entries that lead from a group's stored head to `head`.
+#[derive(Clone, Debug)]
+pub struct Advance {
+    pub group: GroupId,
+    pub entries: Vec<Entry>,
+    pub head: Head,
+}
+
 /// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
 /// two of `apply` and `install` for one group.
 pub trait Disk {
@@ -174,6 +182,11 @@ pub trait Disk {
     /// Applies the entries that lead from the stored head to `head`, and logs them.
     /// Returns the outcome of each of their transactions, in order.
     fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Self::Error>;
+
+    /// [`Disk::apply`] for several different groups that no client is using. It may take one write for all.
+    fn apply_in_bulk(&self, advances: &[Advance]) -> Result<Vec<Vec<Bytes>>, Self::Error> {
+        advances.iter().map(|advance| self.apply(advance.group, &advance.entries, advance.head)).collect()
+    }
 
     /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;

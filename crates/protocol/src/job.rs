@@ -7,8 +7,8 @@ use bytes::Bytes;
 use crate::context::Env;
 use crate::rules::Rule;
 use crate::{
-    Disk, Entry, Goods, GroupId, Head, Instant, Items, NodeId, Page, Pledge, Scope, Shard, ShardMessage,
-    Slot, Stored, Survey, TxnId, Want,
+    Advance, Disk, Entry, Goods, GroupId, Head, Instant, Items, NodeId, Page, Pledge, Scope, Shard,
+    ShardMessage, Slot, Stored, Survey, TxnId, Want,
 };
 
 /// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
@@ -16,6 +16,8 @@ pub(crate) const REPLY_BYTES: usize = 1 << 20;
 /// A page of a survey ends after this many groups, even if few of them were wanted.
 const MOST_SCANNED: usize = 1 << 17;
 const MOST_ENTRIES: usize = 1024;
+/// Groups that catch up in one write. A client of any of them waits for all.
+const MOST_IN_BULK: usize = 16;
 
 /// Jobs may run on any thread, in any order, and side by side.
 #[derive(Clone, Debug)]
@@ -32,13 +34,11 @@ pub(crate) enum Work {
         background: bool,
     },
     Apply {
-        group: GroupId,
-        entries: Vec<Entry>,
-        head: Head,
-        background: bool,
+        advance: Advance,
         /// No request waits for it, and this seat is no reader, so one is unlikely to.
         can_wait: bool,
     },
+    ApplyInBulk(Vec<Advance>),
     Install {
         group: GroupId,
         page: Box<Page>,
@@ -65,32 +65,27 @@ pub(crate) enum Work {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Finished {
-    Loaded {
-        group: GroupId,
-        stored: Stored,
-    },
-    /// `head` is `None` after a page that was not the last.
-    Written {
-        group: GroupId,
-        head: Option<Head>,
-        outcomes: Vec<(TxnId, Bytes)>,
-    },
-    Supplied {
-        peer: NodeId,
-        goods: Vec<(GroupId, Goods)>,
-        background: bool,
-    },
-    Surveyed {
-        peer: NodeId,
-        shard: Shard,
-        life: u64,
-        listing: ShardMessage,
-    },
-    Sifted {
-        shard: Shard,
-        token: u64,
-        items: Items,
-    },
+    Loaded { group: GroupId, stored: Stored },
+    Written(Written),
+    WrittenInBulk(Vec<Written>),
+    Supplied { peer: NodeId, goods: Vec<(GroupId, Goods)>, background: bool },
+    Surveyed { peer: NodeId, shard: Shard, life: u64, listing: ShardMessage },
+    Sifted { shard: Shard, token: u64, items: Items },
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Written {
+    pub group: GroupId,
+    /// `None` after a page that was not the last.
+    pub head: Option<Head>,
+    pub outcomes: Vec<(TxnId, Bytes)>,
+}
+
+impl Written {
+    fn applied(advance: &Advance, outcomes: Vec<Bytes>) -> Written {
+        let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
+        Written { group: advance.group, head: Some(advance.head), outcomes: ids.zip(outcomes).collect() }
+    }
 }
 
 /// The jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these show it.
@@ -117,6 +112,20 @@ impl Env {
         self.out.jobs.push(Job(work));
     }
 
+    /// Joins the job before it if it can: threads that each write one small group mostly wait for each other.
+    pub fn apply_in_bulk(&mut self, advance: Advance) {
+        let bytes =
+            |advances: &[Advance]| advances.iter().flat_map(|it| &it.entries).map(Entry::size).sum::<usize>();
+        match self.out.jobs.last_mut() {
+            Some(Job(Work::ApplyInBulk(advances)))
+                if advances.len() < MOST_IN_BULK && bytes(advances) < self.settings.large_entry =>
+            {
+                advances.push(advance)
+            }
+            _ => self.start(Work::ApplyInBulk(vec![advance])),
+        }
+    }
+
     /// Script: health/a_hung_disk_is_a_dark_node
     pub fn is_disk_hung(&self) -> bool {
         self.jobs.running > 0 && self.now.since(self.jobs.moved) > 2 * self.settings.suspect_after
@@ -128,16 +137,16 @@ impl Job {
     pub fn is_background(&self) -> bool {
         match self.0 {
             Work::Load { background, .. }
-            | Work::Apply { background, .. }
             | Work::Install { background, .. }
             | Work::Supply { background, .. } => background,
-            Work::Survey { .. } | Work::Sift { .. } => true,
+            Work::Apply { .. } => false,
+            Work::ApplyInBulk(_) | Work::Survey { .. } | Work::Sift { .. } => true,
         }
     }
 
     /// A few milliseconds would cost nobody anything.
     pub fn can_wait(&self) -> bool {
-        matches!(self.0, Work::Apply { can_wait: true, background: false, .. })
+        matches!(self.0, Work::Apply { can_wait: true, .. })
     }
 
     /// It only reads one group's small records, so it is safe to try on a cache and run again on a miss.
@@ -148,18 +157,20 @@ impl Job {
     pub fn run<D: Disk>(self, disk: &D) -> Result<Done, D::Error> {
         Ok(Done(match self.0 {
             Work::Load { group, .. } => Finished::Loaded { group, stored: disk.load(group)? },
-            Work::Apply { group, entries, head, .. } => {
-                let ids = entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
-                let outcomes = ids.zip(disk.apply(group, &entries, head)?).collect();
-                Finished::Written { group, head: Some(head), outcomes }
+            Work::Apply { advance, .. } => {
+                let outcomes = disk.apply(advance.group, &advance.entries, advance.head)?;
+                Finished::Written(Written::applied(&advance, outcomes))
+            }
+            Work::ApplyInBulk(advances) => {
+                let each = advances.iter().zip(disk.apply_in_bulk(&advances)?);
+                Finished::WrittenInBulk(
+                    each.map(|(advance, outcomes)| Written::applied(advance, outcomes)).collect(),
+                )
             }
             Work::Install { group, page, .. } => {
                 disk.install(group, &page)?;
-                Finished::Written {
-                    group,
-                    head: page.next.is_none().then_some(page.head),
-                    outcomes: Vec::new(),
-                }
+                let head = page.next.is_none().then_some(page.head);
+                Finished::Written(Written { group, head, outcomes: Vec::new() })
             }
             Work::Supply { peer, wants, background } => {
                 Finished::Supplied { peer, goods: supply(disk, wants)?, background }

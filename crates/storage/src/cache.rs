@@ -4,6 +4,7 @@
 //! changes on disk until it has changed here. So a reader that sees one even count before and after
 //! it looks knows that the cache, the disk and any snapshot that it took all agreed meanwhile.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use parking_lot::{Mutex, MutexGuard};
@@ -47,12 +48,20 @@ impl Fronts {
     }
 
     fn stripe(&self, group: GroupId) -> &Stripe {
-        &self.stripes[usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES]
+        &self.stripes[stripe_of(group)]
     }
 
     /// Whoever changes a group's rows or state holds this.
     pub fn lock(&self, group: GroupId) -> MutexGuard<'_, ()> {
         self.stripe(group).lock.lock()
+    }
+
+    /// Takes each stripe once, and in the order that [`Fronts::forget`] does, so that none waits in a circle.
+    pub fn lock_each<'a>(&'a self, groups: &'a [GroupId]) -> Locked<'a> {
+        let stripes: BTreeSet<_> = groups.iter().copied().map(stripe_of).collect();
+        let stripes =
+            stripes.into_iter().map(|index| (&self.stripes[index], self.stripes[index].lock.lock()));
+        Locked { fronts: self, groups, stripes: stripes.collect() }
     }
 
     pub fn watch(&self, group: GroupId) -> Watch<'_> {
@@ -86,6 +95,29 @@ impl Fronts {
 
     pub fn bytes(&self) -> u64 {
         self.cached.weight()
+    }
+}
+
+fn stripe_of(group: GroupId) -> usize {
+    usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES
+}
+
+/// The locks of several groups.
+pub struct Locked<'a> {
+    fronts: &'a Fronts,
+    groups: &'a [GroupId],
+    stripes: Vec<(&'a Stripe, MutexGuard<'a, ()>)>,
+}
+
+impl Locked<'_> {
+    /// `commit` puts new fronts of the groups on disk. They are not kept, and so push out none that is in use.
+    pub fn change(self, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+        let count = || self.stripes.iter().for_each(|(stripe, _)| _ = stripe.changes.fetch_add(1, SeqCst));
+        count();
+        let committed = commit();
+        self.groups.iter().for_each(|group| _ = self.fronts.cached.remove(group));
+        count();
+        committed
     }
 }
 

@@ -83,11 +83,17 @@ impl Engine {
 
     /// [`Engine::commit`], with a group's new front. The caller holds the group's lock.
     pub fn commit_front(&self, mut batch: WriteBatch, group: GroupId, front: &Front) -> Result<()> {
-        let encoded = front.encode();
-        batch.put_cf(self.family(Family::Fronts), group.0, &encoded);
-        self.put(&mut batch, Family::Groups, &layout::head_key(group), &front.state.head);
+        let encoded = self.put_front(&mut batch, group, front);
         // Not `front` itself, which may share memory with the one before it.
         self.fronts.change(group, Front::decode(encoded.into())?, || self.commit(batch))
+    }
+
+    /// Returns it as encoded. The batch must be committed by way of [`Engine::fronts`].
+    pub fn put_front(&self, batch: &mut WriteBatch, group: GroupId, front: &Front) -> Vec<u8> {
+        let encoded = front.encode();
+        batch.put_cf(self.family(Family::Fronts), group.0, &encoded);
+        self.put(batch, Family::Groups, &layout::head_key(group), &front.state.head);
+        encoded
     }
 
     /// The group's newest front.

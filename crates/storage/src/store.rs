@@ -5,17 +5,18 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_entity::{Catalog, Index};
-use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Page, Pledge, Saved, Slot, Stored};
+use quorate_entity::{Applied, Catalog, Index};
+use quorate_protocol::{Advance, Batch, Disk, Entry, GroupId, Head, Page, Pledge, Saved, Slot, Stored};
 use rocksdb::WriteBatch;
 
+use crate::apply::Applier;
 use crate::background::{Background, Parts};
 use crate::folder::Folder;
 use crate::indexer::Indexer;
 use crate::layout::{self, Family};
 use crate::log::Log;
 use crate::tuning::Tuning;
-use crate::{Error, Options, Reach, Result, Sizes, View, apply, groups, open, write};
+use crate::{Error, Options, Reach, Result, Sizes, View, groups, open, write};
 
 /// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
 pub struct Store {
@@ -93,6 +94,13 @@ impl Store {
         self.parts.indexer.want(group, index);
     }
 
+    fn outcomes(&self, group: GroupId, applied: Applied) -> Vec<Bytes> {
+        if let Some(index) = applied.wanted {
+            self.want_index(group, index);
+        }
+        applied.outcomes
+    }
+
     /// Something that the node keeps for itself.
     pub fn local(&self, name: &str) -> Result<Option<Vec<u8>>> {
         self.parts.engine.latest(Reach::Disk).get(Family::Meta, &layout::local_key(name), <[u8]>::to_vec)
@@ -139,11 +147,14 @@ impl Disk for Store {
 
     fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>> {
         let Parts { engine, log, indexer, .. } = &*self.parts;
-        let applied = apply::apply(engine, log, &indexer.catalog(), group, entries, head)?;
-        if let Some(index) = applied.wanted {
-            indexer.want(group, index);
-        }
-        Ok(applied.outcomes)
+        let applied = Applier { engine, log, catalog: &indexer.catalog() }.apply(group, entries, head)?;
+        Ok(self.outcomes(group, applied))
+    }
+
+    fn apply_in_bulk(&self, advances: &[Advance]) -> Result<Vec<Vec<Bytes>>> {
+        let Parts { engine, log, indexer, .. } = &*self.parts;
+        let all = Applier { engine, log, catalog: &indexer.catalog() }.apply_in_bulk(advances)?;
+        Ok(advances.iter().zip(all).map(|(advance, applied)| self.outcomes(advance.group, applied)).collect())
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {

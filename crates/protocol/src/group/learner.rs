@@ -10,7 +10,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, Footprint, Grants, Head, Instant, MAJORITY, Record, SEATS, Seat, Seats, Slot, TxnId, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, Head, Instant, MAJORITY, Record, SEATS, Seat, Seats, Slot,
+    TxnId, Vote,
 };
 
 /// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -261,22 +262,21 @@ impl Group {
         if self.learner.is_writing {
             return;
         }
-        let work = if let Some(page) = self.take_page(cx) {
-            Work::Install { group: self.id, page, background: !self.has_clients() }
+        if let Some(page) = self.take_page(cx) {
+            cx.env.start(Work::Install { group: self.id, page, background: !self.has_clients() });
         } else if !self.learner.ready.is_empty() {
-            let entries = std::mem::take(&mut self.learner.ready);
-            Work::Apply {
-                group: self.id,
-                entries,
-                head: self.learner.released,
-                background: self.is_background(cx),
-                can_wait: !self.has_clients() && !self.learner.released.readers.contains(cx.seat()),
+            let (entries, head) = (std::mem::take(&mut self.learner.ready), self.learner.released);
+            let advance = Advance { group: self.id, entries, head };
+            if self.is_background(cx) {
+                cx.env.apply_in_bulk(advance);
+            } else {
+                let can_wait = !self.has_clients() && !head.readers.contains(cx.seat());
+                cx.env.start(Work::Apply { advance, can_wait });
             }
         } else {
             return;
-        };
+        }
         self.learner.is_writing = true;
-        cx.env.start(work);
     }
 
     pub(super) fn on_written(&mut self, cx: &mut Cx, head: Option<Head>, outcomes: Vec<(TxnId, Bytes)>) {

@@ -6,7 +6,7 @@ use super::Host;
 use crate::cache::Cache;
 use crate::context::Cx;
 use crate::group::{Group, Input};
-use crate::job::Work;
+use crate::job::{Work, Written};
 use crate::report::Event;
 use crate::{Answer, GroupId, GroupMessage, Instant, NodeId, Report, Seats, Shard, Slot, Standing, Stored};
 
@@ -128,6 +128,10 @@ impl Host {
         }
         self.groups.busy.insert(id, group);
         self.enter(id, Input::Poll);
+    }
+
+    pub(super) fn on_written(&mut self, Written { group, head, outcomes }: Written) {
+        self.enter(group, Input::Written(head, outcomes));
     }
 
     /// Nothing has been done yet for a client whose group is being loaded, so another region can serve it.

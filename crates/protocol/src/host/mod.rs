@@ -207,7 +207,8 @@ impl Host {
         self.env.jobs.finish(now);
         match done.0 {
             Finished::Loaded { group, stored } => self.on_loaded(group, stored),
-            Finished::Written { group, head, outcomes } => self.enter(group, Input::Written(head, outcomes)),
+            Finished::Written(written) => self.on_written(written),
+            Finished::WrittenInBulk(all) => all.into_iter().for_each(|written| self.on_written(written)),
             Finished::Supplied { peer, goods, background } => {
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&goods)) };
                 self.env.send_on(lane, peer, Message::Supply { goods, background });

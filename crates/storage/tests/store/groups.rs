@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot, Stored,
-    Vote,
+    Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot,
+    Stored, Vote,
 };
 use quorate_storage::{Error, Options, Reach, Store};
 
@@ -174,4 +174,30 @@ fn a_folder_of_the_first_format_is_refused_and_left_as_it_is() {
     let opened = Store::open(dir.path(), &OPTIONS);
     assert!(matches!(opened, Err(Error::Incompatible(why)) if why.contains("format 1")));
     assert_eq!(rocksdb::DB::list_cf(&options, &state).unwrap().len(), 4);
+}
+
+/// There are so many groups that some share a lock.
+#[test]
+fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
+    let [one_by_one, in_bulk] = [(); 2].map(|()| Fixture::new());
+    let users = 1..=300;
+    for slot in 1..=2 {
+        let advance = |user| {
+            let entries = vec![delivery(user, slot, 10 * user as usize)];
+            Advance { group: group(user), entries, head: head(slot as u64) }
+        };
+        let mut advances: Vec<_> = users.clone().map(advance).collect();
+        let apply = |it: &Advance| one_by_one.store.apply(it.group, &it.entries, it.head).unwrap();
+        let outcomes: Vec<_> = advances.iter().map(apply).collect();
+
+        advances.push(Advance { head: head(9), ..advance(0) });
+        assert!(in_bulk.store.apply_in_bulk(&advances).is_err());
+        advances.pop();
+        assert_eq!(in_bulk.store.apply_in_bulk(&advances).unwrap(), outcomes);
+        for (user, advance) in users.clone().zip(&advances) {
+            assert_eq!(in_bulk.checksum(user), one_by_one.checksum(user));
+            let logged = in_bulk.store.entry(advance.group, advance.head.applied).unwrap();
+            assert_eq!(logged.as_ref(), advance.entries.first());
+        }
+    }
 }

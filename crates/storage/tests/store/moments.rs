@@ -3,9 +3,9 @@
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
 
-use quorate_protocol::Record;
+use quorate_protocol::{Advance, Disk, Record};
 
-use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message};
+use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message, head};
 
 const WRITES: u64 = 20_000;
 
@@ -27,7 +27,13 @@ fn a_view_is_one_moment_and_no_older_than_any_before_it() {
     thread::scope(|scope| {
         (0..3).for_each(|_| drop(scope.spawn(read)));
         for message in 1..=WRITES {
-            disk.apply(1, delivery(1, message as i64, 10));
+            let entry = delivery(1, message as i64, 10);
+            if message % 3 == 0 {
+                let advance = Advance { group: group(1), entries: vec![entry], head: head(message) };
+                disk.store.apply_in_bulk(&[advance]).unwrap();
+            } else {
+                disk.apply(1, entry);
+            }
             seen.fetch_max(message, SeqCst);
         }
     });
