@@ -104,6 +104,11 @@ impl Host {
         shards.sort_by_key(|shard| !self.replicas[shard].has_fenced());
         let mut budget = PageBudget::default();
         shards.iter().for_each(|shard| budget.charge(&self.replicas[shard]));
+        for shard in &shards {
+            self.replicas
+                .entry(*shard)
+                .and_modify(|replica| replica.advance_urgent_pulls(&mut self.env, &mut budget));
+        }
         let mut quota = ADMITTED_PER_POLL;
         for shard in shards {
             while quota > 0

@@ -37,11 +37,16 @@ impl Marks {
         self.runs.values().next().map(|run| run[0].0)
     }
 
-    /// Raises the group's mark if it has one, and returns whether it has.
-    pub fn raise(&mut self, group: GroupId, slot: Slot) -> bool {
-        let Some((_, run, Ok(index))) = self.find(group) else { return false };
-        run[index].1 = slot.max(run[index].1);
-        true
+    /// Raises the marks that there are, and leaves in `items` those that are new. Every request waits
+    /// while a summary's millions pass through here, so it walks beside them and searches for none.
+    pub fn raise_known(&mut self, items: &mut Vec<(GroupId, Slot)>) {
+        let Some(&(first, _)) = items.first() else { return };
+        let from = self.find(first).map_or(first, |(key, ..)| key);
+        let mut known = self.runs.range_mut(from..).flat_map(|(_, run)| run).peekable();
+        items.retain(|&(group, slot)| {
+            while known.next_if(|(id, _)| number(*id) < number(group)).is_some() {}
+            known.next_if(|(id, _)| *id == group).map(|(_, mark)| *mark = slot.max(*mark)).is_none()
+        });
     }
 
     /// A mark never falls.
@@ -62,7 +67,7 @@ impl Marks {
             }
             // It comes after a full run, or before every run. The new one takes the whole gap.
             before => {
-                let last = before.map(|(_, run, _)| u128::from_be_bytes(run[LONGEST_RUN - 1].0.0));
+                let last = before.map(|(_, run, _)| number(run[LONGEST_RUN - 1].0));
                 let key = GroupId(last.map_or(0, |last| last + 1).to_be_bytes());
                 self.runs.insert(key, vec![(group, slot)]);
             }
@@ -83,9 +88,14 @@ impl Marks {
     /// The run that the group belongs in, with its key, and where in it the group is or would go.
     fn find(&mut self, group: GroupId) -> Option<(GroupId, &mut Run, Result<usize, usize>)> {
         let (&key, run) = self.runs.range_mut(..=group).next_back()?;
-        let place = run.binary_search_by_key(&group, |&(id, _)| id);
+        let place = run.binary_search_by_key(&number(group), |&(id, _)| number(id));
         Some((key, run, place))
     }
+}
+
+/// In the same order as the ids, and quicker to compare.
+fn number(group: GroupId) -> u128 {
+    u128::from_be_bytes(group.0)
 }
 
 #[cfg(test)]
@@ -106,8 +116,15 @@ mod tests {
             match (random.draw() % 4, step / 20_000 % 2) {
                 (0, _) => assert_eq!(marks.remove(id), map.remove(&id)),
                 (1, _) => {
-                    let known = map.get_mut(&id).map(|mark: &mut Slot| *mark = slot.max(*mark));
-                    assert_eq!(marks.raise(id, slot), known.is_some());
+                    let mut items = Vec::from_iter((0..3).map(|_| (group(random.draw() % 3000), slot)));
+                    items.sort();
+                    items.dedup();
+                    let mut new = items.clone();
+                    new.retain(|(id, _)| {
+                        map.get_mut(id).map(|mark: &mut Slot| *mark = slot.max(*mark)).is_none()
+                    });
+                    marks.raise_known(&mut items);
+                    assert_eq!(items, new);
                 }
                 (_, 0) => {
                     marks.add(id, slot);

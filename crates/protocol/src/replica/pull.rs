@@ -6,8 +6,9 @@ use std::time::Duration;
 use super::Replica;
 use crate::context::Env;
 use crate::job::Work;
+use crate::link::Link;
 use crate::report::Event;
-use crate::{GroupId, Instant, Items, Message, NodeId, Scope, Shard, ShardMessage, Survey};
+use crate::{GroupId, Instant, Items, MAJORITY, Message, NodeId, Scope, Shard, ShardMessage, Survey};
 
 /// A link loses nothing, but a peer ignores a survey that crosses a change of its standing.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -17,6 +18,8 @@ const FULL_PAGE: usize = 16;
 const BUDGET: usize = 16 * FULL_PAGE;
 /// A group takes this many times less room in a summary than in an inventory.
 const SUMMARY_DISCOUNT: usize = 4;
+/// Full pages of summaries that are asked for in one poll. Taking one in holds up the whole node for a moment.
+const PAGES_PER_POLL: usize = 6;
 /// Loading this few groups costs less than scanning the disk beside them.
 const FEW: usize = 8;
 /// So does loading one in this many of a page.
@@ -44,22 +47,29 @@ enum Stage {
 
 /// Bounds the pages under way, over all shards, so that they neither fill a link nor memory.
 #[derive(Default)]
-pub(crate) struct PageBudget(BTreeMap<NodeId, usize>);
+pub(crate) struct PageBudget {
+    under_way: BTreeMap<NodeId, usize>,
+    asked: usize,
+}
 
 impl PageBudget {
     /// Counts what the replica has under way, pages that it has not yet absorbed included.
     pub fn charge(&mut self, replica: &Replica) {
         for pull in replica.pulls() {
             if !matches!(pull.stage, Stage::Due | Stage::Done) || !replica.copies.is_empty() {
-                *self.0.entry(pull.peer).or_default() += pull.weight();
+                *self.under_way.entry(pull.peer).or_default() += pull.weight();
             }
         }
     }
 
     fn admit(&mut self, pull: &Pull) -> bool {
-        let spent = self.0.entry(pull.peer).or_default();
-        let fits = *spent < BUDGET;
-        *spent += if fits { pull.weight() } else { 0 };
+        let spent = self.under_way.entry(pull.peer).or_default();
+        let paced = usize::from(pull.from.is_some() && pull.scope != Scope::Inventory);
+        let fits = *spent < BUDGET && self.asked + paced <= PAGES_PER_POLL;
+        if fits {
+            *spent += pull.weight();
+            self.asked += paced;
+        }
         fits
     }
 }
@@ -112,6 +122,18 @@ impl Replica {
         self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).chain(inventories)
     }
 
+    /// Reads need two summaries, so those of the nearest peers get the first turn at the budget.
+    pub fn advance_urgent_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
+        let lacking = (MAJORITY - 1).saturating_sub(self.gapless().count());
+        if lacking > 0 && self.copies.is_empty() {
+            let mut gaps: Vec<_> = self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).collect();
+            gaps.sort_by_key(|pull| {
+                env.links.get(pull.peer).and_then(Link::round_trip).unwrap_or(Duration::MAX)
+            });
+            gaps.into_iter().take(lacking).for_each(|pull| pull.advance(env, self.shard, budget));
+        }
+    }
+
     pub(super) fn advance_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
         let shard = self.shard;
         if self.copies.is_empty() {
@@ -127,7 +149,7 @@ impl Replica {
         let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
         // Four peers list much the same groups, and the disk need be asked only once.
         if let Items::Summary(items) = &mut items {
-            items.retain(|&(group, slot)| !self.marks.raise(group, slot));
+            self.marks.raise_known(items);
         }
         if items.len() <= few {
             self.on_sifted(env, token, items);
@@ -149,7 +171,8 @@ impl Replica {
             Items::Inventory(items) => {
                 self.copies.extend(items.into_iter().filter(|(id, _)| id.shard(shards) == shard))
             }
-            Items::Summary(items) => {
+            Items::Summary(mut items) => {
+                self.marks.raise_known(&mut items);
                 if !items.is_empty() && next.is_some() && !self.can_read(env) {
                     env.backlog.summaries_first_until = env.now + NEXT_PAGE_WITHIN;
                 }
