@@ -66,7 +66,7 @@ impl Default for Settings {
             large_entry: 64 << 10,
             page: 4096,
             catch_up_budget: 75_000_000,
-            catch_up_window: 4096,
+            catch_up_window: 8192,
         }
     }
 }

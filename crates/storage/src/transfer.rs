@@ -22,7 +22,7 @@ use crate::{Error, Result, View};
 const PAGE_BYTES: usize = 1 << 20;
 /// Each holds a snapshot. There is room for all that four peers have in their catch-up windows, so
 /// that transfers which take turns cannot push each other out.
-const MOST_EXPORTS: usize = 4 * 4096;
+const MOST_EXPORTS: usize = 4 * 8192;
 /// Ages count rounds of tidying, about a second each, so that a pause of the process expires nothing.
 const EXPORT_ROUNDS: u32 = 120;
 /// Far longer than an export lasts, so that no page can follow.
