@@ -190,7 +190,7 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
         let apply = |it: &Advance| one_by_one.store.apply(it.group, &it.entries, it.head).unwrap();
         let outcomes: Vec<_> = advances.iter().map(apply).collect();
 
-        advances.push(Advance { head: head(9), ..advance(0) });
+        advances.push(Advance { head: head(9), ..advance(301) });
         assert!(in_bulk.store.apply_in_bulk(&advances).is_err());
         advances.pop();
         assert_eq!(in_bulk.store.apply_in_bulk(&advances).unwrap(), outcomes);
