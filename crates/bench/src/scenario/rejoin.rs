@@ -224,3 +224,20 @@ async fn offer(mailer: Rc<Mailer>, returning: Region) -> Result<()> {
     let rate = |phase: &Phase| (phase.writes + phase.reads) / f64::from(slice.count);
     worker.offer(dice((users.seed, slice.index)), rate, arrive).await
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lull_before_the_summaries_is_not_the_end() {
+        let caught_up = |stale: &[f64]| {
+            let gauge = |&stale_groups| Gauges { stale_groups, sent_elsewhere: 0.0, store_memory: 0.0 };
+            settled_after(&Vec::from_iter(stale.iter().map(gauge)), |then, now| {
+                then.stale_groups + now.stale_groups == 0.0
+            })
+        };
+        assert_eq!(caught_up(&[0.0, 0.0, 9.0, 4.0, 0.0, 0.0, 0.0]), Some(4));
+        assert_eq!(caught_up(&[0.0, 0.0, 9.0, 4.0]), None);
+    }
+}
