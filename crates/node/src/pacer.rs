@@ -115,7 +115,7 @@ impl Node {
                 } else {
                     window + (WINDOW_GROWTH * elapsed.as_secs_f64()) as usize
                 };
-                let wanted = wanted.max(NARROWEST_WINDOW).max(widest).min(widest);
+                let wanted = wanted.max(NARROWEST_WINDOW).min(widest);
                 if std::mem::replace(&mut window, wanted) != wanted {
                     self.driver.act(|host, _| host.set_catch_up_window(wanted));
                 }
