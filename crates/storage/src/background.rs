@@ -12,6 +12,7 @@ use rocksdb::Cache;
 use crate::engine::Engine;
 use crate::indexer::Indexer;
 use crate::log::Log;
+use crate::shredder::Shredder;
 use crate::space::Space;
 use crate::transfer::Transfers;
 use crate::{Result, tuning, write};
@@ -54,6 +55,10 @@ impl Background {
         background.repeat("store-log", parts, write_log)?;
         background.repeat("store-index", parts, index)?;
         background.repeat("store-reclaim", parts, reclaim)?;
+        let mut shredder = Shredder::new(parts.engine.folder.state());
+        background.repeat("store-shred", parts, move |_| {
+            Ok(if shredder.shred()? { ROUND / 40 } else { ROUND / 2 })
+        })?;
         Ok(background)
     }
 

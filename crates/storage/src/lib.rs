@@ -18,6 +18,7 @@ mod log;
 mod open;
 mod page;
 mod rows;
+mod shredder;
 mod space;
 mod store;
 mod transfer;

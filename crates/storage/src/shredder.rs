@@ -1,0 +1,90 @@
+//! Gives the space of deleted files back a little at a time.
+//!
+//! A file system may discard a file's blocks the moment that it is gone, and every vote's sync then waits
+//! behind that. So we hold RocksDB's newer files open, and shrink each once RocksDB has deleted it.
+//! journal/a-stall-every-five-seconds.md
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+const PIECE_BYTES: u64 = 2 << 20;
+/// Older files are deleted seldom, and at once.
+const MOST_WATCHED: usize = 256;
+/// With more than this waiting, the space matters more than the stall.
+const MOST_WAITING_BYTES: u64 = 512 << 20;
+
+pub struct Shredder {
+    folder: PathBuf,
+    listed: Option<SystemTime>,
+    /// By RocksDB's number, which rises.
+    watched: BTreeMap<u64, File>,
+    deleted: VecDeque<(File, u64)>,
+}
+
+impl Shredder {
+    pub fn new(folder: PathBuf) -> Shredder {
+        Shredder { folder, listed: None, watched: BTreeMap::new(), deleted: VecDeque::new() }
+    }
+
+    /// Frees one piece, and says whether there was any.
+    pub fn shred(&mut self) -> io::Result<bool> {
+        self.look()?;
+        while self.deleted.iter().map(|(_, length)| length).sum::<u64>() > MOST_WAITING_BYTES {
+            self.deleted.pop_front();
+        }
+        let Some((file, length)) = self.deleted.pop_front() else { return Ok(false) };
+        if let Some(left) = length.checked_sub(PIECE_BYTES) {
+            file.set_len(left)?;
+            self.deleted.push_front((file, left));
+        }
+        Ok(true)
+    }
+
+    fn look(&mut self) -> io::Result<()> {
+        let changed = Some(fs::metadata(&self.folder)?.modified()?);
+        if std::mem::replace(&mut self.listed, changed) == changed {
+            return Ok(());
+        }
+        // A file that has a name anywhere is not ours to touch: it may be in a backup.
+        for (_, file) in
+            self.watched.extract_if(.., |_, file| file.metadata().is_ok_and(|it| it.nlink() == 0))
+        {
+            let length = file.metadata()?.len();
+            self.deleted.push_back((file, length));
+        }
+        let numbered = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
+        let files: BTreeMap<u64, PathBuf> =
+            fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
+        let mut before = std::mem::take(&mut self.watched);
+        for (number, path) in files.into_iter().rev().take(MOST_WATCHED) {
+            let file = before.remove(&number).or_else(|| File::options().write(true).open(path).ok());
+            self.watched.extend(file.map(|file| (number, file)));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_that_has_no_name_left_is_shrunk() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name| folder.path().join(name);
+        let files = ["1.log", "2.sst", "3.blob"].map(|name| File::create(path(name)).unwrap());
+        files.iter().for_each(|file| file.set_len(3 * PIECE_BYTES + 1).unwrap());
+        let mut shredder = Shredder::new(folder.path().into());
+        assert!(!shredder.shred().unwrap());
+
+        fs::hard_link(path("2.sst"), path("backup")).unwrap();
+        ["1.log", "2.sst"].into_iter().for_each(|name| fs::remove_file(path(name)).unwrap());
+        shredder.listed = None;
+        assert_eq!(std::iter::from_fn(|| shredder.shred().unwrap().then_some(())).count(), 4);
+        assert_eq!(files.map(|file| file.metadata().unwrap().len() / PIECE_BYTES), [0, 3, 3]);
+    }
+}
