@@ -47,7 +47,14 @@ impl Site {
         }
         let threads = options.threads.unwrap_or(threads);
         let gather = Duration::from_micros(options.gather_us.into());
-        let crew = Crew { routes, origins: Region::ALL.into(), process: Slice::WHOLE, threads, gather };
+        let crew = Crew {
+            routes,
+            origins: Region::ALL.into(),
+            process: Slice::WHOLE,
+            threads,
+            gather,
+            goes_first: false,
+        };
         Ok(Site { seed, crew, cluster, _demo: demo, _folder: folder })
     }
 

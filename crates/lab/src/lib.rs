@@ -30,3 +30,4 @@ pub use options::{DEFAULT_DIR, DemoOptions};
 pub use probe::get;
 pub use region::Region;
 pub use secrets::Credentials;
+pub use sys::prefer_this_thread;

@@ -31,7 +31,7 @@ pub fn watch(fd: OwnedFd) -> io::Result<AsyncFd<OwnedFd>> {
     Ok(unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?)
 }
 
-/// A real network does not slow down when the nodes are busy. Only root is granted this.
+/// A real network, or a real client, does not slow down when the nodes are busy. Only root is granted this.
 pub fn prefer_this_thread() {
     // SAFETY: the call takes no pointer. On Linux, 0 names the calling thread.
     unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -15) };

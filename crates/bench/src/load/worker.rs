@@ -73,6 +73,8 @@ pub struct Crew {
     pub origins: Vec<Region>,
     pub process: Slice,
     pub threads: u32,
+    /// Whether its threads get the CPU before the nodes do, where that is permitted.
+    pub goes_first: bool,
     /// What falls due within this time leaves together.
     pub gather: Duration,
 }
@@ -90,6 +92,9 @@ impl Crew {
         for index in 0..self.threads {
             let (crew, schedule, job, sender) = (self.clone(), schedule.clone(), job.clone(), sender.clone());
             std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
+                if crew.goes_first {
+                    quorate_lab::prefer_this_thread();
+                }
                 let worker = Rc::new(Worker::new(crew, index, schedule, clock));
                 let _ = sender.blocking_send(worker.clone().work(job(worker)));
             })?;

@@ -115,6 +115,7 @@ impl Options {
         if self.overload.is_some() && self.site.threads.is_none() && site.cluster.is_some() {
             // Otherwise the backlog would be the load generator's own, and the nodes never see the overload.
             site.crew.threads *= 3;
+            site.crew.goes_first = true;
         }
         let crew = self.many.crew(site.crew.clone());
         let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
