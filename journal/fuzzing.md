@@ -1,10 +1,10 @@
 # What fuzzing found
 
-Three targets (`fuzz/README.md`). The first two mix valid inputs from the tests' generators into libFuzzer's
-mutations. The third runs five real hosts and spoils their messages on the way, so that a spoiled message meets a
+Four targets (`fuzz/README.md`). The first three mix valid inputs from the tests' generators into libFuzzer's
+mutations. The fourth runs five real hosts and spoils their messages on the way, so that a spoiled message meets a
 host that is in the middle of something.
 
-`requests` and `stored` found nothing. `peers` found three things, all of which take a member that sends a
+`requests`, `stored` and `formats` found nothing. `peers` found three things, all of which take a member that sends a
 well-formed lie. That is outside the fault model, but a node should not die of it where that is cheap to avoid.
 
 | Found | Effect | Now |
