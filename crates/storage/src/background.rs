@@ -27,6 +27,8 @@ pub struct Parts {
     pub log: Log,
     pub transfers: Transfers,
     pub indexer: Indexer,
+    pub shredder: Mutex<Shredder>,
+    pub space: Mutex<Space>,
     pub blocks: Cache,
     /// For the blocks and the fronts together.
     pub cache_bytes: usize,
@@ -55,10 +57,7 @@ impl Background {
         background.repeat("store-log", parts, write_log)?;
         background.repeat("store-index", parts, index)?;
         background.repeat("store-reclaim", parts, reclaim)?;
-        let mut shredder = Shredder::new(parts.engine.folder.state());
-        background.repeat("store-shred", parts, move |_| {
-            Ok(if shredder.shred()? { ROUND / 40 } else { ROUND / 2 })
-        })?;
+        background.repeat("store-shred", parts, shred)?;
         Ok(background)
     }
 
@@ -102,9 +101,10 @@ impl Drop for Background {
 /// Keeps what is sized in proportion to the data in proportion, and expires transfers.
 fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
     let (mut round, mut space, mut settings) = (0, Space::default(), None);
-    move |Parts { engine, log, transfers, blocks, cache_bytes, .. }| {
+    move |Parts { engine, log, transfers, space: shared, blocks, cache_bytes, .. }| {
         if round % (1 + space.sizes.tables / BYTES_PER_ROUND) == 0 {
             space.note(engine.sizes());
+            shared.lock().clone_from(&space);
             let wanted = tuning::changing(&space, *cache_bytes);
             if settings.as_ref() != Some(&wanted) {
                 for (family, name, value) in &wanted {
@@ -121,6 +121,12 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
         log.tape.trim_to(space.log_bytes())?;
         Ok(ROUND)
     }
+}
+
+fn shred(parts: &Parts) -> Result<Duration> {
+    let space = parts.space.lock().clone();
+    let busy = parts.shredder.lock().shred(space.deleted_bytes())? || space.is_churning();
+    Ok(if busy { ROUND / 40 } else { ROUND / 2 })
 }
 
 fn write_log(parts: &Parts) -> Result<Duration> {

@@ -14,8 +14,6 @@ use std::time::SystemTime;
 const PIECE_BYTES: u64 = 2 << 20;
 /// Older files are deleted seldom, and at once.
 const MOST_WATCHED: usize = 256;
-/// With more than this waiting, the space matters more than the stall.
-const MOST_WAITING_BYTES: u64 = 512 << 20;
 
 pub struct Shredder {
     folder: PathBuf,
@@ -30,10 +28,10 @@ impl Shredder {
         Shredder { folder, listed: None, watched: BTreeMap::new(), deleted: VecDeque::new() }
     }
 
-    /// Frees one piece, and says whether there was any.
-    pub fn shred(&mut self) -> io::Result<bool> {
+    /// Frees one piece, and says whether there was any. Beyond `most_waiting` bytes, whole files go at once.
+    pub fn shred(&mut self, most_waiting: u64) -> io::Result<bool> {
         self.look()?;
-        while self.deleted.iter().map(|(_, length)| length).sum::<u64>() > MOST_WAITING_BYTES {
+        while self.waiting() > most_waiting {
             self.deleted.pop_front();
         }
         let Some((file, length)) = self.deleted.pop_front() else { return Ok(false) };
@@ -42,6 +40,16 @@ impl Shredder {
             self.deleted.push_front((file, left));
         }
         Ok(true)
+    }
+
+    /// The bytes that deleted files still take, which no listing of the folder shows.
+    pub fn held(&mut self) -> u64 {
+        let _ = self.look();
+        self.waiting()
+    }
+
+    fn waiting(&self) -> u64 {
+        self.deleted.iter().map(|(_, length)| length).sum()
     }
 
     fn look(&mut self) -> io::Result<()> {
@@ -79,12 +87,12 @@ mod tests {
         let files = ["1.log", "2.sst", "3.blob"].map(|name| File::create(path(name)).unwrap());
         files.iter().for_each(|file| file.set_len(3 * PIECE_BYTES + 1).unwrap());
         let mut shredder = Shredder::new(folder.path().into());
-        assert!(!shredder.shred().unwrap());
+        assert!(!shredder.shred(u64::MAX).unwrap());
 
         fs::hard_link(path("2.sst"), path("backup")).unwrap();
         ["1.log", "2.sst"].into_iter().for_each(|name| fs::remove_file(path(name)).unwrap());
         shredder.listed = None;
-        assert_eq!(std::iter::from_fn(|| shredder.shred().unwrap().then_some(())).count(), 4);
+        assert_eq!(std::iter::from_fn(|| shredder.shred(u64::MAX).unwrap().then_some(())).count(), 4);
         assert_eq!(files.map(|file| file.metadata().unwrap().len() / PIECE_BYTES), [0, 3, 3]);
     }
 }

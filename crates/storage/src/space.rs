@@ -11,9 +11,11 @@ const LEAST_LOG_BYTES: u64 = 32 << 20;
 /// The WAL has a fixed limit too, but that alone would dwarf a small store's data.
 const LEAST_WAL_BYTES: u64 = 32 << 20;
 const MOST_WAL_BYTES: u64 = 256 << 20;
+const LEAST_DELETED_BYTES: u64 = 48 << 20;
+const MOST_DELETED_BYTES: u64 = 512 << 20;
 const SAMPLES: usize = 120;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Space {
     pub sizes: Sizes,
     /// Recent estimates of the live data, oldest first.
@@ -42,6 +44,13 @@ impl Space {
 
     pub fn wal_bytes(&self) -> u64 {
         (self.sizes.live / if self.is_churning() { 16 } else { 6 }).max(LEAST_WAL_BYTES)
+    }
+
+    /// How much deleted files may take while they are freed gently. Beyond that, the space matters
+    /// more than the stall.
+    pub fn deleted_bytes(&self) -> u64 {
+        let share = if self.is_churning() { self.sizes.live / 32 } else { u64::MAX };
+        share.clamp(LEAST_DELETED_BYTES, MOST_DELETED_BYTES)
     }
 
     /// What is left, but for a margin for the WAL and for compactions under way. The WAL stops

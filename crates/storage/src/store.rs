@@ -15,6 +15,7 @@ use crate::folder::Folder;
 use crate::indexer::Indexer;
 use crate::layout::{self, Family};
 use crate::log::Log;
+use crate::shredder::Shredder;
 use crate::tuning::Tuning;
 use crate::{Error, Options, Reach, Result, Sizes, View, groups, open, write};
 
@@ -35,6 +36,8 @@ impl Store {
             log: Log::open(&folder.log())?,
             indexer: Indexer::load(&engine)?,
             engine: Arc::new(engine),
+            shredder: Shredder::new(folder.state()).into(),
+            space: Default::default(),
             blocks: tuning.cache,
             cache_bytes: options.cache_bytes,
             transfers: Default::default(),
@@ -117,7 +120,8 @@ impl Store {
 
     /// What all its files take. It looks at each, so it may block.
     pub fn folder_bytes(&self) -> u64 {
-        self.parts.engine.folder.bytes()
+        let deleted = self.parts.shredder.lock().held();
+        deleted + self.parts.engine.folder.bytes()
     }
 
     pub fn sizes(&self) -> Sizes {

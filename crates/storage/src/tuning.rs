@@ -136,7 +136,13 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Vec<(Family, &'static str,
     // A deleted body is seen to be garbage only when compaction brings the deletion to its
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
     let upper = buffer(cache_bytes) / if space.is_churning() { 6 } else { 2 };
-    shapes.into_iter().chain([(Family::Rows, "max_bytes_for_level_base", upper.to_string())]).collect()
+    // Each compaction copies this share of the blob files, and needs the room for both copies.
+    let collected = if space.is_churning() { 0.15 } else { 0.25 };
+    let rows = [
+        (Family::Rows, "max_bytes_for_level_base", upper.to_string()),
+        (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
+    ];
+    shapes.into_iter().chain(rows).collect()
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
