@@ -48,7 +48,13 @@ impl<T> Pool<T> {
 
     /// The next item, and how late it is.
     pub fn take(&self) -> Option<(T, Duration)> {
-        self.change(|items, now| items.pop_front().map(|(due, item)| (item, now - due)))
+        self.take_if(|_| true)
+    }
+
+    pub fn take_if(&self, is_wanted: impl FnOnce(&T) -> bool) -> Option<(T, Duration)> {
+        self.change(|items, now| {
+            items.pop_front_if(|(_, item)| is_wanted(item)).map(|(due, item)| (item, now - due))
+        })
     }
 
     pub fn is_empty(&self) -> bool {

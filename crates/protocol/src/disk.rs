@@ -183,8 +183,9 @@ pub trait Disk {
     /// Returns the outcome of each of their transactions, in order.
     fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Self::Error>;
 
-    /// [`Disk::apply`] for several different groups that no client is using. It may take one write for all.
-    fn apply_in_bulk(&self, advances: &[Advance]) -> Result<Vec<Vec<Bytes>>, Self::Error> {
+    /// [`Disk::apply`] for several different groups. It may take one write for all.
+    /// Unless they are in use, they are not worth caching.
+    fn apply_in_bulk(&self, advances: &[Advance], _in_use: bool) -> Result<Vec<Vec<Bytes>>, Self::Error> {
         advances.iter().map(|advance| self.apply(advance.group, &advance.entries, advance.head)).collect()
     }
 

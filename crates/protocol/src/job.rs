@@ -18,6 +18,7 @@ const MOST_SCANNED: usize = 1 << 17;
 const MOST_ENTRIES: usize = 1024;
 /// Groups that catch up in one write. A client of any of them waits for all.
 const MOST_IN_BULK: usize = 16;
+const SMALL_APPLY: usize = 16 << 10;
 
 /// Jobs may run on any thread, in any order, and side by side.
 #[derive(Clone, Debug)]
@@ -149,6 +150,27 @@ impl Job {
         matches!(self.0, Work::Apply { can_wait: true, .. })
     }
 
+    /// It would gain from [`Job::run_together`].
+    pub fn is_small_apply(&self) -> bool {
+        let size = |advance: &Advance| advance.entries.iter().map(Entry::size).sum::<usize>();
+        matches!(&self.0, Work::Apply { advance, .. } if size(advance) <= SMALL_APPLY)
+    }
+
+    /// Runs them all, and the applies among them as one write.
+    pub fn run_together<D: Disk>(jobs: Vec<Job>, disk: &D) -> Result<Vec<Done>, D::Error> {
+        let (mut advances, mut done) = (Vec::new(), Vec::with_capacity(jobs.len()));
+        for job in jobs {
+            match job.0 {
+                Work::Apply { advance, .. } => advances.push(advance),
+                _ => done.push(job.run(disk)?),
+            }
+        }
+        let outcomes = if advances.is_empty() { Vec::new() } else { disk.apply_in_bulk(&advances, true)? };
+        let written = advances.iter().zip(outcomes).map(|(advance, it)| Written::applied(advance, it));
+        done.extend(written.map(|written| Done(Finished::Written(written))));
+        Ok(done)
+    }
+
     /// It only reads one group's small records, so it is safe to try on a cache and run again on a miss.
     pub fn is_load(&self) -> bool {
         matches!(self.0, Work::Load { .. })
@@ -162,7 +184,7 @@ impl Job {
                 Finished::Written(Written::applied(&advance, outcomes))
             }
             Work::ApplyInBulk(advances) => {
-                let each = advances.iter().zip(disk.apply_in_bulk(&advances)?);
+                let each = advances.iter().zip(disk.apply_in_bulk(&advances, false)?);
                 Finished::WrittenInBulk(
                     each.map(|(advance, outcomes)| Written::applied(advance, outcomes)).collect(),
                 )

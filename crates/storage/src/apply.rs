@@ -37,17 +37,19 @@ impl Applier<'_> {
     }
 
     /// All in one write, or none.
-    pub fn apply_in_bulk(&self, advances: &[Advance]) -> Result<Vec<Applied>> {
+    pub fn apply_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Applied>> {
         let groups: Vec<_> = advances.iter().map(|advance| advance.group).collect();
         let locked = self.engine.fronts.lock_each(&groups);
         let decide = |advance: &Advance| self.decide(advance.group, &advance.entries, advance.head);
         let all = advances.iter().map(decide).collect::<Result<Vec<_>>>()?;
         let mut batch = sized_batch(all.iter().flat_map(Decided::sizes));
+        let mut kept = Vec::new();
         for decided in &all {
             let front = decided.write_rows(self.engine, &mut batch);
-            self.engine.put_front(&mut batch, decided.group, &front);
+            let encoded = self.engine.put_front(&mut batch, decided.group, &front);
+            kept.extend(in_use.then(|| Front::decode(encoded.into())).transpose()?);
         }
-        locked.change(|| self.engine.commit(batch))?;
+        locked.change(kept, || self.engine.commit(batch))?;
         Ok(all.into_iter().map(|decided| decided.applied).collect())
     }
 

@@ -110,12 +110,18 @@ pub struct Locked<'a> {
 }
 
 impl Locked<'_> {
-    /// `commit` puts new fronts of the groups on disk. They are not kept, and so push out none that is in use.
-    pub fn change(self, commit: impl FnOnce() -> Result<()>) -> Result<()> {
+    /// `commit` puts new fronts of the groups on disk. `kept` is those, in order, or none of them.
+    pub fn change(self, kept: Vec<Front>, commit: impl FnOnce() -> Result<()>) -> Result<()> {
         let count = || self.stripes.iter().for_each(|(stripe, _)| _ = stripe.changes.fetch_add(1, SeqCst));
         count();
         let committed = commit();
-        self.groups.iter().for_each(|group| _ = self.fronts.cached.remove(group));
+        let mut kept = kept.into_iter().filter(|_| committed.is_ok());
+        for &group in self.groups {
+            match kept.next() {
+                Some(front) => self.fronts.cached.insert(group, front),
+                None => drop(self.fronts.cached.remove(&group)),
+            }
+        }
         count();
         committed
     }

@@ -155,9 +155,9 @@ impl Disk for Store {
         Ok(self.outcomes(group, applied))
     }
 
-    fn apply_in_bulk(&self, advances: &[Advance]) -> Result<Vec<Vec<Bytes>>> {
+    fn apply_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Vec<Bytes>>> {
         let Parts { engine, log, indexer, .. } = &*self.parts;
-        let all = Applier { engine, log, catalog: &indexer.catalog() }.apply_in_bulk(advances)?;
+        let all = Applier { engine, log, catalog: &indexer.catalog() }.apply_in_bulk(advances, in_use)?;
         Ok(advances.iter().zip(all).map(|(advance, applied)| self.outcomes(advance.group, applied)).collect())
     }
 

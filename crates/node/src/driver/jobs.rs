@@ -1,6 +1,7 @@
 //! The threads that do the protocol's work on the disk.
 
 use std::io;
+use std::iter::{from_fn, once};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
@@ -16,6 +17,10 @@ use crate::throttle::StandingDelay;
 
 /// Most applies are at replicas where nobody waits for them. They wake no thread, and may wait this long.
 const NAP: Duration = Duration::from_millis(4);
+/// Threads that each write one small group mostly wait for each other. But all that share a write end with
+/// the last, so an apply that somebody waits for shares one only when there is a backlog.
+const BACKLOG: Duration = Duration::from_micros(500);
+const MOST_TOGETHER: usize = 8;
 
 pub struct Jobs {
     pool: Pool<Job>,
@@ -41,10 +46,14 @@ impl Jobs {
         }
     }
 
-    fn take(&self) -> Option<Job> {
-        let (job, late) = self.pool.take()?;
+    /// The next job, and those that may share its write.
+    fn take(&self) -> Option<Vec<Job>> {
+        let (first, late) = self.pool.take()?;
         self.delay.observe(late);
-        Some(job)
+        let may_share = |job: &Job| job.is_small_apply() && (job.can_wait() || late > BACKLOG);
+        let room = if may_share(&first) { MOST_TOGETHER - 1 } else { 0 };
+        let more = from_fn(|| self.pool.take_if(may_share)).map(|(job, _)| job);
+        Some(once(first).chain(more.take(room)).collect())
     }
 
     fn nap(&self) {
@@ -90,10 +99,12 @@ impl Driver {
         while !self.is_halted() {
             let Some(first) = jobs.take() else { return true };
             let began = Instant::now();
-            let more = std::iter::from_fn(|| (began.elapsed() < jobs.turn).then(|| jobs.take())?);
-            let turn = std::iter::once(first).chain(more);
-            match turn.map(|job| job.run(&*self.store)).collect::<Result<Vec<_>, _>>() {
-                Ok(done) => self.act(|host, now| done.into_iter().for_each(|done| host.done(now, done))),
+            let more = from_fn(|| (began.elapsed() < jobs.turn).then(|| jobs.take())?);
+            let turn = once(first).chain(more);
+            match turn.map(|jobs| Job::run_together(jobs, &*self.store)).collect::<Result<Vec<_>, _>>() {
+                Ok(done) => {
+                    self.act(|host, now| done.into_iter().flatten().for_each(|done| host.done(now, done)))
+                }
                 Err(error) => self.halt(error),
             }
         }
