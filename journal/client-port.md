@@ -32,7 +32,7 @@ generator was near its own limit, so trust its CPU figures more than its rates.
 **Wrong guesses.** That tonic's layers were the cost: removing them, and then hyper's, gained nothing. The cost is
 waking threads. And that running calls in the connection's task would end the waking: at a low rate it was the
 worst of all. Queuing an answer wakes the connection's own task, which tokio takes for a yield, and so it rouses
-another thread. `settle.rs` absorbs those wake-ups. The same read costs 160 µs or 20, depending only on how many
+another thread. A wrapper absorbed those wake-ups, until [a queue of our own](one-thread-until-it-is-busy.md) ended them. The same read costs 160 µs or 20, depending only on how many
 arrive together, so a figure for CPU means nothing without its rate.
 
 **The choice** is the last row, although the one above it is 2.7 times cheaper under a backlog, and by this table

@@ -43,8 +43,6 @@ woke all twelve job threads, and they queued for RocksDB's one writer, each waki
 So a node now has at most four threads for each kind of job, and the leader inserts. The cost is that
 only four applies can wait for a cold disk at once.
 
-## What would be next
+## What came next
 
-Not built, and by reasoning only: applying many groups in one write; a log of our own for votes, which
-is written in place and so needs no file-system journal; and one row for the two heads that every apply
-reads and writes. None of them is a factor of two by itself.
+[Fewer threads and a beat](one-thread-until-it-is-busy.md), and [fewer keys for each write](storage-engine.md).
