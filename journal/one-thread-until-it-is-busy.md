@@ -51,6 +51,19 @@ also has the [storage changes](storage-engine.md) up to then:
 read-modify-write then took 16 ms over the floor, to save CPU that nobody needed. And at saturation on one machine it gains little
 (216 against 223), since queues batch by themselves. So it starts late, and `longest_beat_us = 0` turns it off.
 
+## The next bottleneck: one write for each apply
+
+At 10,000 writes a second, reads were fine and commits took seconds, with a quarter of the machine idle. Four job threads
+queued for RocksDB's one writer. Now up to eight applies share a write, if they can wait or are late anyway.
+`quorate bench mail --users 100000 --seconds 7 --writes 10000`, three alternating runs on the quiet machine:
+
+| | One write each (`b78f11e`) | Shared |
+|---|---|---|
+| Failed calls | 12,295; 36,430; 21,778 | 0, 0, 0 |
+| Home read-modify-write over the floor, p99, ms | 8,126; failed; 9,798 | 59, 107, 101 |
+| The same at 2,000 writes a second, p50 | 4.7, 5.1, 5.1 | 4.9, 5.1, 5.7 |
+| Preload, s | 8.7 to 10.8 | 6.4 to 7.2 |
+
 ## What did not help
 
 | | with | without |
