@@ -69,11 +69,17 @@ impl Shredder {
             fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
         let mut before = std::mem::take(&mut self.watched);
         for (number, path) in files.into_iter().rev().take(MOST_WATCHED) {
-            let file = before.remove(&number).or_else(|| File::options().write(true).open(path).ok());
+            let file = before.remove(&number).or_else(|| open_counted(path));
             self.watched.extend(file.map(|file| (number, file)));
         }
         Ok(())
     }
+}
+
+/// Some file systems report no links for any file. There, every live one would look deleted.
+fn open_counted(path: PathBuf) -> Option<File> {
+    let file = File::options().write(true).open(path).ok()?;
+    (file.metadata().ok()?.nlink() > 0).then_some(file)
 }
 
 #[cfg(test)]
