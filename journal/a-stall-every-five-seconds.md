@@ -35,7 +35,7 @@ data, so they do it together. The file system is mounted with `discard`, as many
 | Server CPU, µs an operation | 352, 340, 337 | 338, 331, 344 |
 
 What is left in the middle rows is the wait for a user's second region. The cost is up to 256 more open files, and that
-space comes back a few seconds later.
+space comes back a few seconds later. Under heavy churn, space comes first ([disk-space.md](disk-space.md)).
 
 **Wrong guesses.** That flushes and compactions were the cause: we had already tried rate limits on them, to no effect
 ([storage-engine.md](storage-engine.md)). And that a tail which changes from run to run is noise. It was the number of

@@ -3,9 +3,9 @@
 Three things take space beside the live rows: the log of applied entries, the write-ahead log, and garbage.
 
 **The log** is only a cheaper way to catch up than a group's whole state. Trimming it group by group would cost a deletion
-for each write, and a visit to groups that have gone idle. So it is a second database with no WAL, whose tables are
-dropped whole, oldest first. It never stalls a writer, and if it is damaged it is thrown away. It keeps an hour, or what
-is left of 1.6 times the live data, whichever is less. A digest of all applied entries stays with each group's head, so
+for each write, and a visit to groups that have gone idle. So it is a row of plain files ([fewer-keys.md](fewer-keys.md)),
+dropped whole, oldest first. It never stalls a writer, and what is damaged counts as trimmed. It keeps an hour, or what
+is left of 1.6 times the live data (nearer 1.8 in a large store), whichever is less. A digest of all applied entries stays with each group's head, so
 logs can be compared after they are gone.
 
 **The WAL** is flushed away at a sixth of the live data (32 MB at least, 256 MB at most).
@@ -35,5 +35,25 @@ of it was worse. Our explanation now is that a body is known to be garbage only 
 in a compaction, and until then it counts as live, which raises the log's allowance too. Compacting the upper levels
 sooner costs `mail` about 5% of storage's CPU (125 and 132 µs against 118 and 127).
 
-So data that does not compress levels off at 1.8 times, and can pass 2 for a moment during a compaction. `mail`'s text
-levelled off at 1.0 before the last change.
+That levelled off at 1.8 times, and `mail`'s text at 1.0.
+
+## The peaks
+
+Those figures were taken every 15 s. Ten looks a second showed peaks of 2.37: a compaction copies a quarter of the blob files
+before it frees any, just when the estimate of the live data, and so the log's allowance, is at its highest. The estimate
+falls afterwards, and that fall is the one sign of hidden garbage that we have. So `storage/space.rs` takes twice the deepest
+recent fall off the estimate, and while that fall is over a tenth, it spends CPU on space. With `--users 50000`, 0.76 GB, once level:
+
+| | peak |
+|---|---|
+| Before | 2.37 |
+| The log makes way | 2.29 |
+| and the rows' upper levels a third of the size | 2.01 |
+| and the WAL a sixteenth of the data | 1.91; at 1.5 GB, 1.84 |
+| Counting the deleted files that are [freed gently](a-stall-every-five-seconds.md), and holding at most 48 MB of them | 2.05 |
+| **and collecting 15% of the blob files at a time (kept)** | **1.90**, and 1.6 on average |
+
+It costs about a fifth more CPU in this test, and the log shrinks to its least, 32 MB: under such churn, a peer that falls
+behind fetches whole groups. **It is not a bound.** Until the first fall, and when compaction is short of CPU, the folder
+passes 2: we saw 2.3 with the cores overloaded. And a store that is not churning may hold 512 MB of deleted files for a while,
+which made this small one three times its data in its first half minute, and 2.5 as the deletions began.

@@ -45,14 +45,14 @@ differences within a row mean anything. Under 5% is noise.
 | mimalloc for the C++ too | 126 (128) | 37 (38) | yes, as it costs nothing |
 
 The result is 118 to 133 µs a write and 31 to 34 a read with the machine at twice its cores' load, where the starting
-point was 120 to 125 on a much quieter one; we have no pair from one quiet machine. **So storage alone uses up the 600 µs.**
+point was 120 to 125 on a much quieter one; we have no pair from one quiet machine. **So storage alone used up the 600 µs.**
 
 We expected the bodies to be the cost, and BlobDB to save the quarter that it had in the earlier trial. It saved nothing
 in 30 s, and under churn it writes 9.5 bytes for each stored against 13.1. A profile says why: gets 26%, compaction 19%,
 memtable inserts 13%, flushes 7%, the WAL 6%, the log 3%, and in the first and third nearly all is searching. A write is
 about seven gets and nine small puts; its bytes hardly matter. That is also why we did not build a separate log for votes,
 which would keep bodies out of the WAL once: it saved 12 to 27% in the earlier trial, and needs its own recovery and garbage
-collection. What is left is to touch fewer keys: a cache of each group's records, or one record instead of three.
+collection. What was left was to touch fewer keys, which came later: [fewer-keys.md](fewer-keys.md).
 
 ## A gain that was a trap
 

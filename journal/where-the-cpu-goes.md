@@ -45,4 +45,4 @@ only four applies can wait for a cold disk at once.
 
 ## What came next
 
-[Fewer threads and a beat](one-thread-until-it-is-busy.md), and [fewer keys for each write](storage-engine.md).
+[Fewer threads and a beat](one-thread-until-it-is-busy.md), and [fewer keys for each write](fewer-keys.md).
