@@ -38,6 +38,17 @@ trip. In a single process nothing is blind, and that is how all the results on o
 A check must be able to fail. The rules have unit tests, and a real-process test tells the generator that used data is
 fresh and demands that it complain.
 
+## Two ways in which it misled us
+
+**It blamed the store for its own second write.** After a dark region healed it reported "applied twice", and a message
+"back after its deletion". A one-call delivery had been told that it might still commit, and might apply twice if sent again.
+We thought its insert made that safe. But the first copy had committed, the user had listed the message and deleted it, and so
+the second copy committed too. With 1,000 users it came in both of two runs, each time for exactly the one delivery that was
+answered after its message's deletion. No check was changed: a message is now not deleted while its delivery may be sent again.
+
+**It was the bottleneck of its own overload.** With a sixth of the cores, its threads fell behind, and seconds of answers stood
+unread in *its* sockets. With `--overload` it now takes three times the threads, and the CPU before the nodes if it may.
+
 ## Wrong guesses
 
 - That a fixed window would do for the preload: see `baseline.md`.

@@ -35,7 +35,7 @@ worst of all. Queuing an answer wakes the connection's own task, which tokio tak
 another thread. A wrapper absorbed those wake-ups, until [a queue of our own](one-thread-until-it-is-busy.md) ended them. The same read costs 160 µs or 20, depending only on how many
 arrive together, so a figure for CPU means nothing without its rate.
 
-**The choice** is the last row, although the one above it is 2.7 times cheaper under a backlog, and by this table
+**The choice** was the last row (it is now the one before: [why](the-queue-that-nobody-saw.md)), although the one above it is 2.7 times cheaper under a backlog, and by this table
 alone had won. It leaves the backlog in the socket, where admission cannot see it. With five nodes on three cores
 at twice their capacity and clients that retry, that gave 8,000 operations a second and no recovery, against 13,000
 with the backlog in tasks (both without polling in place). A slow call still delays the others on its connection.
@@ -67,6 +67,12 @@ read, 2.6 with idle ones and 6.7 with endless bodies. No call failed, and memory
 
 We did not find the cause of the 538 ms, and did not see it again. The first fix for the last attack failed because
 h2 reads the socket again for every request that it hands over, so a pause that ended at the next read was none.
+
+Those attacks were made by a script. `quorate bench hostile` now makes them, more harshly: attackers come back two seconds
+after they are closed, and the calls that are never read are well-formed lookups. Those stalled every read of the node for
+**8 s**, since none counted as senseless. So a connection that floods, and whose first 100 calls all fail, is now closed too,
+and until one has succeeded it gets only the smallest turns. HTTP/1.1 is also read in turns, which took the reads' p99 beside
+endless bodies from 131 to 88 ms, in one run each. A flood of *valid* calls is simply overload: there are no quotas.
 
 The test of slow connections found another gap: hyper has no time limit for HTTP/2's opening, so nine bytes of it held a
 connection for ever. With h2 the handshake is a future of its own, and has one.

@@ -67,12 +67,13 @@ These four need races a few messages wide. A pass here says nothing about them: 
    whose transactions read once, could see it. A read that pins a state now skips nothing. Test:
    `leases::a_transactions_later_reads_are_as_current_as_its_first`.
 2. **`cluster add --new` failed on a busy machine**, because it gave the order before the new node had joined.
+   Test: `membership::add_waits_for_a_new_node_to_join`.
 3. **After a restart, a node with a slow wall clock could not commit.** On real machines, with one clock two
    hours behind, transactions 0.2 s old were answered `UNKNOWN`, "too old for its outcome to be known". The node
    had handed out ids before it had heard the other regions' clocks. It now waits for two of them. Test:
    `leases::a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly`.
 4. **A node that the demo had added could not rejoin**, once it was wiped and its only seed had been replaced. It now
-   has every founder as a seed. Only this check covers that.
+   has every founder as a seed. Test: `membership::an_added_node_joins_again_when_its_regions_founder_is_gone`.
 5. **A move's last step counted as a lost disk.** With two real losses in that second, the shard stopped for good.
    Script: `recovery/a_move_is_no_lost_disk`.
 6. **`cluster replace`, and then a reboot of all other regions,** left shards waiting for each other. Test:

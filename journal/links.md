@@ -8,7 +8,8 @@ node doubles the load exactly when there is too much (reasoning only). We time *
 calls wait, the caller pings every 100 ms, and after 400 ms plus two round trips with no byte at all, they all
 go to the nearest region. Later calls skip the node until a new connection has been made. Silence is counted
 in the watcher's own wake-ups, so a caller that was paused itself blames nobody. A call to a node that is
-alive gets a rival only after a second, and not while this node is overloaded.
+alive gets a rival only after a second, and not while this node is overloaded. One whose ping is overdue now gets it
+[sooner](the-queue-that-nobody-saw.md#a-paused-node) than in the run below.
 
 `quorate bench kill --writes 2887 --users 100000` (70% of what 15 nodes carried on 32 cores; one run, 2c55f8a), in ms:
 

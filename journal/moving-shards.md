@@ -25,6 +25,17 @@ In bytes, with 60,000 mailboxes and no load, rebuilding one whole copy took 103 
 where 3.75 copies are 387 (1.25 times), and shrinking 242 where 2.5 are 258 (0.94): 1.12 together. Shards are
 unequal, since one mailbox has 100,000 messages. With no data at all, the two took 34 and 23 MB.
 
+That count was not repeatable, and a quarter of its data was one mailbox. `quorate bench grow --bytes --at-once 32` now makes
+it, with nothing changed in how shards move. The figures are bytes over the least possible:
+
+| Users | Growing: data fetched / all WAN bytes | Shrinking |
+|---|---|---|
+| 60,000 | 1.1 / 1.3 | 1.3 / 1.5 |
+| 240,000 | **1.04 / 1.12** | **1.12 / 1.18** |
+
+The least number of *seats* moves in both. What is over depends on whether the largest mailbox is among them, and on
+the map's gossip, and both fade as the data grows. Placing shards by their size is not built.
+
 ## Why the first version tripled the p99
 
 It was correct at its first run, and slow. Growing from 2 to 8 nodes under `mail`, 300 writes a second, on a

@@ -1,5 +1,8 @@
 # Overload
 
+This is the first design. Its rate limit for reads, and its pacing of refusals, have been replaced:
+see [the-queue-that-nobody-saw.md](the-queue-that-nobody-saw.md). The limit for commits is still in use.
+
 **How we knew.** A bulk load made links overflow and flap for minutes. `mail` past saturation was no better: a busy
 node answers pings late, loses its leases and its groups, and then every request costs more. Our first guess, a
 fixed limit on requests in progress, did nothing for reads: a warm read is never "in progress", it waits in

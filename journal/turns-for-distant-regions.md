@@ -41,6 +41,22 @@ A random delay on `ABORTED` breaks the step. It costs any aborted transaction 20
 
 Last, turns went to whoever asked first, which is whoever is nearest.
 
+## In calm groups too
+
+The slowest write of `mail`, beside a dark region or not, was always of one kind: a delivery from afar to a busy mailbox,
+aborted twice or more. Its calls took, say, 95, 175 (aborted), 99, 189 (aborted), 163 and 161 ms. None of them was a stall.
+A seat asked for a turn only after two losses, and only if those were half of its recent tries. In a group that is not
+hot it now asks after one. Pairs of runs with the same seed, before → after:
+
+| Writes | p99 | p99.9 | Slowest |
+|---|---|---|---|
+| 10,000 users, 4 s | 257 → 256 | 489 → 555 | 843 → 594 |
+| the same with us-central dark, 23 s | 286 → 286 | 538 → 557 | 974 → 822 |
+| 240,000 users, 40 s | 228 → 230 | 346 → 376 | 806 → **1,188** |
+
+It is a trade: every second attempt now reads by way of the leader, and few need a third. We did not find out what
+the write of 1,188 ms met. A leader gives a turn only every second or two, so chains are rarer and not impossible.
+
 ## What it does not do
 
 It bounds starvation and is not fair: Europe gets a commit every three seconds, and us-central nearly
