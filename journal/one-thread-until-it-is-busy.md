@@ -47,9 +47,9 @@ also has the [storage changes](storage-engine.md) up to then:
 | Home read with no write in flight, p50 / p99 | 0.70 / 1.9 to 2.2 | 0.50 / 1.5 to 1.7 |
 | Commit at home over the floor, p50 | 4.8 to 5.0 | 4.0 to 4.3 |
 
-**The beat is a real trade-off.** At first it began at 40%. At 6,000 writes a second, with the machine half idle, a home
-read-modify-write then took 16 ms over the floor, to save CPU that nobody needed. And at saturation on one machine it gains little
-(216 against 223), since queues batch by themselves. So it starts late, and `longest_beat_us = 0` turns it off.
+**The beat is a real trade-off.** On the quiet machine at 8,000 writes a second, one run each, it saved 9% of the CPU (197 against 217)
+and cost a home read 0.5 ms and a write 0.6 at the median. At saturation it gains little (216 against 223), since queues batch by
+themselves. It should pay most where packets are dear. It began at 40% at first; now it starts late, and `longest_beat_us = 0` turns it off.
 
 ## The next bottleneck: one write for each apply
 

@@ -46,7 +46,7 @@ Last, turns went to whoever asked first, which is whoever is nearest.
 The slowest write of `mail`, beside a dark region or not, was always of one kind: a delivery from afar to a busy mailbox,
 aborted twice or more. Its calls took, say, 95, 175 (aborted), 99, 189 (aborted), 163 and 161 ms. None of them was a stall.
 A seat asked for a turn only after two losses, and only if those were half of its recent tries. In a group that is not
-hot it now asks after one. Pairs of runs with the same seed, before → after:
+hot, commit `708ceff` had it ask after one. Pairs of runs with the same seed, before → after:
 
 | Writes | p99 | p99.9 | Slowest |
 |---|---|---|---|
@@ -54,8 +54,9 @@ hot it now asks after one. Pairs of runs with the same seed, before → after:
 | the same with us-central dark, 23 s | 286 → 286 | 538 → 557 | 974 → 822 |
 | 240,000 users, 40 s | 228 → 230 | 346 → 376 | 806 → **1,188** |
 
-It is a trade: every second attempt now reads by way of the leader, and few need a third. We did not find out what
-the write of 1,188 ms met. A leader gives a turn only every second or two, so chains are rarer and not impossible.
+Every second attempt then reads by way of the leader, and few need a third. **We took it out again.** It helps only with few
+users. On a quiet machine with 120,000 users or more, p99.9 was 343 to 383 in six runs without it and 402 to 492 in nine with it,
+and the slowest write was no better. Those runs differ in other commits and in their numbers of users too.
 
 ## What it does not do
 

@@ -27,15 +27,6 @@ struct Decided {
 }
 
 impl Applier<'_> {
-    pub fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Applied> {
-        let _exclusive = self.engine.fronts.lock(group);
-        let decided = self.decide(group, entries, head)?;
-        let mut batch = sized_batch(decided.sizes());
-        let front = decided.write_rows(self.engine, &mut batch);
-        self.engine.commit_front(batch, group, &front)?;
-        Ok(decided.applied)
-    }
-
     /// All in one write, or none.
     pub fn apply_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Applied>> {
         let groups: Vec<_> = advances.iter().map(|advance| advance.group).collect();

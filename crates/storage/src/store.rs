@@ -150,9 +150,7 @@ impl Disk for Store {
     }
 
     fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>> {
-        let Parts { engine, log, indexer, .. } = &*self.parts;
-        let applied = Applier { engine, log, catalog: &indexer.catalog() }.apply(group, entries, head)?;
-        Ok(self.outcomes(group, applied))
+        Ok(self.apply_in_bulk(&[Advance { group, entries: entries.to_vec(), head }], true)?.remove(0))
     }
 
     fn apply_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Vec<Bytes>>> {

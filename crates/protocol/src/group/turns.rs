@@ -21,7 +21,6 @@ pub(super) struct Turns {
     /// This seat's recent transactions, and how many of them met a conflict.
     tries: u8,
     losses: u8,
-    has_just_lost: bool,
     /// At the leader: whose turn it is, until when, and when the next may begin.
     seat: Seat,
     until: Instant,
@@ -35,12 +34,10 @@ impl Turns {
             (self.tries, self.losses) = (self.tries / 2, self.losses / 2);
         }
         self.tries += 1;
-        self.has_just_lost = false;
     }
 
     pub fn note_loss(&mut self) {
         self.losses = self.tries.min(self.losses + 1);
-        self.has_just_lost = true;
     }
 
     /// The only seat whose transactions may be proposed now, if any.
@@ -53,12 +50,10 @@ impl Group {
     /// Returns the leader, if it has been asked. The read must then wait for the leader's next pong,
     /// which comes behind all that was proposed before the turn.
     pub(super) fn ask_for_turn(&mut self, cx: &mut Cx) -> Option<NodeId> {
-        let Turns { tries, losses, has_just_lost, .. } = self.state.turns;
-        // In a calm group a turn seldom holds anybody up, and a distant writer's third attempt ends a second late.
-        let is_due =
-            (losses >= 2 && 2 * losses >= tries) || (has_just_lost && !self.state.usage.is_hot(cx.now()));
-        let leader = cx.healthy_peer(self.state.leader.seat).filter(|_| is_due)?;
-        self.state.turns = Turns { tries: 0, losses: 0, has_just_lost: false, ..self.state.turns };
+        let Turns { tries, losses, .. } = self.state.turns;
+        let leader =
+            cx.healthy_peer(self.state.leader.seat).filter(|_| losses >= 2 && 2 * losses >= tries)?;
+        (self.state.turns.tries, self.state.turns.losses) = (0, 0);
         cx.tell(leader, self.id, GroupMessage::Turn);
         Some(leader)
     }
