@@ -55,7 +55,7 @@ hot, commit `708ceff` had it ask after one. Pairs of runs with the same seed, be
 | 240,000 users, 40 s | 228 → 230 | 346 → 376 | 806 → **1,188** |
 
 Every second attempt then reads by way of the leader, and few need a third. **We took it out again.** It helps only with few
-users. On a quiet machine with 120,000 users or more, p99.9 was 343 to 383 in six runs without it and 402 to 492 in nine with it,
+users. On a quiet machine with 120,000 users or more, p99.9 was 343 to 383 in six runs without it and 402 to 492 in eight with it,
 and the slowest write was no better. Those runs differ in other commits and in their numbers of users too.
 
 ## What it does not do
