@@ -1,8 +1,9 @@
 //! One node: it drives the protocol with real clocks, disks and sockets, and routes requests.
 //!
 //! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
-//! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which talks to the other regions over
-//! links (`net`). `cluster` decides who holds what.
+//! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which
+//! talks to the other regions over links (`net`). `cluster` decides who holds what, and `crew` which
+//! thread does the work.
 
 mod admission;
 mod beat;
