@@ -7,7 +7,7 @@ nothing ever finishes; fetching everything at once floods the link. We fetch in 
 budget in bytes, and at once for a group that a client asks about. We thought that the WAN would be
 the scarce thing. It was not: the busiest second used 140 Mbit/s of a budget of 600. CPU was.
 
-## Three ways, side by side
+## Pacing: a first comparison
 
 `quorate bench rejoin --users 440000 --dark-seconds 80 --after-seconds 40`: 200,000 stale groups, one run
 each, on an 8-core machine that the five nodes and the load nearly fill before the region returns.
@@ -28,24 +28,67 @@ waited for.
 
 Now the window shrinks by a quarter whenever a queue stands at an eighth of the delay at which clients
 are held back, and grows by 128 otherwise, and all job threads have one priority. Catching up is no slower
-for it. The window starts wide, so the first seconds still hurt on a full machine: write p99 was 1.6 s
+for it. The window then started wide, so the first seconds still hurt on a full machine: write p99 was 1.6 s
 until the tenth.
 
 Catching up only at first use is the gentlest, and stays a setting. It is not the default because a stale
 replica does not count for snapshot reads, its log entries expire at the peers, and every cold read there
 pays a WAN round trip for weeks.
 
-## Larger runs
+## The full case, twice
 
-`docs/results.md` has 500,000 stale groups on one machine, and 20 minutes dark on real ones. The second
-shows that this is not finished: the region shed a third of its writes for 30 s. Catch-up began with the first page
-of a summary and then crowded out the later pages, and until those arrive every read goes to another region. The next
-things to try are to fetch nothing in the background until two summaries are whole, and to start the window narrow.
+On real machines a region shed a third of its writes for 30 s (`docs/results.md`): catch-up began with the first page of a
+summary, and seemed to crowd out the later ones. So the window now starts at 128, and stays there while a shard still waits
+for two summaries. Marks became sorted runs, at under 30 bytes each where a `BTreeMap` took about 55. With 200,000 stale
+groups reads then met their target, and we ran the full case. It showed two faults that no smaller run had.
+
+| Three million stale groups | First run, `3106e9e` | Second run |
+|---|---|---|
+| Worst read p99 of any 5 s, ms | 3,146 | 147 |
+| Failed writes | 1,164 | 0 |
+| Serves its own reads after | 6 s | 6 s |
+| Caught up after | 227 s | 127 s |
+| Memory for each stale group, bytes; beyond the store's caches | 101; 71 | 97; 66 |
+
+The runtime and the store changed between the two as well, so not all of the gain is from what follows.
+
+**Summaries held the node up.** Four peers list three million groups each, and each item was searched for among the marks, twice,
+under the host's lock. From the second second to the seventh the node hardly voted or answered. That cause is from arithmetic, and
+from the cure; we had no profile of those seconds. Now a page is merged in one walk, only six are asked for in each 10 ms,
+and the two nearest peers go first, since two summaries are all that reads need.
+
+**Four threads took turns at RocksDB's writer.** We expected the cost of a group to be in its load and its trips through the host's
+lock, and first made jobs share those trips. The rate stayed near 10,000 a second. In the full run the threads were
+40% busy, and 55% of their context switches were waits for the writer. Now sixteen groups share a write, and their fronts do not
+enter the cache. A small run then did 30,000 groups a second, limited by the window, which we doubled.
+
+What is left is the pacer's own choice: it kept the window under half of that, because clients' queues began to stand. It could give
+way less, and meet the 120 s at the cost of the clients' latency; we did not try. Nor did we try keeping catch-up's reads out of the block cache.
+
+To make the run fit a disk we tried zstd, which was no smaller than LZ4 on these rows (62 against 63 MB, in 16 KB blocks). Blocks
+of 16 KB instead of 4 saved a fifth (63 against 80), and stayed. The log's share of a large store went up too: by estimate, it had only just held 20 minutes.
+
+## Three ways, side by side
+
+`quorate bench rejoin --users 600000 --dark-seconds 120 --after-seconds 40`: 300,000 stale groups, **a tenth of the full case**,
+one run each, on seven cores that the load alone nearly fills, and a disk shared with other work.
+
+| | Failed writes / reads | Worst read p99 of any 5 s, ms | Caught up after | Memory growth, MB |
+|---|---|---|---|---|
+| Only at first use (`catch_up_window = 0`) | 0 / 0 | 98 | never | 185 |
+| Unpaced: 16,384 at a time, no budget (`4e98703`) | 5,155 / 366 | failed | 19 s | 592 |
+| Paced | 0 / 0 | 393 | 32 s | 212 |
+
+The paced run was unlucky: all regions' writes had stalled for seconds just before the return. On nine cores, with 200,000 stale groups,
+it had 164 ms and took 10 s. Memory grows almost as much when nothing is fetched in bulk, so most of that growth comes with the clients.
 
 ## At the customer's peak
 
 By extrapolation. Twenty minutes are 300 million writes, to perhaps 40 million groups, or 200,000 on each
-of a region's 200 nodes. Summaries are then 4 MB from each peer, and marks 11 MB of memory. The missed data is
-about 450 GB, or 2.3 GB a node. A node applies some 10,000 fetched slots a second beside its clients, so it
-would need about two and a half minutes; a region's 10 Gbit/s would need six. There the WAN does bind, and
+of a region's 200 nodes. Summaries are then 4 MB from each peer, and marks 6 MB of memory. The missed data is
+about 450 GB, or 2.3 GB a node. A node that applies 24,000 fetched slots a second beside its clients, as the full run's did on about six cores,
+would need a minute; a region's 10 Gbit/s would need six. There the WAN does bind, and
 `catch_up_mbit`, which is for each node, should be the region's spare bandwidth divided by its nodes.
+
+Unpaced, 200 nodes would each ask for all that the link has, and starve the votes that share it. At first use only, the tens of
+millions of groups would stay stale until their logs had expired at the peers, after an hour at most, and each would then cost its whole state.
