@@ -21,3 +21,8 @@ a damaged frame and such a lie.
 
 After the last fix, four processes (one `requests`, one `stored`, two `peers`) ran for 40 minutes at `9a0dd5e` and for
 20 more at `d91afbe`, with no crash. In the first 40 minutes they tried 40 million, 16 million and 1.6 million inputs.
+
+The stored formats and the peers' messages have changed since, and `formats` was added for the new ones. To see that it can
+fail, we took out the log's checksum and narrowed a front's range of keys: its corpus caught both. At `59039a2` the four ran side
+by side for 21 minutes each, on corpora from some minutes on the commits just before, with no crash. They tried 24.5 million
+(`requests`), 8.2 million (`stored`), 2.3 million (`formats`) and 316,000 (`peers`) inputs.
