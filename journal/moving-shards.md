@@ -67,6 +67,9 @@ No call failed and no answer was wrong. That is 18% more write p99, against a ta
 The moves took 125 and 74 s of phases of 150 and 100 s, so the p99 during the moves alone is somewhat higher. And
 with over 1% of home reads going abroad, *their* p99 is a WAN round trip for as long as shards move.
 
+**It has since got worse:** at `59039a2` the same command gave 225, 322, 225, 268 and 239 for write p99. Between the two, summaries were
+paced, catch-up began to start narrow, and a move gained a sync. Any of them may keep a moving seat out of use for longer. We have not checked.
+
 ## Who declares a node dead
 
 Each node watches the next in its region's ring. After `rebuild_after_s` it asks a node of another region, which
