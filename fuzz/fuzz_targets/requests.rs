@@ -57,9 +57,8 @@ fn run(input: Input) {
     for (number, observed, mutations) in
         [(100, Observed::default(), input.theirs), (101, observed, input.ours)]
     {
-        let mutations: Vec<_> =
-            mutations.into_iter().flat_map(|one| Mutation::new(scope(), one, || 7)).collect();
-        let _ = Mutation::check_repeats(&mutations, true);
+        let _ = Mutation::of_commit(scope(), mutations.clone(), true, |_| 7);
+        let mutations = mutations.into_iter().flat_map(|one| Mutation::new(scope(), one, || 7)).collect();
         let txn = [Commit::new(id(number), START, START, observed, mutations).into_txn()];
         assert_eq!(replicas[0].apply(&txn), replicas[1].apply(&txn));
     }

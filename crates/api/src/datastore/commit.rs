@@ -19,11 +19,9 @@ impl Call<'_> {
     pub(super) async fn commit(&self, request: pb::CommitRequest) -> Result<pb::CommitResponse, Status> {
         let transactional = self.check_mode(&request)?;
         let id = self.handle.map_or_else(|| TxnId(unguessable()), |handle| handle.id);
-        let validate = |(place, mutation)| Mutation::new(self.scope, mutation, || ids::derive(id, place));
-        let mutations: Result<Vec<Mutation>, _> =
-            request.mutations.into_iter().enumerate().map(validate).collect();
-        let mutations = mutations.map_err(invalid)?;
-        Mutation::check_repeats(&mutations, transactional).map_err(invalid)?;
+        let allocate = |place| ids::derive(id, place);
+        let mutations =
+            Mutation::of_commit(self.scope, request.mutations, transactional, allocate).map_err(invalid)?;
 
         let allocated: Vec<_> = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
         let group = mutations.first().map(|mutation| mutation.group);

@@ -16,6 +16,9 @@ use crate::pb::mutation::{
 use crate::{Invalid, Scope, describe, group_of, layout, pb, stored, value};
 
 const MOST_TRANSFORMS: usize = 500;
+/// A request's keys may leave out their project and database, and filling those in can make it twenty
+/// times as large. This bounds what it becomes, which is what every replica must hold and write.
+const MOST_COMMIT_BYTES: usize = 16 << 20;
 
 /// A validated mutation with a complete key.
 #[derive(Clone, Debug)]
@@ -57,6 +60,28 @@ pub struct Precondition {
 }
 
 impl Mutation {
+    /// Checks one request's mutations, each and together. `allocate` is told the place of the one that asks.
+    pub fn of_commit(
+        scope: Scope,
+        given: Vec<pb::Mutation>,
+        transactional: bool,
+        allocate: impl Fn(usize) -> i64,
+    ) -> Result<Vec<Mutation>, Invalid> {
+        let (mut mutations, mut bytes) = (Vec::with_capacity(given.len()), 0);
+        for (place, mutation) in given.into_iter().enumerate() {
+            let mutation = Mutation::new(scope, mutation, || allocate(place))?;
+            bytes += mutation.change.size();
+            require!(
+                bytes <= MOST_COMMIT_BYTES,
+                "with the project filled into every key, the commit has more than {} MiB: split it",
+                MOST_COMMIT_BYTES >> 20
+            );
+            mutations.push(mutation);
+        }
+        Mutation::check_repeats(&mutations, transactional)?;
+        Ok(mutations)
+    }
+
     /// `allocate` gives a positive id, if the key needs one.
     pub fn new(
         scope: Scope,
@@ -107,7 +132,7 @@ impl Mutation {
     }
 
     /// Datastore's rules for several mutations of one entity in one request.
-    pub fn check_repeats(mutations: &[Mutation], transactional: bool) -> Result<(), Invalid> {
+    fn check_repeats(mutations: &[Mutation], transactional: bool) -> Result<(), Invalid> {
         let mut last = HashMap::with_capacity(mutations.len());
         for Mutation { group, change, .. } in mutations {
             let Some(before) = last.insert((group, &change.row), change.verb) else { continue };
@@ -125,6 +150,11 @@ impl Mutation {
 }
 
 impl Change {
+    /// The bytes of its values.
+    fn size(&self) -> usize {
+        self.entity.len() + self.transforms.iter().filter_map(Transform::array_bytes).sum::<usize>()
+    }
+
     pub fn describe(&self) -> String {
         let key = stored::decode(&self.entity).ok().and_then(|entity| entity.key);
         key.as_ref().map(describe).unwrap_or_default()

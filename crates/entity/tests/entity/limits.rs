@@ -74,12 +74,29 @@ fn malformed_mutations_are_refused() {
 #[test]
 fn repeats_follow_datastore() {
     let allowed = |pair: [pb::Mutation; 2], transactional| {
-        Mutation::check_repeats(&pair.map(|one| check(one).unwrap()), transactional).is_ok()
+        Mutation::of_commit(scope(), pair.into(), transactional, |_| 1).is_ok()
     };
     assert!(allowed([delete("K/1"), insert("K/1", &[])], true));
     assert!(allowed([delete("K/1"), delete("K/2")], false));
     assert!(!allowed([delete("K/1"), delete("K/1")], false));
     assert!(!allowed([upsert("K/1", &[]), insert("K/1", &[])], true));
+}
+
+#[test]
+fn a_commit_is_measured_with_its_keys_filled_in() {
+    let long = "p".repeat(100);
+    let bare = |path: &str| pb::Key { partition_id: None, ..key(path) };
+    let keys = array(vec![value(ValueType::KeyValue(bare("K/1"))); 4000]);
+    let write = |id| {
+        let entity =
+            pb::Entity { key: Some(bare(&format!("K/{id}"))), ..entity("K/1", &[("p", keys.clone())]) };
+        mutation(Operation::Upsert(entity))
+    };
+    let allowed = |project, database| {
+        let scope = Scope::new(project, database).unwrap();
+        Mutation::of_commit(scope, (1..=20).map(write).collect(), false, |_| 1).is_ok()
+    };
+    assert!(allowed("p", "") && !allowed(&long, &long));
 }
 
 #[test]
