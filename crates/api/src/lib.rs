@@ -7,7 +7,6 @@ mod access;
 pub mod admin;
 mod console;
 mod datastore;
-mod membership;
 mod metrics;
 mod port;
 mod routes;

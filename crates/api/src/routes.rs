@@ -12,11 +12,9 @@ use crate::access::Keeper;
 
 pub fn routes(node: Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router {
     Router::new()
-        .merge(crate::admin::tokens::routes(keeper))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(ready))
-        .route("/admin/cluster", get(crate::membership::progress).post(crate::membership::order))
-        .merge(crate::admin::routes(&node))
+        .merge(crate::admin::routes(&node, keeper))
         .route("/metrics", get(crate::metrics::scrape))
         .merge(crate::console::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))

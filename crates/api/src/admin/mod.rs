@@ -1,9 +1,10 @@
-//! The operator's view of the data. Any node answers for the whole cluster, by asking the others.
+//! The operator's endpoints, under `/admin`. Any node answers for the whole cluster, by asking the others.
 
+mod cluster;
 mod group;
 mod index;
 mod status;
-pub(crate) mod tokens;
+mod tokens;
 mod verify;
 
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use quorate_storage::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::access::Keeper;
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
@@ -30,7 +32,7 @@ const QUICK: Duration = Duration::from_secs(5);
 
 /// Why a node has no answer, in words for the operator.
 type Answer<T> = Result<T, String>;
-type Refusal = (StatusCode, String);
+pub(crate) type Refusal = (StatusCode, String);
 
 /// What one node asks another on an operator's behalf.
 #[derive(Serialize, Deserialize)]
@@ -42,7 +44,7 @@ enum Question {
 }
 
 /// Also makes the node answer the other nodes' questions.
-pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
+pub(crate) fn routes(node: &Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router<Arc<Node>> {
     let this = node.clone();
     node.handle(Service::Admin, move |question, _| {
         let node = this.clone();
@@ -55,10 +57,12 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     });
     Router::new()
         .route("/admin/status", get(status::of_cluster))
+        .route("/admin/cluster", get(cluster::progress).post(cluster::order))
         .route("/admin/vouch", post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
+        .merge(tokens::routes(keeper))
 }
 
 async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
@@ -115,6 +119,6 @@ fn region_of(node: &Node, seat: quorate_protocol::Seat) -> String {
     node.config().cluster.regions[seat.index()].clone()
 }
 
-fn bad_request(why: impl ToString) -> Refusal {
+pub(crate) fn bad_request(why: impl ToString) -> Refusal {
     (StatusCode::BAD_REQUEST, why.to_string())
 }

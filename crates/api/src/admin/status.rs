@@ -12,7 +12,7 @@ use quorate_protocol::{HotGroup, Report, Seat, Standing};
 use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
-use super::{QUICK, Question, ask, region_of};
+use super::{QUICK, Question, Refusal, ask, bad_request, region_of};
 use crate::metrics::{BUCKETS_MS, Calls};
 
 /// How long a node that has stale groups watches them, to tell how fast they go.
@@ -214,14 +214,11 @@ fn link(node: &Node, report: &Report, seat: Seat) -> Link {
 
 /// The body names the node, so that a wrong address cannot vouch for the wrong disk.
 /// Returns how many seats that put in good standing.
-pub async fn vouch(
-    State(node): State<Arc<Node>>,
-    Json(name): Json<String>,
-) -> Result<Json<usize>, super::Refusal> {
+pub async fn vouch(State(node): State<Arc<Node>>, Json(name): Json<String>) -> Result<Json<usize>, Refusal> {
     if name != node.config().name {
         let why =
             format!("this is {}, not {name}. Nothing changed. Ask that node itself", node.config().name);
-        return Err(super::bad_request(why));
+        return Err(bad_request(why));
     }
     tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
     Ok(Json(node.vouch()))

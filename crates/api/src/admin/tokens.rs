@@ -1,4 +1,4 @@
-//! Makes, lists and revokes tokens.
+//! `/admin/tokens`: makes, lists and revokes tokens.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use axum::{Json, Router};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
+use super::{Refusal, bad_request};
 use crate::access::{Grant, Hash, Keeper, Spread, Token};
 
 /// Revoked ones count too: they are kept, so that a node that was away cannot bring them back.
@@ -38,7 +39,7 @@ pub struct ChangedToken {
     pub spread: Spread,
 }
 
-type Answer<T> = Result<Json<T>, (StatusCode, String)>;
+type Reply<T> = Result<Json<T>, Refusal>;
 type Keeping = State<Option<Arc<Keeper>>>;
 
 pub fn routes<S>(keeper: Option<Arc<Keeper>>) -> Router<S> {
@@ -48,17 +49,13 @@ pub fn routes<S>(keeper: Option<Arc<Keeper>>) -> Router<S> {
         .with_state(keeper)
 }
 
-fn refusal(why: &str) -> (StatusCode, String) {
-    (StatusCode::BAD_REQUEST, why.to_owned())
-}
-
-fn required(State(keeper): Keeping) -> Result<Arc<Keeper>, (StatusCode, String)> {
+fn required(State(keeper): Keeping) -> Result<Arc<Keeper>, Refusal> {
     keeper.ok_or_else(|| {
-        refusal("this node takes no tokens. Give its configuration a [clients] table, or run `quorate demo --secure`")
+        bad_request("this node takes no tokens. Give its configuration a [clients] table, or run `quorate demo --secure`")
     })
 }
 
-async fn list(keeping: Keeping) -> Answer<Vec<ListedToken>> {
+async fn list(keeping: Keeping) -> Reply<Vec<ListedToken>> {
     let list = |Token { hash, name, grant, revoked }| ListedToken {
         id: hash.id(),
         name,
@@ -68,26 +65,26 @@ async fn list(keeping: Keeping) -> Answer<Vec<ListedToken>> {
     Ok(Json(required(keeping)?.tokens().into_iter().map(list).collect()))
 }
 
-async fn create(keeping: Keeping, Json(NewToken { name, grant }): Json<NewToken>) -> Answer<ChangedToken> {
+async fn create(keeping: Keeping, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
     let keeper = required(keeping)?;
     if grant.projects.iter().flatten().chain([&name]).map(|word| word.len() + 1).sum::<usize>() > MOST_BYTES {
-        return Err(refusal("a token's name and projects may take 1,024 bytes together"));
+        return Err(bad_request("a token's name and projects may take 1,024 bytes together"));
     }
     if keeper.tokens().len() >= MOST_TOKENS {
-        return Err(refusal("a cluster can make 10,000 tokens, and this one has"));
+        return Err(bad_request("a cluster can make 10,000 tokens, and this one has"));
     }
     let (secret, hash) = Hash::draw();
     publish(&keeper, Token { hash, name, grant: grant.into(), revoked: false }, Some(secret)).await
 }
 
-async fn revoke(keeping: Keeping, Json(id): Json<String>) -> Answer<ChangedToken> {
+async fn revoke(keeping: Keeping, Json(id): Json<String>) -> Reply<ChangedToken> {
     let keeper = required(keeping)?;
     let token = keeper.tokens().into_iter().find(|token| token.hash.id() == id);
-    let token = token.ok_or_else(|| refusal("no token has that id. `quorate token list` shows them"))?;
+    let token = token.ok_or_else(|| bad_request("no token has that id. `quorate token list` shows them"))?;
     publish(&keeper, Token { revoked: true, ..token }, None).await
 }
 
-async fn publish(keeper: &Arc<Keeper>, token: Token, secret: Option<String>) -> Answer<ChangedToken> {
+async fn publish(keeper: &Arc<Keeper>, token: Token, secret: Option<String>) -> Reply<ChangedToken> {
     let id = token.hash.id();
     tracing::info!(id, revoked = token.revoked, "changing a token");
     match keeper.publish(token).await {

@@ -16,6 +16,8 @@ use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
+use crate::admin::{Refusal, bad_request};
+
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
@@ -30,8 +32,6 @@ const FILES: [(&str, &str, &str); 8] = [
 
 /// No script but ours runs, and no other page may frame this one to steal a click on a button.
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
-
-type Refusal = (StatusCode, String);
 
 pub fn routes() -> Router<Arc<Node>> {
     let routes =
@@ -65,7 +65,7 @@ async fn find_group(Query(root): Query<Root>) -> Result<Json<String>, Refusal> {
         partition_id: Some(partition),
         path: vec![pb::key::PathElement { kind: root.kind, id_type }],
     };
-    let group = quorate_entity::group_of(&key).map_err(|why| (StatusCode::BAD_REQUEST, why.to_string()))?;
+    let group = quorate_entity::group_of(&key).map_err(bad_request)?;
     Ok(Json(group.to_string()))
 }
 
@@ -85,5 +85,5 @@ async fn tell_demo(
     };
     let reply =
         exchange.await.map_err(|why| (StatusCode::BAD_GATEWAY, format!("the demo is gone: {why}")))?;
-    reply.map(Json).map_err(|why| (StatusCode::BAD_REQUEST, why))
+    reply.map(Json).map_err(bad_request)
 }

@@ -8,6 +8,8 @@ use axum::extract::State;
 use http::StatusCode;
 use quorate_node::{Command, Error, Node, Progress};
 
+use super::Refusal;
+
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
@@ -17,7 +19,7 @@ pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
 pub async fn order(
     State(node): State<Arc<Node>>,
     Json(command): Json<Command>,
-) -> Result<Json<Progress>, (StatusCode, String)> {
+) -> Result<Json<Progress>, Refusal> {
     node.manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(|error| match error {
         Error::Invalid(why) => (StatusCode::CONFLICT, format!("{why}. Nothing was changed.")),
         error => {
