@@ -227,11 +227,6 @@ impl Node {
         self.driver.act(|host, now| host.vouch(now))
     }
 
-    /// Until the next restart.
-    pub fn set_catch_up_budget(&self, bytes_per_second: u64) {
-        self.driver.act(|host, _| host.set_catch_up_budget(bytes_per_second));
-    }
-
     /// `Ok` when all its seats are in good standing and a majority is in reach; otherwise why not.
     pub fn readiness(&self) -> Result<(), String> {
         if let Some(error) = &*self.driver.failure().borrow() {

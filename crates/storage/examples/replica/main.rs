@@ -142,7 +142,8 @@ fn round(args: &Args, store: &Store, mailboxes: &mut [Mailbox], began: Instant) 
     let writes = (args.rate as u64 * args.seconds) as f64;
     let each = |cpu: Duration| cpu.as_secs_f64() * 1e6 / writes;
     println!(
-        "{:.0} writes/s | CPU us: write {:.1} (vote {:.1}, apply {:.1}), read {:.1} | sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {} (peak {}), log {}",
+        "{:.0} writes/s | CPU us: write {:.1} (vote {:.1}, apply {:.1}), read {:.1} | \
+         sync ms {} | read ms {} | amplification {:.1} | MB: live {}, folder {} (peak {}), log {}",
         writes / wall.elapsed().as_secs_f64(),
         each(cpu.elapsed() - making - reading),
         each(voting),
