@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use quorate_bench::Benchmark;
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Measure a cluster through its public API, and check every answer
 ///
@@ -24,10 +23,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = crate::stop_signal()?;
     let mut report = tokio::select! {
         report = args.benchmark.run() => report?,
-        _ = async { tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} } } => {
+        () = stop => {
             bail!("interrupted. A demo that was running already may be left with a fault: see `quorate fault heal`")
         }
     };

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, NodeInfo, Region};
-use tokio::signal::unix::{SignalKind, signal};
 
 /// Run five regions on this machine, behind an emulated WAN
 ///
@@ -38,11 +37,10 @@ pub async fn run(args: Args) -> Result<()> {
         println!("{} is up at {}", node.name, node.endpoint);
         return Ok(());
     }
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let stop = crate::stop_signal()?;
     tokio::select! {
         failure = serve(args.options) => failure,
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        () = stop => Ok(()),
     }
 }
 

@@ -10,12 +10,14 @@ mod demo;
 mod fault;
 mod node;
 mod operator;
+mod output;
 mod token;
 
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
+use tokio::signal::unix::{SignalKind, signal};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -84,4 +86,29 @@ fn main() -> ExitCode {
 /// Runs a command on a default runtime. One that needs a runtime of its own builds that instead.
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     tokio::runtime::Runtime::new().context("cannot start threads")?.block_on(command)
+}
+
+/// Ends at Ctrl-C or SIGTERM. From this call on, neither ends the process by itself.
+fn stop_signal() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    #[test]
+    fn every_command_and_flag_has_help() {
+        let mut commands = vec![super::Cli::command()];
+        while let Some(command) = commands.pop() {
+            assert!(command.get_about().is_some(), "{command}");
+            for flag in command.get_arguments().filter(|flag| !flag.is_positional()) {
+                assert!(flag.get_help().is_some(), "{command} {flag}");
+            }
+            commands.extend(command.get_subcommands().cloned());
+        }
+    }
 }

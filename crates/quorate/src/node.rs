@@ -8,9 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
 use quorate_node::{Config, Crew, Node};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+/// Run one node of a cluster
+///
+/// It stops gracefully on SIGTERM or Ctrl-C, and killing it loses nothing. RUST_LOG=debug logs more.
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
@@ -56,12 +58,12 @@ fn start_logging(json: bool) {
 async fn serve(config: Config, crew: Arc<Crew>, security: Security, create: bool) -> Result<()> {
     let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
     let node = Node::start(config, crew, create).await.map_err(|error| anyhow!(error))?;
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let stop = crate::stop_signal()?;
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
 
     let stopped = async {
-        tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+        stop.await;
         tracing::info!("stopping");
         node.stop().await;
     };

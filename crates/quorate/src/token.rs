@@ -6,6 +6,7 @@ use quorate_api::{Access, Grant, Hash};
 use serde_json::json;
 
 use crate::client::Target;
+use crate::output::print_table;
 
 /// Make, list and revoke the tokens that clients show.
 ///
@@ -104,11 +105,10 @@ fn list(target: &Target, json: bool) -> Result<()> {
         println!("{}", json!(tokens));
         return Ok(());
     }
-    println!("{:14}{:9}{:24}NAME", "ID", "ACCESS", "PROJECTS");
-    for ListedToken { id, name, grant, revoked } in tokens {
+    let line = |ListedToken { id, name, grant, revoked }| {
         let access = if revoked { "revoked".into() } else { grant.access.to_string() };
         let projects = grant.projects.map_or("all".into(), |projects| projects.join(","));
-        println!("{id:14}{access:9}{projects:23} {name}");
-    }
-    Ok(())
+        format!("{id}\t{access}\t{projects}\t{name}")
+    };
+    print_table(["ID\tACCESS\tPROJECTS\tNAME".into()].into_iter().chain(tokens.into_iter().map(line)))
 }

@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use quorate_lab::{Cluster, Region};
-use quorate_node::{Command, Progress, Role};
+use quorate_node::{Command, Progress, Role, Share};
 
 use crate::client::{Client, Target};
+use crate::output::{print_json, print_table};
 
 const PATH: &str = "/admin/cluster";
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -148,25 +149,21 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
 
 fn show(progress: &Progress, json: bool) -> Result<()> {
     if json {
-        println!("{}", serde_json::to_string_pretty(progress)?);
-        return Ok(());
+        return print_json(progress);
     }
-    println!("{:<20} {:<14} {:<22} {:<9} SHARDS", "NODE", "REGION", "PEER ADDRESS", "ROLE");
-    for node in &progress.nodes {
-        let role = match node.role {
-            Role::Active => "active",
-            Role::Spare if node.held > 0 => "draining",
-            Role::Spare => "spare",
-            Role::Dead => "dead",
-        };
-        let change = if node.held == node.wanted { String::new() } else { format!(" -> {}", node.wanted) };
-        println!(
-            "{:<20} {:<14} {:<22} {role:<9} {}{change}",
-            node.name, node.region, node.address, node.held
-        );
-    }
-    if progress.moves_left > 0 {
-        println!("{} seats are still to move.", progress.moves_left);
-    }
-    Ok(())
+    let heading = "NODE\tREGION\tPEER ADDRESS\tROLE\tSHARDS".to_owned();
+    let moves =
+        (progress.moves_left > 0).then(|| format!("{} seats are still to move.", progress.moves_left));
+    print_table([heading].into_iter().chain(progress.nodes.iter().map(node_line)).chain(moves))
+}
+
+fn node_line(Share { name, region, address, role, held, wanted, .. }: &Share) -> String {
+    let role = match role {
+        Role::Active => "active",
+        Role::Spare if *held > 0 => "draining",
+        Role::Spare => "spare",
+        Role::Dead => "dead",
+    };
+    let change = if held == wanted { String::new() } else { format!(" -> {wanted}") };
+    format!("{name}\t{region}\t{address}\t{role}\t{held}{change}")
 }

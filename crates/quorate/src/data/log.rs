@@ -4,7 +4,7 @@ use anyhow::Result;
 use quorate_api::admin::{GroupLog, GroupReplica, LoggedSlot};
 
 use super::{Common, parse_key};
-use crate::operator::{print_json, print_table};
+use crate::output::{print_json, print_table};
 
 /// Show a group's latest slots, its leader and readers, and how far each replica has got.
 #[derive(clap::Args)]

@@ -9,8 +9,8 @@ use quorate_api::admin::{ClusterStatus, IndexChange, Indexes, NodeStatus};
 use quorate_entity::Catalog;
 use serde::Serialize;
 
-use super::{print_json, print_table};
 use crate::client::{Client, Target};
+use crate::output::{print_json, print_table};
 
 const PATH: &str = "/admin/indexes";
 

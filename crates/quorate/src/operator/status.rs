@@ -6,8 +6,8 @@ use anyhow::Result;
 use indicatif::{DecimalBytes, HumanDuration};
 use quorate_api::admin::{ClusterStatus, Link, Member, NodeStatus, RegionStatus};
 
-use super::{print_json, print_table};
 use crate::client::Target;
+use crate::output::{print_json, print_table};
 
 /// Show each region's and node's standing, leases, stale groups and catch-up.
 ///

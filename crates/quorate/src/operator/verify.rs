@@ -6,8 +6,8 @@ use anyhow::{Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use quorate_api::admin::{ClusterStatus, Finding, Verdict};
 
-use super::{print_json, print_table};
 use crate::client::{Client, Target};
+use crate::output::{print_json, print_table};
 
 /// Compare the five replicas of every group, logs and rows, by checksum, while the cluster runs.
 ///
