@@ -73,6 +73,13 @@ node's peak memory from 41 MB to 1,620 MB, and requests may be 14 times as large
 the mask: 41 MB to 47 MB. A query's filter values were likewise copied into each of up to 30 clauses
 (seen by reading), and are now limited to 8 MiB in all.
 
+## 5. One commit could grow twentyfold after it was admitted
+
+Found by a second reader. A key value may leave out its project, which the node then fills in. A commit of
+9.6 MB, made of such keys, became an entry of 190 MB: 1.1 GB of memory at each node, and a stall of seconds for
+every group. A commit is now measured as it is filled in, and refused beyond 16 MiB.
+Test: `a_commit_is_measured_with_its_keys_filled_in`.
+
 ## Seen, and left
 
 None of these was reproduced, and none loses data or gives a wrong answer.
@@ -80,8 +87,7 @@ None of these was reproduced, and none loses data or gives a wrong answer.
 - A seat that is slow to apply may hold votes in 1,024 slots of a group, whatever their size.
 - Only a request's top-level fields are counted before it is decoded. An array of millions of empty
   values takes some fifty times its size in memory until it is refused.
-- A read with a transaction id that no node knows puts a cancellation in the group's log, even with a token
-  that may only read. Cancellations are swept only by later writes to that group.
-- A transaction that no replica can decode halts whole nodes, not only its group.
+- A read with a transaction id that no node knows puts a cancellation in the group's log, if its token may write.
+  Cancellations are swept only by later writes to that group.
 - A founder that is restarted after a witness has answered it, but before three have, counts as wiped.
   If that happens to three, the cluster has to be created again from empty folders.

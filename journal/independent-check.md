@@ -7,7 +7,7 @@ make that hard: requests hang for seconds, so hundreds overlap, and many writes 
 for a serial order is exponential in both. And a check that gives up on the hard histories passes exactly
 where the bugs are.
 
-The clients and the judges were written from the brief and the Datastore API, before there was a store to run
+The clients and the judges were written from the promises and the Datastore API, before there was a store to run
 them on. Their author has never read `crates/`. Faults were added later from the documents, `protocol.md` among them, and the
 last few by a reviewer of the recovery code.
 

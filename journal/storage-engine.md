@@ -32,9 +32,9 @@ differences within a row mean anything. Under 5% is noise.
 | Hash index in data blocks | 128 (121) | 35 (37) | no |
 | Hashed skip lists as the memtable | 125 (125) | 36 (38) | no |
 | Insert hints by group | 129 (125) | 37 (38) | no |
-| No concurrent memtable writes | 127 (125) | 36 (38) | no |
+| No concurrent memtable writes | 127 (125) | 36 (38) | not then |
 | No compression in the top levels | 126 (125) | 39 (38) | no: 37% more bytes written |
-| 16 KB blocks | 120 (120) | 36 (34) | no |
+| 16 KB blocks | 120 (120) | 36 (34) | [later, for their space](coming-back.md) |
 | Preallocated WAL | 122 (120) | 36 (34) | no: the same sync times, and idle space |
 | A system call for each apply, instead of one for each sync | 126 (120) | 35 (34) | no |
 | Eight tables in level 0 | 136 (140) | 48 (43) | no |

@@ -1,0 +1,82 @@
+# The journal
+
+One entry for each decision: the problem, the options, and the numbers that settled it. An entry describes
+the code as it was that day. [docs/](../docs) says how things stand now.
+
+Start with [the baseline](baseline.md), [transactions are decided in the log](transactions-are-decided-in-the-log.md)
+and [the queue that nobody saw](the-queue-that-nobody-saw.md).
+
+## The protocol
+
+| | |
+|---|---|
+| [transactions-are-decided-in-the-log](transactions-are-decided-in-the-log.md) | The leader only orders; every replica validates |
+| [readers](readers.md) | Which regions read locally, given that every write waits for them |
+| [a-penalty-that-never-ended](a-penalty-that-never-ended.md) | A healthy reader that never got its lease back |
+| [hot-groups](hot-groups.md) | What one proposer, batches and many slots in flight are each worth |
+| [turns-for-distant-regions](turns-for-distant-regions.md) | Far regions lost every conflict, and now get a turn |
+| [summaries-without-an-index](summaries-without-an-index.md) | How a seat learns which groups it has missed |
+| [coming-back](coming-back.md) | Catching up millions of groups without hurting clients |
+
+## Nodes that come and go
+
+| | |
+|---|---|
+| [creating-a-cluster](creating-a-cluster.md) | Why `--create` cannot let a wiped node vote |
+| [moving-shards](moving-shards.md) | The shard map, with no master, and moves under load |
+| [a-move-is-not-a-lost-disk](a-move-is-not-a-lost-disk.md) | Two ways in which a move stopped shards for good |
+| [state-transfer-and-verify](state-transfer-and-verify.md) | Copying a group whole, and proving that copies agree |
+
+## Transactions and queries
+
+| | |
+|---|---|
+| [transactions-at-home](transactions-at-home.md) | Answers that are safe for clients which resend and retry |
+| [at-most-once-without-clocks](at-most-once-without-clocks.md) | How long outcomes are kept, without trusting a clock |
+| [validation-by-value](validation-by-value.md) | Conflicts and phantoms, whatever indexes a replica has |
+| [rows-and-covering-indexes](rows-and-covering-indexes.md) | A group's rows, and a listing in one scan |
+| [transactions-are-compressed](transactions-are-compressed.md) | What a write costs the WAN |
+
+## Storage
+
+| | |
+|---|---|
+| [storage-engine](storage-engine.md) | Why RocksDB, and how little its settings are worth |
+| [fewer-keys](fewer-keys.md) | Cost goes by the key, so a small group is one value |
+| [disk-space](disk-space.md) | Staying under twice the live data |
+| [a-stall-every-five-seconds](a-stall-every-five-seconds.md) | Where a commit's p99 came from |
+
+## The network and the client port
+
+| | |
+|---|---|
+| [links](links.md) | Noticing a dead node, and reconnecting |
+| [lossy-links](lossy-links.md) | Sending copies instead of waiting for TCP |
+| [client-port](client-port.md) | gRPC straight on `h2`, and hostile connections |
+| [tokens](tokens.md) | Revoking a token without a majority |
+| [metrics-and-console](metrics-and-console.md) | What is measured, and what a request pays for it |
+
+## CPU and overload
+
+| | |
+|---|---|
+| [baseline](baseline.md) | The first full run, which later figures are compared with |
+| [where-the-cpu-goes](where-the-cpu-goes.md) | A flat profile, and what did not help |
+| [one-thread-until-it-is-busy](one-thread-until-it-is-busy.md) | Waking fewer threads |
+| [what-virtual-machines-charge-for](what-virtual-machines-charge-for.md) | Why the same load costs more on them |
+| [overload](overload.md) | The first design of admission, partly replaced |
+| [the-queue-that-nobody-saw](the-queue-that-nobody-saw.md) | Why overload outlasted its cause |
+| [a-slow-node-that-never-recovered](a-slow-node-that-never-recovered.md) | A collapse that only real machines showed |
+
+## Testing and measuring
+
+| | |
+|---|---|
+| [making-the-simulator-bite](making-the-simulator-bite.md) | Switching off each safety rule, to see if a seed fails |
+| [bugs-the-simulator-found](bugs-the-simulator-found.md) | And one that it missed |
+| [independent-check](independent-check.md) | Judging millions of operations from clients' records alone |
+| [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
+| [fuzzing](fuzzing.md) | What spoiled messages did to a node |
+| [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
+| [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
+| [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
