@@ -28,6 +28,7 @@ mod seat;
 mod start;
 mod throttle;
 mod turnstile;
+mod windows;
 
 pub use admission::Permit;
 pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};

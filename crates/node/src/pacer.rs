@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Turnstile};
+use crate::windows::{STRAINED, Windows};
 use crate::{Config, Node};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -22,12 +23,6 @@ const SYNC_DELAY: Duration = Duration::from_millis(100);
 /// For what waits to go to a majority, beyond what the kernel has taken, at a nominal speed.
 const LINK_DELAY: Duration = Duration::from_millis(100);
 const LINK_BYTES_PER_SECOND: f64 = 40e6;
-
-/// Catching up gives way before any client does: at this share of the delays above.
-const CATCH_UP_SHARE: u32 = 8;
-/// The window that it starts with, and what that gains in a second while the queues are short.
-const NARROWEST_WINDOW: usize = 128;
-const WINDOW_GROWTH: f64 = 2560.0;
 
 /// Of `max_requests`. A retry that is held takes a few KB, and no time.
 const HELD_FOR_EACH_REQUEST: usize = 10;
@@ -91,8 +86,9 @@ impl Node {
         let Pacer { reads, commits, retries, .. } = &self.pacer;
         let mut lap = None;
         let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
-        let widest = self.config.settings().catch_up_window;
-        let mut window = 0;
+        let widest = self.config.settings();
+        let mut windows = Windows::narrow(&widest);
+        self.driver.act(|host, _| host.set_windows(windows.catch_up, windows.demand));
         loop {
             let is_busy = lap.is_some() || reads.has_waiters() || commits.is_busy() || retries.is_in_use();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
@@ -104,20 +100,14 @@ impl Node {
             if now >= adjusted + ADJUST_EVERY {
                 let elapsed = now - std::mem::replace(&mut adjusted, now);
                 lap = reads.take_lap();
-                let is_strained =
-                    self.adjust_throttles(elapsed) || lap > Some(RUNTIME_DELAY / CATCH_UP_SHARE);
+                let pressure = self.adjust_throttles(elapsed).max(share(lap, RUNTIME_DELAY));
                 let has_waiters = reads.has_waiters() || commits.has_waiters();
-                retries.adjust(!is_strained && !has_waiters && lap <= Some(CALM_LAP), elapsed);
+                retries.adjust(pressure <= STRAINED && !has_waiters && lap <= Some(CALM_LAP), elapsed);
                 // Short queues say nothing for a window that is not in use, so it shrinks then too.
-                let must_give_way = is_strained || retries.has_waiters();
-                let wanted = if must_give_way || !self.driver.look(|host, _| host.is_catching_up()) {
-                    window * 3 / 4
-                } else {
-                    window + (WINDOW_GROWTH * elapsed.as_secs_f64()) as usize
-                };
-                let wanted = wanted.max(NARROWEST_WINDOW).min(widest);
-                if std::mem::replace(&mut window, wanted) != wanted {
-                    self.driver.act(|host, _| host.set_catch_up_window(wanted));
+                let may_widen = !retries.has_waiters() && self.driver.look(|host, _| host.is_catching_up());
+                let wanted = windows.adjusted(pressure, may_widen, elapsed, &widest);
+                if std::mem::replace(&mut windows, wanted) != wanted {
+                    self.driver.act(|host, _| host.set_windows(wanted.catch_up, wanted.demand));
                 }
             }
             reads.expire(now);
@@ -127,8 +117,8 @@ impl Node {
         }
     }
 
-    /// Returns whether a queue has begun to stand.
-    fn adjust_throttles(&self, elapsed: Duration) -> bool {
+    /// Returns the delay in the worst queue, as a share of what is tolerated there.
+    fn adjust_throttles(&self, elapsed: Duration) -> f64 {
         let (pacer, driver) = (&self.pacer, &self.driver);
         let was_engaged = pacer.commits.is_engaged();
         let (runtime, jobs, sync) = (pacer.runtime_delay.take(), driver.job_delay(), driver.sync_delay());
@@ -146,6 +136,10 @@ impl Node {
             (true, false) => tracing::info!("no longer overloaded"),
             _ => {}
         }
-        queues.into_iter().any(|(delay, tolerated)| delay > Some(tolerated / CATCH_UP_SHARE))
+        queues.into_iter().map(|(delay, tolerated)| share(delay, tolerated)).fold(0.0, f64::max)
     }
+}
+
+fn share(delay: Option<Duration>, tolerated: Duration) -> f64 {
+    delay.unwrap_or_default().div_duration_f64(tolerated)
 }

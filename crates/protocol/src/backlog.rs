@@ -1,6 +1,6 @@
 //! Paces catch-up in the background, so that a region that returns does not flood the WAN.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use crate::context::Env;
@@ -18,6 +18,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 pub(crate) struct Backlog {
     /// The stale groups that are in memory, and the slot that each must reach.
     pub admitted: BTreeMap<GroupId, Slot>,
+    /// Those of them that a client has asked for, and that so do not wait their turn.
+    demanded: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
     /// Summaries that reads wait for are taken to be arriving until then.
     pub summaries_first_until: Instant,
@@ -45,7 +47,18 @@ impl Backlog {
     pub fn note_applied(&mut self, group: GroupId, applied: Slot) {
         if self.admitted.get(&group).is_some_and(|&goal| goal <= applied) {
             self.admitted.remove(&group);
+            self.demanded.remove(&group);
         }
+    }
+
+    /// Whether a stale group may be fetched at once for a client. If so, the caller must admit it.
+    pub fn demand(&mut self, group: GroupId, window: usize) -> bool {
+        self.demanded.contains(&group) || (self.demanded.len() < window && self.demanded.insert(group))
+    }
+
+    pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {
+        self.admitted.retain(|&group, _| !is_gone(group));
+        self.demanded.retain(|&group| !is_gone(group));
     }
 
     pub fn want(&mut self, peer: NodeId, want: Want) {

@@ -198,4 +198,9 @@ pub trait Disk {
     /// Stages a page. A first page discards what was staged before, and a last page replaces the
     /// group's rows and head, atomically for readers. Pledge and votes stay as they are.
     fn install(&self, group: GroupId, page: &Page) -> Result<(), Self::Error>;
+
+    /// [`Disk::install`] for several different groups. It may take one write for all.
+    fn install_in_bulk(&self, pages: &[(GroupId, &Page)]) -> Result<(), Self::Error> {
+        pages.iter().try_for_each(|&(group, page)| self.install(group, page))
+    }
 }

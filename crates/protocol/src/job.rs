@@ -18,7 +18,7 @@ const MOST_SCANNED: usize = 1 << 17;
 const MOST_ENTRIES: usize = 1024;
 /// Groups that catch up in one write. A client of any of them waits for all.
 const MOST_IN_BULK: usize = 16;
-const SMALL_APPLY: usize = 16 << 10;
+const SMALL_WRITE: usize = 16 << 10;
 
 /// Jobs may run on any thread, in any order, and side by side.
 #[derive(Clone, Debug)]
@@ -87,6 +87,10 @@ impl Written {
         let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
         Written { group: advance.group, head: Some(advance.head), outcomes: ids.zip(outcomes).collect() }
     }
+
+    fn installed(group: GroupId, page: &Page) -> Written {
+        Written { group, head: page.next.is_none().then_some(page.head), outcomes: Vec::new() }
+    }
 }
 
 /// The jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these show it.
@@ -147,27 +151,38 @@ impl Job {
 
     /// A few milliseconds would cost nobody anything.
     pub fn can_wait(&self) -> bool {
-        matches!(self.0, Work::Apply { can_wait: true, .. })
+        matches!(self.0, Work::Apply { can_wait: true, .. } | Work::Install { background: true, .. })
     }
 
     /// It would gain from [`Job::run_together`].
-    pub fn is_small_apply(&self) -> bool {
-        let size = |advance: &Advance| advance.entries.iter().map(Entry::size).sum::<usize>();
-        matches!(&self.0, Work::Apply { advance, .. } if size(advance) <= SMALL_APPLY)
+    pub fn is_small_write(&self) -> bool {
+        match &self.0 {
+            Work::Apply { advance, .. } => {
+                advance.entries.iter().map(Entry::size).sum::<usize>() <= SMALL_WRITE
+            }
+            Work::Install { page, .. } => page.rows.len() <= SMALL_WRITE,
+            _ => false,
+        }
     }
 
-    /// Runs them all, and the applies among them as one write.
+    /// Runs them all: the applies among them as one write, and the installs as another.
     pub fn run_together<D: Disk>(jobs: Vec<Job>, disk: &D) -> Result<Vec<Done>, D::Error> {
-        let (mut advances, mut done) = (Vec::new(), Vec::with_capacity(jobs.len()));
+        let (mut advances, mut pages, mut done) = (Vec::new(), Vec::new(), Vec::with_capacity(jobs.len()));
         for job in jobs {
             match job.0 {
                 Work::Apply { advance, .. } => advances.push(advance),
+                Work::Install { group, page, .. } => pages.push((group, page)),
                 _ => done.push(job.run(disk)?),
             }
         }
         let outcomes = if advances.is_empty() { Vec::new() } else { disk.apply_in_bulk(&advances, true)? };
-        let written = advances.iter().zip(outcomes).map(|(advance, it)| Written::applied(advance, it));
-        done.extend(written.map(|written| Done(Finished::Written(written))));
+        let pages: Vec<_> = pages.iter().map(|(group, page)| (*group, &**page)).collect();
+        if !pages.is_empty() {
+            disk.install_in_bulk(&pages)?;
+        }
+        let applied = advances.iter().zip(outcomes).map(|(advance, it)| Written::applied(advance, it));
+        let installed = pages.into_iter().map(|(group, page)| Written::installed(group, page));
+        done.extend(applied.chain(installed).map(|written| Done(Finished::Written(written))));
         Ok(done)
     }
 
@@ -191,8 +206,7 @@ impl Job {
             }
             Work::Install { group, page, .. } => {
                 disk.install(group, &page)?;
-                let head = page.next.is_none().then_some(page.head);
-                Finished::Written(Written { group, head, outcomes: Vec::new() })
+                Finished::Written(Written::installed(group, &page))
             }
             Work::Supply { peer, wants, background } => {
                 Finished::Supplied { peer, goods: supply(disk, wants)?, background }
@@ -220,8 +234,8 @@ fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, 
 /// Entries if the log still has them, and otherwise the state. A seat that has nothing of the group
 /// gets the state, which is smaller than its history.
 fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
+    let Stored { pledge: Pledge { promise, .. }, head: Head { applied, .. }, .. } = disk.load(want.group)?;
     if want.page.is_none() {
-        let Stored { pledge, head: Head { applied, .. }, .. } = disk.load(want.group)?;
         if applied <= want.after {
             return Ok(Goods::Nothing);
         }
@@ -233,12 +247,12 @@ fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
             entries.push(entry);
         }
         if !entries.is_empty() {
-            return Ok(Goods::Entries { promise: pledge.promise, after: want.after, entries });
+            return Ok(Goods::Entries { promise, after: want.after, entries });
         }
     }
     Ok(disk
         .export(want.group, want.page.as_ref())?
-        .map_or(Goods::Nothing, |page| Goods::Page(Box::new(page))))
+        .map_or(Goods::Nothing, |page| Goods::Page { promise, page: Box::new(page) }))
 }
 
 fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage, D::Error> {

@@ -214,15 +214,19 @@ pub struct Want {
     pub page: Option<Bytes>,
 }
 
+/// A `promise` is the sender's, and tells who leads now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Goods {
-    /// Released entries, beginning with the slot after `after`. The promise tells who leads now.
+    /// Released entries, beginning with the slot after `after`.
     Entries {
         promise: Ballot,
         after: Slot,
         entries: Vec<Entry>,
     },
-    Page(Box<Page>),
+    Page {
+        promise: Ballot,
+        page: Box<Page>,
+    },
     /// The sender is no further on, or the transfer has expired.
     Nothing,
     /// The reply was full. Ask again.
@@ -234,7 +238,7 @@ impl Goods {
     pub(crate) fn size(&self) -> usize {
         24 + match self {
             Goods::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
-            Goods::Page(page) => page.rows.len(),
+            Goods::Page { page, .. } => page.rows.len(),
             Goods::Nothing | Goods::Later => 0,
         }
     }

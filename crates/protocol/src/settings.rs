@@ -47,6 +47,8 @@ pub struct Settings {
     pub catch_up_budget: u64,
     /// Stale groups that are caught up at a time. With 0, only those that are used.
     pub catch_up_window: usize,
+    /// Stale groups that are fetched for clients at a time. Requests for more go to other regions.
+    pub demand_window: usize,
 }
 
 impl Default for Settings {
@@ -67,6 +69,7 @@ impl Default for Settings {
             page: 4096,
             catch_up_budget: 75_000_000,
             catch_up_window: 8192,
+            demand_window: 512,
         }
     }
 }

@@ -168,7 +168,10 @@ impl Disk for Store {
     }
 
     fn install(&self, group: GroupId, page: &Page) -> Result<()> {
-        let _exclusive = self.parts.engine.fronts.lock(group);
-        self.parts.transfers.install(&self.parts.engine, group, page)
+        self.install_in_bulk(&[(group, page)])
+    }
+
+    fn install_in_bulk(&self, pages: &[(GroupId, &Page)]) -> Result<()> {
+        self.parts.transfers.install(&self.parts.engine, pages)
     }
 }

@@ -1,6 +1,6 @@
 //! State transfer: a whole group, in pages, for a seat that is behind the trimmed log.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -99,8 +99,27 @@ impl Transfers {
         exports.insert(export, Aging { value: view, rounds: 0 });
     }
 
+    /// All in one write, or none.
+    pub fn install(&self, engine: &Engine, pages: &[(GroupId, &Page)]) -> Result<()> {
+        let groups: Vec<_> = pages.iter().map(|&(group, _)| group).collect();
+        let locked = engine.fronts.lock_each(&groups);
+        let mut batch = WriteBatch::default();
+        pages.iter().try_for_each(|&(group, page)| self.add_page(engine, &mut batch, group, page))?;
+        locked.change(Vec::new(), || {
+            engine.commit(batch)?;
+            let mut staged = self.staged.lock();
+            for &(group, page) in pages {
+                match &page.next {
+                    Some(next) => staged.insert(group, Aging { value: next.clone(), rounds: 0 }),
+                    None => staged.remove(&group),
+                };
+            }
+            Ok(())
+        })
+    }
+
     /// The caller holds the group's lock.
-    pub fn install(&self, engine: &Engine, group: GroupId, page: &Page) -> Result<()> {
+    fn add_page(&self, engine: &Engine, batch: &mut WriteBatch, group: GroupId, page: &Page) -> Result<()> {
         let refuse = |why: &str| Error::Refused(format!("a page of group {group} {why}"));
         let mut buffer = Vec::new();
         let content =
@@ -115,25 +134,17 @@ impl Transfers {
             return Err(refuse("does not follow the one before it"));
         }
 
-        let mut batch = WriteBatch::default();
         if page.from.is_none() && expected.is_some() {
-            discard_staged(engine, &mut batch, group)?;
+            discard_staged(engine, batch, group)?;
         }
         let state = State { head: page.head, digest: content.digest, trail: Trail::default(), ..old.state };
         let rows = GroupRows { reader, group, front: &old };
         let whole = page.from.is_none() && page.next.is_none();
-        let mut front = if whole { replace(&rows, &mut batch, state, &content)? } else { None };
-        if front.is_none() {
-            front = stage(&rows, &mut batch, page.next.is_none().then_some(state), &content);
+        let replaced = if whole { replace(&rows, batch, state, &content)? } else { None };
+        let last = page.next.is_none().then_some(state);
+        if let Some(front) = replaced.or_else(|| stage(&rows, batch, last, &content)) {
+            engine.put_front(batch, group, &front);
         }
-        match front {
-            Some(front) => engine.commit_front(batch, group, &front)?,
-            None => engine.commit(batch)?,
-        }
-        match &page.next {
-            Some(next) => self.staged.lock().insert(group, Aging { value: next.clone(), rounds: 0 }),
-            None => self.staged.lock().remove(&group),
-        };
         Ok(())
     }
 
@@ -166,23 +177,24 @@ impl Transfers {
     }
 }
 
-/// Replaces the rows one by one, and returns the new front, unless there are too many to look through.
+/// Writes the rows that differ, and returns the new front, unless there are too many to look through.
 /// A recovery installs millions of small groups, and a range tombstone for each would cripple reads.
 fn replace(old: &GroupRows, batch: &mut WriteBatch, state: State, new: &Content) -> Result<Option<Front>> {
     let empty = Front::empty(state);
     let (front, passed) = empty.revise(new.changes());
-    let wanted: BTreeSet<_> = passed.iter().map(|&(row, _)| row).collect();
-    let mut absent = Vec::new();
-    old.scan_behind(ALL_KEYS, false, &mut |row, _| {
-        if !wanted.contains(row) {
-            absent.push(row.to_vec());
+    let (mut wanted, mut absent) = (BTreeMap::from_iter(passed), Vec::new());
+    old.scan_behind(ALL_KEYS, false, &mut |row, value| {
+        match wanted.get(row) {
+            Some(&new) if new == Some(value) => drop(wanted.remove(row)),
+            Some(_) => {}
+            None => absent.push(row.to_vec()),
         }
         if absent.len() > MOST_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     if absent.len() > MOST_ROWS_REPLACED {
         return Ok(None);
     }
-    old.write_behind(batch, state.generation, absent.iter().map(|row| (&row[..], None)).chain(passed));
+    old.write_behind(batch, state.generation, absent.iter().map(|row| (&row[..], None)).chain(wanted));
     Ok(Some(front))
 }
 

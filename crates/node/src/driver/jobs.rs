@@ -50,7 +50,7 @@ impl Jobs {
     fn take(&self) -> Option<Vec<Job>> {
         let (first, late) = self.pool.take()?;
         self.delay.observe(late);
-        let may_share = |job: &Job| job.is_small_apply() && (job.can_wait() || late > BACKLOG);
+        let may_share = |job: &Job| job.is_small_write() && (job.can_wait() || late > BACKLOG);
         let room = if may_share(&first) { MOST_TOGETHER - 1 } else { 0 };
         let more = from_fn(|| self.pool.take_if(may_share)).map(|(job, _)| job);
         Some(once(first).chain(more.take(room)).collect())

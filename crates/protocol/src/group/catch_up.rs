@@ -156,7 +156,10 @@ impl Group {
                     self.note_progress(cx);
                 }
             }
-            Goods::Page(page) => self.on_page(cx, peer, page),
+            Goods::Page { promise, page } => {
+                self.adopt_promise(cx, promise);
+                self.on_page(cx, peer, page);
+            }
             Goods::Nothing if was_asked => {
                 let catch_up = &mut self.catch_up;
                 catch_up.transfer = None;

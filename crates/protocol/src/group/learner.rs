@@ -10,8 +10,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, Head, Instant, MAJORITY, Record, SEATS, Seat, Seats, Slot,
-    TxnId, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Record, SEATS,
+    Seat, Seats, Slot, TxnId, Vote,
 };
 
 /// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -199,15 +199,25 @@ impl Learner {
 
 impl Group {
     pub(super) fn release(&mut self, cx: &mut Cx) {
-        while let Some(entry) = self.try_release(cx) {
+        while let Some((ballot, entry)) = self.try_release(cx) {
+            let was_reader = self.learner.released.readers.contains(cx.seat());
             self.learner.push_released(entry);
             self.note_progress(cx);
+            // A reader that refused the slot, because it was taking the group over, has now learnt it and will
+            // never vote on it. Unless it says so, the others wait it out, and it loses its lease for every group.
+            // Script: placement/a_reader_that_outbids_a_slot_keeps_its_lease
+            let slot = self.learner.released.applied;
+            if was_reader && self.learner.own_ballot(slot) < Some(ballot) {
+                for peer in cx.replica.peers() {
+                    cx.env.send(peer, Message::Group(self.id, GroupMessage::Decided { slot }));
+                }
+            }
         }
     }
 
     /// The next slot is released once a majority has voted for it at one ballot, and each reader has
     /// either voted with them or can no longer hold a lease that knows nothing of it.
-    fn try_release(&mut self, cx: &mut Cx) -> Option<Entry> {
+    fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, readers } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(&applied.next())?.tallies;
         tallies.iter_mut().filter(|tally| tally.voters().count() >= MAJORITY).find_map(|tally| {
@@ -230,7 +240,7 @@ impl Group {
                     cx.replica.holder(reader).into_iter().for_each(|node| cx.env.shun(node));
                 }
             }
-            Some(entry.clone())
+            Some((tally.ballot, entry.clone()))
         })
     }
 

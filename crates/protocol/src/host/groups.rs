@@ -71,6 +71,8 @@ impl Host {
         let (env, groups) = (&mut self.env, &mut self.groups);
         let mark = replica.marks.remove(id).inspect(|&slot| env.backlog.admit(id, slot));
         let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
+        // Another region's client may be waiting for this seat's vote.
+        let is_awaited = is_client || matches!(input, Input::Message(..));
         let inputs = mark.map(Input::Mark).into_iter().chain([input]);
         let mut woken = None;
         let group = if let Some(group) = groups.busy.get_mut(&id) {
@@ -80,7 +82,7 @@ impl Host {
         } else if let Some(&resting) = groups.cache.get(id) {
             woken.insert(Group::wake(id, resting, env.now))
         } else {
-            let background = !is_client && env.backlog.admitted.contains_key(&id);
+            let background = !is_awaited && env.backlog.admitted.contains_key(&id);
             env.start(Work::Load { group: id, background });
             groups.loading.insert(id, inputs.collect());
             return;

@@ -173,13 +173,24 @@ impl Host {
 
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
         self.begin(now);
-        if self.standing(group.shard(self.env.settings.shards)) == Some(Standing::Good) {
+        if self.can_serve(group) {
             self.enter(group, input);
         } else {
             self.env.count(Event::Elsewhere);
             self.env.answer(ticket, Answer::Elsewhere);
         }
         self.finish();
+    }
+
+    /// A region that returns may be asked for more stale groups than it can fetch. The others have them,
+    /// and have been serving those clients. Script: catch_up/too_many_stale_groups_are_served_elsewhere
+    fn can_serve(&mut self, group: GroupId) -> bool {
+        let Env { backlog, settings, .. } = &mut self.env;
+        let replica = self.replicas.get_mut(&group.shard(settings.shards));
+        replica.filter(|replica| replica.is_good()).is_some_and(|replica| {
+            let is_stale = replica.marks.contains(group) || backlog.admitted.contains_key(&group);
+            !is_stale || backlog.demand(group, settings.demand_window)
+        })
     }
 
     pub fn output(&mut self) -> &mut Output {
@@ -267,8 +278,9 @@ impl Host {
         self.env.settings.catch_up_budget = bytes_per_second;
     }
 
-    pub fn set_catch_up_window(&mut self, groups: usize) {
-        self.env.settings.catch_up_window = groups;
+    pub fn set_windows(&mut self, catch_up: usize, demand: usize) {
+        self.env.settings.catch_up_window = catch_up;
+        self.env.settings.demand_window = demand;
     }
 
     /// The round trip to a node of that region, if one can be heard.

@@ -75,6 +75,10 @@ impl Marks {
         self.len += 1;
     }
 
+    pub fn contains(&mut self, group: GroupId) -> bool {
+        matches!(self.find(group), Some((_, _, Ok(_))))
+    }
+
     pub fn remove(&mut self, group: GroupId) -> Option<Slot> {
         let (key, run, Ok(index)) = self.find(group)? else { return None };
         let (_, slot) = run.remove(index);

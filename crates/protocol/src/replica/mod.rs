@@ -262,7 +262,7 @@ impl Replica {
     fn drop_goals(&mut self, env: &mut Env) {
         self.marks.clear();
         self.copies.clear();
-        env.backlog.admitted.retain(|group, _| group.shard(env.settings.shards) != self.shard);
+        env.backlog.forget(|group| group.shard(env.settings.shards) == self.shard);
     }
 
     /// Whether the node's own idea of its incarnation is the newest that anybody has told us of.

@@ -139,6 +139,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
             ("queue", _) => settings.queue = value.parse()?,
             ("large_entry", _) => settings.large_entry = value.parse()?,
             ("catch_up_window", _) => settings.catch_up_window = value.parse()?,
+            ("demand_window", _) => settings.demand_window = value.parse()?,
             _ => return Err(format!("there is no setting {name}={value}").into()),
         }
     }
