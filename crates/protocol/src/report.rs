@@ -27,8 +27,6 @@ pub struct LinkReport {
     pub up: bool,
     pub healthy: bool,
     pub round_trip: Option<Duration>,
-    /// This node holds a grant from the peer.
-    pub holds_grant: bool,
     pub shunned: bool,
 }
 
@@ -70,6 +68,7 @@ events! {
     ReadWaited "read_waited_for_slot",
     ReadLostLease "read_found_reader_dropped",
     Elsewhere "sent_elsewhere",
+    StaleElsewhere "stale_group_sent_elsewhere",
     TimedOut "timed_out",
     Shed "shed",
     Swamped "message_dropped_while_swamped",

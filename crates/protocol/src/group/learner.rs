@@ -302,7 +302,8 @@ impl Group {
             }
         }
         self.note_applied(cx, outcomes.len());
-        if self.state.leader.seat != cx.seat() {
+        // Most stale groups will not be used for hours, and each Prepare costs every peer a load and a write.
+        if self.state.leader.seat != cx.seat() && !self.is_background(cx) {
             self.lead_again(cx);
         }
         for (id, outcome) in outcomes {

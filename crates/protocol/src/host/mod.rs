@@ -173,24 +173,25 @@ impl Host {
 
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
         self.begin(now);
-        if self.can_serve(group) {
-            self.enter(group, input);
-        } else {
-            self.env.count(Event::Elsewhere);
+        if let Some(refusal) = self.refusal(group) {
+            self.env.count(refusal);
             self.env.answer(ticket, Answer::Elsewhere);
+        } else {
+            self.enter(group, input);
         }
         self.finish();
     }
 
     /// A region that returns may be asked for more stale groups than it can fetch. The others have them,
     /// and have been serving those clients. Script: catch_up/too_many_stale_groups_are_served_elsewhere
-    fn can_serve(&mut self, group: GroupId) -> bool {
+    fn refusal(&mut self, group: GroupId) -> Option<Event> {
         let Env { backlog, settings, .. } = &mut self.env;
         let replica = self.replicas.get_mut(&group.shard(settings.shards));
-        replica.filter(|replica| replica.is_good()).is_some_and(|replica| {
-            let is_stale = replica.marks.contains(group) || backlog.admitted.contains_key(&group);
-            !is_stale || backlog.demand(group, settings.demand_window)
-        })
+        let Some(replica) = replica.filter(|replica| replica.is_good()) else {
+            return Some(Event::Elsewhere);
+        };
+        let is_stale = replica.marks.contains(group) || backlog.admitted.contains_key(&group);
+        (is_stale && !backlog.demand(group, settings.demand_window)).then_some(Event::StaleElsewhere)
     }
 
     pub fn output(&mut self) -> &mut Output {
@@ -274,10 +275,6 @@ impl Host {
         self.finish();
     }
 
-    pub fn set_catch_up_budget(&mut self, bytes_per_second: u64) {
-        self.env.settings.catch_up_budget = bytes_per_second;
-    }
-
     pub fn set_windows(&mut self, catch_up: usize, demand: usize) {
         self.env.settings.catch_up_window = catch_up;
         self.env.settings.demand_window = demand;
@@ -295,7 +292,6 @@ impl Host {
             up: link.since.is_some(),
             healthy: self.env.is_healthy(peer),
             round_trip: link.round_trip().filter(|_| link.is_reachable(now)),
-            holds_grant: link.lease.is_held(now),
             shunned: link.lease.is_shunned(now),
         };
         Report {
