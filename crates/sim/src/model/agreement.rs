@@ -15,19 +15,7 @@ pub struct Agreement {
     pub without: Option<Rule>,
     pub slots: usize,
     pub ballots: u8,
-    pub haste: Option<Haste>,
 }
-
-/// A takeover in one round trip: ballot 2 skips Prepare, and only seats with no vote in the slot accept it.
-#[derive(Clone, Copy, Debug)]
-pub struct Haste {
-    /// Such votes choose a value once there are this many.
-    pub needed: usize,
-    /// A later leader prefers any ordinary vote to one of them.
-    pub ranks_last: bool,
-}
-
-const HASTY: Ballot = 2;
 
 /// Ballots count from 1.
 type Ballot = u8;
@@ -68,7 +56,6 @@ pub enum Action {
     Lead(Ballot),
     Vote { ballot: Ballot, slot: usize, seat: usize },
     Apply(usize),
-    Haste(usize),
 }
 
 impl Agreement {
@@ -79,17 +66,6 @@ impl Agreement {
         acceptor.counted |= 1 << ballot;
         leader.decided = leader.decided.max(acceptor.applied);
         leader.values = std::array::from_fn(|slot| leader.values[slot].max(acceptor.votes[slot]));
-        Some(())
-    }
-
-    fn haste(&self, state: &mut State, seat: usize) -> Option<()> {
-        let (haste, acceptor) = (self.haste?, &mut state.acceptors[seat]);
-        (acceptor.promise <= HASTY && acceptor.applied == 0 && acceptor.votes[0].is_none()).then_some(())?;
-        acceptor.promise = HASTY;
-        acceptor.votes[0] = Some((if haste.ranks_last { 0 } else { HASTY }, HASTY));
-        acceptor.heard[0] |= 1 << HASTY;
-        let votes = state.acceptors.iter().filter(|acceptor| acceptor.heard[0] & (1 << HASTY) != 0).count();
-        state.chosen[0] |= u8::from(votes >= haste.needed) << HASTY;
         Some(())
     }
 
@@ -132,8 +108,7 @@ impl Model for Agreement {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         actions.extend((0..SEATS).map(Action::Apply));
-        actions.extend((0..SEATS).map(Action::Haste));
-        for ballot in (1..=self.ballots).filter(|&ballot| self.haste.is_none() || ballot != HASTY) {
+        for ballot in 1..=self.ballots {
             actions.push(Action::Lead(ballot));
             for seat in 0..SEATS {
                 actions.push(Action::Promise(ballot, seat));
@@ -146,7 +121,6 @@ impl Model for Agreement {
         let mut state = *state;
         match action {
             Action::Promise(ballot, seat) => self.promise(&mut state, ballot, seat)?,
-            Action::Haste(seat) => self.haste(&mut state, seat)?,
             Action::Lead(ballot) => self.lead(&mut state, ballot)?,
             Action::Vote { ballot, slot, seat } => self.vote(&mut state, ballot, slot, seat)?,
             Action::Apply(seat) => {

@@ -64,9 +64,7 @@ impl Check {
 
     pub fn run(&self, without: Option<Rule>, threads: usize) -> Verdict {
         match *self {
-            Check::Agreement { slots, ballots } => {
-                explore(Agreement { without, slots, ballots, haste: None }, threads)
-            }
+            Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
             Check::Leases { is_reader, faults } => explore(Leases { without, is_reader, faults }, threads),
             Check::Recovery { mishaps, draws } => {
                 explore(Recovery { without, mishaps: mishaps.to_vec(), draws }, threads)
@@ -94,17 +92,5 @@ where
     Verdict {
         states: checker.unique_state_count(),
         counterexample: path.map(|path| format!("{:?}", path.into_actions())),
-    }
-}
-
-#[test]
-fn only_all_five_can_skip_prepare() {
-    for needed in 3..=5 {
-        for ranks_last in [false, true] {
-            let haste = agreement::Haste { needed, ranks_last };
-            let verdict = explore(Agreement { without: None, slots: 1, ballots: 3, haste: Some(haste) }, 2);
-            println!("{haste:?}: {verdict:?}");
-            assert_eq!(verdict.counterexample.is_none(), needed == 5 && ranks_last);
-        }
     }
 }
