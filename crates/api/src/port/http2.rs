@@ -18,6 +18,7 @@ use tokio::time::timeout;
 
 use super::backpressure::{Backpressure, Turn};
 use super::dispatch::Dispatcher;
+use super::gather::Gather;
 use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
@@ -32,12 +33,13 @@ pub async fn converse(
     dispatcher: Dispatcher,
 ) -> Result<(), h2::Error> {
     let turn = Turn::default();
+    let socket = Gather::new(Backpressure::new(socket, &turn));
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MOST_STREAMS)
         .max_header_list_size(MOST_HEADER_BYTES as u32)
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
-        .handshake(Backpressure::new(socket, &turn));
+        .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let mut _backlog = None;
@@ -50,6 +52,9 @@ pub async fn converse(
                 return Poll::Ready(Ok(()));
             };
             calls.push(call(&dispatcher, request, respond));
+        }
+        if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
+            return Poll::Ready(Ok(()));
         }
         let is_behind = turn.is_over() && calls.len() - before >= MANY_CALLS;
         while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}

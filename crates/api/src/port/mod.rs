@@ -4,6 +4,7 @@ mod backpressure;
 mod body;
 mod connections;
 mod dispatch;
+mod gather;
 mod grpc;
 mod health;
 mod http2;
