@@ -4,8 +4,8 @@
 //! busy machine the threads work to a beat: each does all that has come, and then rests until the next.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -21,6 +21,7 @@ const NEARLY_IDLE: f64 = 0.1;
 #[derive(Default)]
 pub struct Beat {
     micros: AtomicU32,
+    is_pressed: AtomicBool,
 }
 
 /// One thread's place in the beat.
@@ -43,6 +44,11 @@ impl Beat {
         Duration::from_micros(self.micros.load(Relaxed).into())
     }
 
+    /// Whether so many of the cores are in use that threads have begun to wait for them.
+    pub fn is_pressed(&self) -> bool {
+        self.is_pressed.load(Relaxed)
+    }
+
     /// For a thread that works once in so many beats.
     pub fn metronome(self: &Arc<Self>, beats: u32) -> Metronome {
         Metronome { beat: self.clone(), beats, woke: Instant::now() }
@@ -55,7 +61,9 @@ impl Beat {
         loop {
             tokio::time::sleep(MEASURE_EVERY).await;
             let after = Usage::now();
-            let wanted = longest.mul_f64(after.pressure_since(&before, cores));
+            let pressure = after.pressure_since(&before, cores);
+            self.is_pressed.store(pressure > 0.5, Relaxed);
+            let wanted = longest.mul_f64(pressure);
             let next = if wanted.is_zero() { self.length() / 4 } else { (self.length() + wanted) / 2 };
             self.micros.store(next.as_micros() as u32, Relaxed);
             before = after;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Turnstile};
-use crate::windows::{STRAINED, Windows};
+use crate::windows::{Load, STRAINED, Windows};
 use crate::{Config, Node};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -105,7 +105,8 @@ impl Node {
                 retries.adjust(pressure <= STRAINED && !has_waiters && lap <= Some(CALM_LAP), elapsed);
                 // Short queues say nothing for a window that is not in use, so it shrinks then too.
                 let may_widen = !retries.has_waiters() && self.driver.look(|host, _| host.is_catching_up());
-                let wanted = windows.adjusted(pressure, may_widen, elapsed, &widest);
+                let load = Load { pressure, is_short_of_cores: self.crew.beat.is_pressed(), may_widen };
+                let wanted = windows.adjusted(load, elapsed, &widest);
                 if std::mem::replace(&mut windows, wanted) != wanted {
                     self.driver.act(|host, _| host.set_windows(wanted.catch_up, wanted.demand));
                 }
