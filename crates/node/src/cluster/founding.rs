@@ -6,7 +6,7 @@
 //! needs three of its four witnesses, so a second founding fails even if one of them is wiped too.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -23,6 +23,9 @@ use crate::{ClusterMap, Config, Member, Role};
 /// Holds the digest of the founders, in a store whose records of them are complete.
 const FOUNDED: &str = "founded";
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// A witness that takes its time to fail may have all the other founders waiting too. So they
+/// stay away for a random time, of up to this many times as long.
+const STAY_AWAY: f64 = 3.0;
 
 type Digest = [u8; 32];
 
@@ -138,6 +141,7 @@ impl Witness {
 async fn ask<'a>(transport: &Transport, witness: &'a Member, purpose: &Purpose) -> (&'a Member, Testimony) {
     let mut complaint = String::new();
     loop {
+        let asked = Instant::now();
         let answer = async { transport.dial(witness, purpose.clone()).await?.answer().await }.await;
         match answer.map_err(|error| error.to_string()) {
             Ok(testimony) => return (witness, testimony),
@@ -152,6 +156,6 @@ async fn ask<'a>(transport: &Transport, witness: &'a Member, purpose: &Purpose) 
                 complaint = error;
             }
         }
-        tokio::time::sleep(ASK_EVERY).await;
+        tokio::time::sleep(ASK_EVERY + asked.elapsed().mul_f64(STAY_AWAY * rand::random::<f64>())).await;
     }
 }

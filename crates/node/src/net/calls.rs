@@ -20,6 +20,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
+use super::attempts::Attempts;
 use super::frame::{Connection, Inbox, Outbox, decode};
 use super::handshake::{Dialed, Purpose, Transport};
 use super::responder::{Header, PING};
@@ -168,15 +169,17 @@ impl Calls {
     /// Attempts overlap, and the first to succeed wins.
     async fn connect(&self, peer: NodeId, channel: &Channel) -> Dialed {
         let patience = if peer.seat == self.me.seat { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
-        let mut attempts = JoinSet::new();
+        let (mut dials, attempts) = (JoinSet::new(), Arc::new(Attempts::default()));
         let mut waited = Duration::ZERO;
         loop {
             let (transport, member) = (self.transport.clone(), self.directory.member(peer));
-            attempts.spawn(async move { transport.dial(&member?, Purpose::Calls).await.ok() });
+            let attempts = attempts.clone();
+            dials.spawn(async move { transport.redial(&member?, Purpose::Calls, &attempts).await.ok() });
             let success = timeout(REDIAL_EVERY, async {
-                while let Some(attempt) = attempts.join_next().await {
+                while let Some(attempt) = dials.join_next().await {
                     match attempt {
-                        Ok(Some(dialed)) => return dialed,
+                        Ok(Some(Some(dialed))) => return dialed,
+                        Ok(Some(None)) => {}
                         _ => channel.hang_up(),
                     }
                 }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
 use crate::TlsFiles;
@@ -47,7 +47,7 @@ pub fn issue_certificate(
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.not_after = (SystemTime::now() + DAY * days.into()).into();
-    let key = KeyPair::generate().map_err(io::Error::other)?;
+    let key = new_key()?;
     let certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
 
     let file = |kind| dir.join(format!("{node}.{kind}"));
@@ -70,10 +70,15 @@ fn authority(dir: &Path, cluster: &str) -> io::Result<Issuer<'static, KeyPair>> 
         })?;
         return Ok(Issuer::new(params, KeyPair::from_pem(&pem).map_err(io::Error::other)?));
     }
-    let key = KeyPair::generate().map_err(io::Error::other)?;
+    let key = new_key()?;
     replace(&key_file, &key.serialize_pem(), 0o600)?;
     replace(&cert_file, &params.self_signed(&key).map_err(io::Error::other)?.pem(), 0o644)?;
     Ok(Issuer::new(params, key))
+}
+
+/// Handshakes run on the thread that serves the links. With the library's default, P-384, each takes milliseconds.
+fn new_key() -> io::Result<KeyPair> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(io::Error::other)
 }
 
 /// A running node never sees half of a file.

@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio_rustls::TlsStream;
 
+use super::attempts::Attempts;
 use super::frame::{Connection, decode};
 use super::socket;
 use super::tls::{Tls, check_owner};
@@ -124,12 +125,32 @@ impl Transport {
     }
 
     pub async fn dial(&self, member: &Member, purpose: Purpose) -> io::Result<Dialed> {
-        tokio::time::timeout(PATIENCE, self.greet(&member.address, Some(member), purpose)).await?
+        let dialing = async { self.greet(self.connect(member).await?, Some(member), purpose).await };
+        tokio::time::timeout(PATIENCE, dialing).await?
+    }
+
+    /// The same, for a caller that does not wait for its earlier attempts. `None` if those are enough.
+    pub(super) async fn redial(
+        &self,
+        member: &Member,
+        purpose: Purpose,
+        attempts: &Attempts,
+    ) -> io::Result<Option<Dialed>> {
+        if attempts.are_enough(Instant::now()) {
+            return Ok(None);
+        }
+        let dialing = async {
+            let socket = self.connect(member).await?;
+            let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
+            self.greet(socket, Some(member), purpose).await.map(Some)
+        };
+        tokio::time::timeout(PATIENCE, dialing).await?
     }
 
     /// Calls whichever member has that address.
     pub async fn dial_seed(&self, address: &str, purpose: Purpose) -> io::Result<Dialed> {
-        tokio::time::timeout(PATIENCE, self.greet(address, None, purpose)).await?
+        let dialing = async { self.greet(socket::connect(address, None).await?, None, purpose).await };
+        tokio::time::timeout(PATIENCE, dialing).await?
     }
 
     /// Hands each connection that passes the handshake to `serve`, which must not block.
@@ -145,6 +166,10 @@ impl Transport {
                 tokio::time::sleep(Duration::from_millis(50)).await;
                 continue;
             };
+            // A node that has fallen behind would otherwise spend its time on callers that have left.
+            if socket::has_hung_up(&socket) {
+                continue;
+            }
             unfinished.retain(|handshake| !handshake.is_finished());
             if unfinished.len() >= MOST_UNFINISHED {
                 unfinished.pop_front().inspect(AbortHandle::abort);
@@ -163,10 +188,18 @@ impl Transport {
         }
     }
 
-    async fn greet(&self, address: &str, member: Option<&Member>, purpose: Purpose) -> io::Result<Dialed> {
+    async fn connect(&self, member: &Member) -> io::Result<TcpStream> {
+        let abroad = self.me.id.is_some_and(|me| me.seat != member.id.seat);
+        socket::connect(&member.address, self.proxy.filter(|_| abroad)).await
+    }
+
+    async fn greet(
+        &self,
+        socket: TcpStream,
+        member: Option<&Member>,
+        purpose: Purpose,
+    ) -> io::Result<Dialed> {
         let to = member.map(|member| member.id);
-        let abroad = to.zip(self.me.id).is_some_and(|(to, me)| to.seat != me.seat);
-        let socket = socket::connect(address, self.proxy.filter(|_| abroad)).await?;
         let handle = socket.as_fd().try_clone_to_owned()?;
         let mut opened = match &self.tls {
             Some(tls) => Opened::secure(tls.connect(socket).await?, handle),

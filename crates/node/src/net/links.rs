@@ -15,6 +15,7 @@ use quorate_protocol::{Message, NodeId};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
+use super::attempts::Attempts;
 use super::copies::Losses;
 use super::frame::{Connection, Inbox, Outbox, decode};
 use super::handshake::{Purpose, Transport};
@@ -75,6 +76,7 @@ impl Links {
     pub async fn maintain(self: Arc<Self>) {
         let mut inspections = tokio::time::interval(INSPECT_EVERY);
         inspections.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut attempts = BTreeMap::<NodeId, Arc<Attempts>>::new();
         loop {
             inspections.tick().await;
             let halted = self.driver.is_halted();
@@ -89,16 +91,18 @@ impl Links {
                 };
                 end.inspect(|why| self.close(link, why)).is_none()
             });
+            attempts.retain(|peer, _| wanted.contains(peer));
             for peer in wanted.into_iter().filter(|peer| live.get(peer).is_none_or(Link::is_replaceable)) {
-                tokio::spawn(self.clone().dial(peer));
+                tokio::spawn(self.clone().dial(peer, attempts.entry(peer).or_default().clone()));
             }
         }
     }
 
-    async fn dial(self: Arc<Self>, peer: NodeId) {
+    async fn dial(self: Arc<Self>, peer: NodeId, attempts: Arc<Attempts>) {
         let Some(member) = self.directory.member(peer) else { return };
-        match self.transport.dial(&member, Purpose::Stream).await {
-            Ok(dialed) => self.offer(peer, dialed.connection, true).await,
+        match self.transport.redial(&member, Purpose::Stream, &attempts).await {
+            Ok(Some(dialed)) => self.offer(peer, dialed.connection, true).await,
+            Ok(None) => {}
             Err(_) if self.is_linked(peer) => {}
             Err(error) => {
                 let error = error.to_string();

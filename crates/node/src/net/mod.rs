@@ -1,5 +1,6 @@
 //! Everything between nodes. A node has one peer port, and a connection's handshake says what it is for.
 
+mod attempts;
 pub mod calls;
 pub mod cert;
 mod copies;

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio_socks::tcp::Socks5Stream;
@@ -23,6 +24,12 @@ pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
     SockRef::from(&socket).set_tcp_keepalive(&probes)?;
     Ok(socket)
+}
+
+/// Whether the other end has closed, even if what it sent before is still unread.
+pub fn has_hung_up(socket: &TcpStream) -> bool {
+    let mut events = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut events, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
 }
 
 /// A kernel that lacks the algorithm keeps its default, and so does loopback, which loses nothing.

@@ -117,3 +117,33 @@ async fn without_tls_a_node_of_another_cluster_is_still_told_so() {
     let refusal = transport("other", "b", None).dial(&server.member, Purpose::Calls).await.err().unwrap();
     assert!(refusal.to_string().contains("another cluster"));
 }
+
+#[tokio::test]
+async fn a_peer_that_is_slow_to_greet_is_not_dialed_again_at_once() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (caller, attempts) = (transport(CLUSTER, "b", None), Attempts::default());
+    let address = silent.local_addr().unwrap().to_string();
+    let member = Member { id: caller.me.id.unwrap(), name: "a".into(), address, role: Role::Active };
+    let dial = || caller.redial(&member, Purpose::Stream, &attempts);
+    let surplus = tokio::select! { outcome = dial() => outcome, outcome = dial() => outcome };
+    assert!(surplus.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_caller_that_has_left_is_noticed_behind_what_it_sent() {
+    use tokio::io::AsyncWriteExt;
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    caller.write_all(b"hello").await.unwrap();
+    let (accepted, _) = listener.accept().await.unwrap();
+    accepted.readable().await.unwrap();
+    assert!(!socket::has_hung_up(&accepted));
+    drop(caller);
+    let noticed = async {
+        while !socket::has_hung_up(&accepted) {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(10 * PATIENCE, noticed).await.unwrap();
+}
