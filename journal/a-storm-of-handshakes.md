@@ -19,4 +19,18 @@ awaits any node of a large region, since 199 others pass requests to it (reasoni
 On the same machines, all 1,000 nodes were then ready 7 s after the last had started. We did not try the three apart. That start was
 also more nearly simultaneous than the first, so the founding figures are not like for like.
 
+**That was not all.** At 2,000 writes a second the cluster then failed nearly every operation, for as long as the load lasted. A
+region's 200 nodes must make 40,000 connections to pass requests on. A profile showed big-number arithmetic above all else: our
+certificates had P-384 keys, which is the library's default, and we had assumed P-256. Our reading of the rest is that a first dial which takes over 400 ms sends its
+request to other regions, and so asks for still more handshakes.
+
+| Same machines, one run each | P-384 | P-256 |
+|---|---|---|
+| Home read p99 at 500 writes a second, ms | 138 | 71 |
+| Operations that failed at 2,000 | 96% | none |
+
+The first run's preload had been cut short, so its answers could not be judged. This is probably also why write p99 was 577 ms in the
+earlier run of 1,000 nodes. The feedback is still there, at a higher load: a region of hundreds of nodes that starts cold, with little CPU to spare,
+should be given its clients gradually. Certificates made before this change keep their P-384 authority.
+
 We did not try plain exponential backoff: it would slow the return from the dark, which is the common case.

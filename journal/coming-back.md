@@ -37,7 +37,7 @@ pays a WAN round trip for weeks.
 
 ## The full case, twice
 
-On real machines a region shed a third of its writes for 30 s (`docs/results.md`): catch-up began with the first page of a
+On real machines a region shed a third of its writes for 30 s: catch-up began with the first page of a
 summary, and seemed to crowd out the later ones. So the window now starts at 128, and stays there while a shard still waits
 for two summaries. Marks became sorted runs, at under 30 bytes each where a `BTreeMap` took about 55. With 200,000 stale
 groups reads then met their target, and we ran the full case. It showed two faults that no smaller run had.
@@ -96,7 +96,7 @@ millions of groups would stay stale until their logs had expired at the peers, a
 ## Under a full load, on real machines
 
 This is not solved. Five 8-core virtual machines ran `mail` at 4,000 writes a second, and us-west's clients all returned with it
-([results](../docs/results.md#a-region-returns-to-its-full-load-right-but-it-fails-its-clients)). It failed most of its writes for half a minute.
+([results](../docs/results.md#a-region-returns-to-its-full-load)). It failed most of its writes for half a minute.
 We repeated that twice with 150 s dark, and with delays on only us-west's links and one other. One run each; the last column followed the other on the same data.
 
 | us-west's writes / reads that failed | Default | `catch_up_window = 0` |
