@@ -92,6 +92,10 @@ impl Group {
         if misses >= PEERS || (self.reads.are_blocked() && (is_stuck || misses > 0)) {
             self.proposer.fill_to = self.learner.heard;
         }
+        // Before the summaries are in, most of the votes that a returning seat hears are in stale groups.
+        if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
+            cx.env.backlog.admit(self.id, self.learner.heard);
+        }
         let background = self.is_background(cx) || self.catch_up.is_transferring();
         if self.is_answer_coming(cx, background)
             || self.catch_up.page.is_some()

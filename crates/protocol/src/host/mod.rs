@@ -173,7 +173,7 @@ impl Host {
 
     fn request(&mut self, now: Instant, ticket: Ticket, group: GroupId, input: Input) {
         self.begin(now);
-        if let Some(refusal) = self.refusal(group) {
+        if let Some(refusal) = self.refusal(group, matches!(input, Input::Read(..))) {
             self.env.count(refusal);
             self.env.answer(ticket, Answer::Elsewhere);
         } else {
@@ -184,14 +184,16 @@ impl Host {
 
     /// A region that returns may be asked for more stale groups than it can fetch. The others have them,
     /// and have been serving those clients. Script: catch_up/too_many_stale_groups_are_served_elsewhere
-    fn refusal(&mut self, group: GroupId) -> Option<Event> {
-        let Env { backlog, settings, .. } = &mut self.env;
-        let replica = self.replicas.get_mut(&group.shard(settings.shards));
-        let Some(replica) = replica.filter(|replica| replica.is_good()) else {
+    fn refusal(&mut self, group: GroupId, is_read: bool) -> Option<Event> {
+        let env = &mut self.env;
+        let replica = self.replicas.get_mut(&group.shard(env.settings.shards));
+        let Some(replica) =
+            replica.filter(|replica| replica.is_good() && (!is_read || replica.can_read(env)))
+        else {
             return Some(Event::Elsewhere);
         };
-        let is_stale = replica.marks.contains(group) || backlog.admitted.contains_key(&group);
-        (is_stale && !backlog.demand(group, settings.demand_window)).then_some(Event::StaleElsewhere)
+        let is_stale = replica.marks.contains(group) || env.backlog.admitted.contains_key(&group);
+        (is_stale && !env.backlog.demand(group, env.settings.demand_window)).then_some(Event::StaleElsewhere)
     }
 
     pub fn output(&mut self) -> &mut Output {

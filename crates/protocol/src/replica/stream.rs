@@ -108,6 +108,11 @@ impl Replica {
         self.has_gapless_majority(env, |_| true)
     }
 
+    /// Whether it has a majority again, and does not know yet what it has missed.
+    pub fn awaits_summaries(&self, env: &Env) -> bool {
+        !self.can_read(env) && self.peers().count() + 1 >= MAJORITY
+    }
+
     /// Whether this seat knows of every slot that was chosen before that round of pings was sent.
     pub fn has_passed(&self, env: &Env, round: u64) -> bool {
         self.has_gapless_majority(env, |link| link.has_answered(round))
