@@ -82,12 +82,7 @@ impl<'a> Stored<'a> {
     /// part of a property's name. No other property is decoded.
     pub fn each_indexed(self, name: &str, visit: &mut dyn FnMut(&pb::Value)) -> Result<(), Corrupt> {
         for property in wire::delimited(self.entity, PROPERTIES) {
-            let mut fields = wire::fields(property);
-            let (Some((1, Field::Bytes(own))), Some((2, Field::Bytes(value)))) =
-                (fields.next(), fields.next())
-            else {
-                return Err(DAMAGED);
-            };
+            let (own, value) = name_and_value(property).ok_or(DAMAGED)?;
             if let Some(rest) = beyond(name.as_bytes(), own) {
                 descend(&pb::Value::decode(value).map_err(|_| DAMAGED)?, rest, visit);
             }
@@ -98,6 +93,21 @@ impl<'a> Stored<'a> {
 
 pub fn decode(entity: &[u8]) -> Result<pb::Entity, Corrupt> {
     pb::Entity::decode(entity).map_err(|_| DAMAGED)
+}
+
+/// Whether [`Stored`] can answer every question about this encoded `Entity`.
+pub fn is_readable(entity: &Bytes) -> bool {
+    pb::Entity::decode(entity.clone()).is_ok()
+        && wire::delimited(entity, KEY).next().is_some()
+        && wire::delimited(entity, PROPERTIES).all(|property| name_and_value(property).is_some())
+}
+
+fn name_and_value(property: &[u8]) -> Option<(&[u8], &[u8])> {
+    let mut fields = wire::fields(property);
+    match (fields.next()?, fields.next()?) {
+        ((1, Field::Bytes(name)), (2, Field::Bytes(value))) => Some((name, value)),
+        _ => None,
+    }
 }
 
 /// The root key of a group, which its id only hashes. `None` if it has no entities.

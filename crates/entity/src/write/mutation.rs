@@ -160,10 +160,10 @@ impl Change {
         key.as_ref().map(describe).unwrap_or_default()
     }
 
-    /// Whether it can be decided. An entity that is stored as it is goes unread, and so unchecked.
+    /// Whether it can be decided. An entity that indexes or reads could not use would stop every replica.
     pub fn is_well_formed(&self) -> bool {
         layout::split_entity_row(&self.row).is_ok()
-            && (self.is_verbatim() || stored::decode(&self.entity).is_ok())
+            && stored::is_readable(&self.entity)
             && self.transforms.iter().all(|transform| transform.operand().is_ok())
     }
 

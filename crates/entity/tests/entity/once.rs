@@ -4,7 +4,8 @@ use quorate_entity::{Commit, Observed, Outcome};
 use quorate_protocol::{Entry, Slot, Txn};
 
 use crate::build::*;
-use crate::replica::{Replica, SECOND, START, id, txn_at};
+use crate::cost::{BY_FOLDER, mailbox, message, newest};
+use crate::replica::{Replica, SECOND, START, id, txn, txn_at};
 
 fn count(number: u64, seconds: u64) -> Txn {
     txn_at(number, START + seconds * SECOND, Observed::default(), vec![increment("User/ada", "n")])
@@ -123,5 +124,17 @@ fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
         let mut body = whole.to_vec();
         body[at] ^= 1 << bit;
         replica.clone().apply(&[Txn { body: body.into(), ..count(1, 0) }, count(2, 0)]);
+    }
+}
+
+/// It would be stored as it is, and every replica would then fail to index it or to read it.
+#[test]
+fn a_garbled_entity_is_refused_unless_it_can_be_read() {
+    let (replica, whole) = (mailbox(BY_FOLDER, 1), txn(7, Observed::default(), vec![message(2)]));
+    for (at, bit) in (0..whole.body.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let (mut replica, mut body) = (replica.clone(), whole.body.to_vec());
+        body[at] ^= 1 << bit;
+        replica.apply(&[Txn { body: body.into(), ..whole.clone() }]);
+        replica.results(&newest());
     }
 }
