@@ -74,7 +74,7 @@ impl Node {
     /// same bytes as one that was just refused waits until there is capacity to spare.
     pub async fn await_turn(&self, request: &[u8], is_read: bool, deadline: Instant) -> bool {
         if let Some(turn) = self.pacer.retries.queue(request, deadline - DELIVERY)
-            && turn.await.is_err()
+            && !turn.await
         {
             return false;
         }

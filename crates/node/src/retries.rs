@@ -4,6 +4,9 @@
 //! with new ones, the overload would last until the backlog had gone. Refusing them again is no cure,
 //! since it costs a good part of an answer and brings them back. So a first refusal is quick, and a
 //! request that returns is held. We know it by its bytes, so clients need do nothing.
+//!
+//! A new request with the same bytes may be taken for the retry. Then the retry itself arrives as if it
+//! were new, and frees it.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
@@ -11,9 +14,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use tokio::sync::oneshot;
 
-use crate::line::{Line, Turn};
+use crate::line::Line;
 
 /// A refusal is remembered for one or two of these, and so for longer than clients first back off.
 const MEMORY: Duration = Duration::from_secs(1);
@@ -40,6 +44,8 @@ struct State {
     refused: [FxHashSet<u64>; 2],
     age: Duration,
     held: Line,
+    /// By fingerprint, what lets a held request go before its turn.
+    pardons: FxHashMap<u64, oneshot::Sender<()>>,
     rate: f64,
     allowance: f64,
 }
@@ -72,16 +78,27 @@ impl Retries {
         self.is_in_use.store(true, Relaxed);
     }
 
-    /// `None` if the request may go ahead.
-    pub fn queue(&self, request: &[u8], until: Instant) -> Option<Turn> {
+    /// `None` if the request may go ahead at once. Otherwise says in the end whether it may.
+    pub fn queue(&self, request: &[u8], until: Instant) -> Option<impl Future<Output = bool> + use<>> {
         let fingerprint = self.is_in_use().then(|| fingerprint(request))??;
         let mut state = self.state.lock();
-        state.refused.iter_mut().any(|refused| refused.remove(&fingerprint)).then_some(())?;
+        if !state.refused.iter_mut().any(|refused| refused.remove(&fingerprint)) {
+            _ = state.pardons.remove(&fingerprint)?.send(());
+            return None;
+        }
         if state.allowance > 0.0 {
             state.allowance -= 1.0;
             return None;
         }
-        Some(state.held.join(until.min(Instant::now() + LONGEST_HOLD), 1))
+        let turn = state.held.join(until.min(Instant::now() + LONGEST_HOLD), 1);
+        let (pardon, pardoned) = oneshot::channel();
+        state.pardons.insert(fingerprint, pardon);
+        Some(async {
+            tokio::select! {
+                Ok(()) = pardoned => true,
+                turn = turn => turn.is_ok(),
+            }
+        })
     }
 
     pub fn release(&self, elapsed: Duration) {
@@ -103,6 +120,7 @@ impl Retries {
         state.age += elapsed;
         if state.age >= MEMORY {
             state.age = Duration::ZERO;
+            state.pardons.retain(|_, pardon| !pardon.is_closed());
             state.refused[1] = std::mem::take(&mut state.refused[0]);
             self.is_in_use.store(!state.refused[1].is_empty() || !state.held.is_empty(), Relaxed);
         }
@@ -111,6 +129,8 @@ impl Retries {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     const STEP: Duration = Duration::from_millis(50);
@@ -126,11 +146,19 @@ mod tests {
         let retries = without_room();
         retries.note_refusal(b"ada");
         assert!(retries.queue(b"bob", Instant::now() + MEMORY).is_none());
-        let mut turn = retries.queue(b"ada", Instant::now() + MEMORY).unwrap();
-        assert!(retries.queue(b"ada", Instant::now() + MEMORY).is_none());
-        assert!(turn.try_recv().is_err());
+        let mut turn = Box::pin(retries.queue(b"ada", Instant::now() + MEMORY).unwrap());
+        assert_eq!((&mut turn).now_or_never(), None);
         retries.release(STEP);
-        assert_eq!(turn.try_recv(), Ok(()));
+        assert_eq!(turn.now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn a_request_that_was_taken_for_a_retry_goes_when_the_retry_comes() {
+        let retries = without_room();
+        retries.note_refusal(b"ada");
+        let innocent = retries.queue(b"ada", Instant::now() + MEMORY).unwrap();
+        assert!(retries.queue(b"ada", Instant::now() + MEMORY).is_none());
+        assert_eq!(innocent.now_or_never(), Some(true));
     }
 
     #[test]
