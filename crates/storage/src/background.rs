@@ -20,6 +20,9 @@ use crate::{Result, tuning, write};
 const ROUND: Duration = Duration::from_secs(1);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
+/// However small a shard is, freeing it flushes and rewrites all that is recent, and votes' syncs wait
+/// behind that. So shards that leave one after another are freed together. journal/moving-shards.md
+const RECLAIM_EVERY: Duration = Duration::from_secs(60);
 
 /// What the store shares with its threads.
 pub struct Parts {
@@ -140,7 +143,9 @@ fn index(parts: &Parts) -> Result<Duration> {
 }
 
 fn reclaim(parts: &Parts) -> Result<Duration> {
-    let Some(shard) = parts.forgotten.lock().pop_first() else { return Ok(ROUND) };
-    write::reclaim(&parts.engine, shard);
-    Ok(Duration::ZERO)
+    let shards = Vec::from_iter(std::mem::take(&mut *parts.forgotten.lock()));
+    for neighbours in shards.chunk_by(|a, b| a.0 + 1 == b.0) {
+        write::reclaim(&parts.engine, neighbours[0], neighbours[neighbours.len() - 1]);
+    }
+    Ok(if shards.is_empty() { ROUND } else { RECLAIM_EVERY })
 }

@@ -59,9 +59,9 @@ fn forget(engine: &Engine, write: &mut WriteBatch, shard: Shard) {
     }
 }
 
-/// Frees the space of a forgotten shard. It may take minutes.
-pub fn reclaim(engine: &Engine, shard: Shard) {
-    let span = shard_span(engine, shard);
+/// Frees the space of a run of forgotten shards. It may take minutes.
+pub fn reclaim(engine: &Engine, first: Shard, last: Shard) {
+    let span = shard_span(engine, first).start..shard_span(engine, last).end;
     let mut options = rocksdb::CompactOptions::default();
     options.set_exclusive_manual_compaction(false);
     for family in Family::KEYED_BY_GROUP {
