@@ -1,5 +1,6 @@
 //! The cluster under test: a new demo, a running one, or somebody's endpoints.
 
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +27,7 @@ pub struct Site {
 impl Site {
     pub async fn open(options: &SiteOptions) -> Result<Site> {
         let seed = options.seed.unwrap_or_else(|| fastrand::u32(..));
-        eprintln!("seed {seed}");
+        _ = writeln!(std::io::stderr(), "seed {seed}");
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let (mut cluster, mut demo, mut folder) = (None, None, None);
         let (mut addresses, mut threads) = (listed(&options.endpoints)?, cores);

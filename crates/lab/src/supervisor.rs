@@ -3,6 +3,7 @@
 //! It lives on one thread, which must outlast the nodes: the kernel kills them when it ends.
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -84,12 +85,17 @@ impl Supervisor {
         let mut changed = false;
         for node in self.nodes.borrow_mut().iter_mut().filter(|node| node.info.pid.is_some()) {
             if let Some(status) = node.reap().filter(|_| self.announced.get()) {
-                eprintln!("{} has ended ({status}). Its log is {}", node.info.name, node.info.log.display());
+                _ = writeln!(
+                    std::io::stderr(),
+                    "{} has ended ({status}). Its log is {}",
+                    node.info.name,
+                    node.info.log.display()
+                );
             }
             changed |= node.info.pid.is_none();
         }
         if changed && let Err(error) = self.publish() {
-            eprintln!("{error:#}");
+            _ = writeln!(std::io::stderr(), "{error:#}");
         }
     }
 

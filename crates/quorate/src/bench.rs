@@ -1,10 +1,11 @@
 //! `quorate bench`.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use quorate_bench::Benchmark;
+
+use crate::output::{print, remark, say};
 
 /// Measure a cluster through its public API, and check every answer
 ///
@@ -32,10 +33,10 @@ pub async fn run(args: Args) -> Result<()> {
     };
     report.command = command_line();
     if args.json {
-        eprint!("{report}");
-        writeln!(std::io::stdout(), "{}", report.json())?;
+        remark!("{}", report.to_string().trim_end());
+        say!("{}", report.json())?;
     } else {
-        write!(std::io::stdout(), "{report}")?;
+        print(&report)?;
     }
     if let Some(path) = &args.html {
         std::fs::write(path, report.html()).with_context(|| format!("cannot write {}", path.display()))?;

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 
+use crate::output::say;
+
 pub const DEFAULT_DAYS: u16 = 730;
 
 /// Make or renew certificates for TLS between nodes
@@ -32,7 +34,7 @@ pub fn run(args: &Args) -> Result<()> {
     for node in &args.nodes {
         let files = quorate_node::issue_certificate(&args.dir, &args.cluster, node, &args.hosts, args.days)
             .with_context(|| format!("cannot make a certificate for {node}"))?;
-        println!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key);
+        say!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key)?;
     }
     Ok(())
 }

@@ -1,7 +1,5 @@
 //! `quorate completions`.
 
-use std::io::Write;
-
 use anyhow::Result;
 use clap::CommandFactory;
 
@@ -18,5 +16,5 @@ pub fn run(args: &Args) -> Result<()> {
     // Buffered, because the generator panics on a closed pipe.
     let mut script = Vec::new();
     clap_complete::generate(args.shell, &mut crate::Cli::command(), "quorate", &mut script);
-    Ok(std::io::stdout().write_all(&script)?)
+    crate::output::print(String::from_utf8(script)?)
 }

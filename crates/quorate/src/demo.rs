@@ -1,10 +1,11 @@
 //! `quorate demo`.
 
-use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, NodeInfo, Region};
+
+use crate::output::{print, remark, say};
 
 /// Run five regions on this machine, behind an emulated WAN
 ///
@@ -34,8 +35,7 @@ enum Change {
 pub async fn run(args: Args) -> Result<()> {
     if let Some(Change::AddNode { dir, region }) = args.change {
         let node = Cluster::attach(dir).await?.add_node(region).await?;
-        println!("{} is up at {}", node.name, node.endpoint);
-        return Ok(());
+        return say!("{} is up at {}", node.name, node.endpoint);
     }
     let stop = crate::stop_signal()?;
     tokio::select! {
@@ -47,10 +47,10 @@ pub async fn run(args: Args) -> Result<()> {
 /// Runs until it is dropped, which stops the nodes.
 async fn serve(options: DemoOptions) -> Result<()> {
     let dir = options.dir.display().to_string();
-    eprintln!("Starting five regions in {dir} ...");
+    remark!("Starting five regions in {dir} ...");
     let demo = Demo::start(options).await?;
-    // The demo is of use even if nobody reads its output.
-    let _ = std::io::stdout().write_all(welcome(&demo.nodes().await?, &dir).as_bytes());
+    // The demo is of use even if its output cannot be written.
+    _ = print(welcome(&demo.nodes().await?, &dir));
     std::future::pending().await
 }
 

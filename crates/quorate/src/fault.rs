@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use quorate_lab::{Cluster, Fault};
 
+use crate::output::say;
+
 /// Break a running demo, or mend it
 ///
 /// Returns once the fault has taken effect. Network faults act between regions: a region's own
@@ -20,6 +22,5 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     Cluster::attach(&args.dir).await?.inject(args.fault.clone()).await?;
-    println!("{}", args.fault);
-    Ok(())
+    say!("{}", args.fault)
 }

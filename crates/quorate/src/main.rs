@@ -1,5 +1,7 @@
 //! The one binary: commands, flags and output. Each family of commands has a file of its own.
 
+#![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe: see `output`")]
+
 mod bench;
 mod cert;
 mod client;
@@ -77,7 +79,7 @@ fn main() -> ExitCode {
     match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::remark!("error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -6,7 +6,7 @@ use quorate_api::{Access, Grant, Hash};
 use serde_json::json;
 
 use crate::client::Target;
-use crate::output::print_table;
+use crate::output::{print_table, remark, say};
 
 /// Make, list and revoke the tokens that clients show.
 ///
@@ -73,13 +73,12 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
         }
     };
     if json {
-        println!("{}", json!(changed));
-        return Ok(());
+        return say!("{}", json!(changed));
     }
-    let done = changed.token.inspect(|secret| println!("{secret}")).map_or("Revoked", |_| "Made");
-    eprintln!("{done} token {} at {} nodes.", changed.id, changed.spread.stored_at);
+    let done = changed.token.map(|secret| say!("{secret}")).transpose()?.map_or("Revoked", |()| "Made");
+    remark!("{done} token {} at {} nodes.", changed.id, changed.spread.stored_at);
     if !changed.spread.unconfirmed.is_empty() {
-        eprintln!(
+        remark!(
             "These will not know until they are in reach again: {}.",
             changed.spread.unconfirmed.join(", ")
         );
@@ -90,11 +89,11 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
 fn root(json: bool) -> Result<()> {
     let (secret, hash) = Hash::draw();
     if json {
-        println!("{}", json!({ "token": secret, "root_token_hash": hash.to_hex() }));
+        say!("{}", json!({ "token": secret, "root_token_hash": hash.to_hex() }))?;
     } else {
-        println!("{secret}");
-        eprintln!("Keep that token safe, and put this in every node's [clients] table:");
-        eprintln!("root_token_hash = \"{}\"", hash.to_hex());
+        say!("{secret}")?;
+        remark!("Keep that token safe, and put this in every node's [clients] table:");
+        remark!("root_token_hash = \"{}\"", hash.to_hex());
     }
     Ok(())
 }
@@ -102,8 +101,7 @@ fn root(json: bool) -> Result<()> {
 fn list(target: &Target, json: bool) -> Result<()> {
     let tokens: Vec<ListedToken> = target.connect()?.get("/admin/tokens")?;
     if json {
-        println!("{}", json!(tokens));
-        return Ok(());
+        return say!("{}", json!(tokens));
     }
     let line = |ListedToken { id, name, grant, revoked }| {
         let access = if revoked { "revoked".into() } else { grant.access.to_string() };

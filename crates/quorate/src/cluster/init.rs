@@ -12,6 +12,7 @@ use quorate_node::{Config, Founder, issue_certificate};
 use toml::toml;
 
 use crate::cert::DEFAULT_DAYS;
+use crate::output::say;
 
 /// Write the configuration files and certificates of a new cluster's first nodes
 #[derive(clap::Args)]
@@ -96,7 +97,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
-    println!("Cluster {id}. Start these together, each on its machine, with --create only this once:");
+    say!("Cluster {id}. Start these together, each on its machine, with --create only this once:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
     for (name, machine, text) in files {
         let path = out.join(format!("{name}.toml"));
@@ -104,15 +105,15 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.no_tls {
             issue_certificate(&out.join("certs"), &id, name, &[machine.bare_host().into()], DEFAULT_DAYS)?;
         }
-        println!("  quorate node --config {} --create{insecure}", path.display());
+        say!("  quorate node --config {} --create{insecure}", path.display())?;
     }
     if !args.no_tls {
-        println!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display());
+        say!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display())?;
     }
     if let Some((secret, _)) = root {
         let path = out.join("root.token");
         writeln!(fs::File::options().write(true).create_new(true).mode(0o600).open(&path)?, "{secret}")?;
-        println!("Keep {} off them too: it may do anything, such as `quorate token create`.", path.display());
+        say!("Keep {} off them too: it may do anything, such as `quorate token create`.", path.display())?;
     }
     Ok(())
 }

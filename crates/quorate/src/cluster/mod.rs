@@ -11,7 +11,7 @@ use quorate_lab::{Cluster, Region};
 use quorate_node::{Command, Progress, Role, Share};
 
 use crate::client::{Client, Target};
-use crate::output::{print_json, print_table};
+use crate::output::{print_json, print_table, remark};
 
 const PATH: &str = "/admin/cluster";
 const POLL_EVERY: Duration = Duration::from_millis(250);
@@ -110,7 +110,7 @@ fn start_demo_nodes(target: &Target, regions: &[Region]) -> Result<Vec<String>> 
             crate::block_on(async { Cluster::attach(target.dir()).await?.add_node(region).await })?.name,
         );
     }
-    eprintln!("started {}", names.join(", "));
+    remark!("started {}", names.join(", "));
     let began = Instant::now();
     loop {
         let members = client.get::<Progress>(PATH)?.nodes;
@@ -134,13 +134,13 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
         if progress.version != version {
             (changed, version) = (Instant::now(), progress.version);
             if bar.is_hidden() {
-                eprintln!("{} of {total} seats moved", bar.position());
+                remark!("{} of {total} seats moved", bar.position());
             }
         } else if changed.elapsed() > STUCK_AFTER {
             changed = Instant::now();
             let short = progress.nodes.iter().filter(|node| node.incoming > 0 || node.held < node.wanted);
             let names = short.map(|node| node.name.as_str()).collect::<Vec<_>>().join(", ");
-            bar.suspend(|| eprintln!("still waiting for {names}; `quorate status` says what they wait for"));
+            bar.suspend(|| remark!("still waiting for {names}; `quorate status` says what they wait for"));
         }
     }
     bar.finish_and_clear();

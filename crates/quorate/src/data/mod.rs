@@ -3,8 +3,6 @@
 pub mod log;
 mod notation;
 
-use std::io::Write;
-
 use anyhow::{Context, Result, ensure};
 use quorate_entity::pb;
 use quorate_entity::pb::mutation::Operation;
@@ -15,6 +13,8 @@ use serde_json::json;
 
 use crate::client::Target;
 use notation::{filter, parse_filter, parse_key, parse_value, properties_to_json, show_key};
+
+use crate::output::say;
 
 /// Print entities. Fails if one does not exist.
 #[derive(clap::Args)]
@@ -126,17 +126,12 @@ impl Common {
         let entity = found.entity.unwrap_or_default();
         let (key, properties) =
             (entity.key.as_ref().map(show_key).unwrap_or_default(), properties_to_json(&entity));
-        let mut out = std::io::stdout().lock();
         if self.json {
-            return Ok(writeln!(
-                out,
-                "{}",
-                json!({ "key": key, "version": found.version, "properties": properties })
-            )?);
+            return say!("{}", json!({ "key": key, "version": found.version, "properties": properties }));
         }
-        writeln!(out, "{key}")?;
+        say!("{key}")?;
         let width = properties.keys().map(|name| name.chars().count()).max().unwrap_or(0);
-        Ok(properties.iter().try_for_each(|(name, value)| writeln!(out, "  {name:width$}  {value}"))?)
+        properties.iter().try_for_each(|(name, value)| say!("  {name:width$}  {value}"))
     }
 
     /// Applies the operations, each to the key beside it, and says that they were `done`.
@@ -159,7 +154,7 @@ impl Common {
             } else {
                 format!("{done} {key}")
             };
-            writeln!(std::io::stdout(), "{line}")?;
+            say!("{line}")?;
         }
         Ok(())
     }

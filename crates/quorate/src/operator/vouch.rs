@@ -3,6 +3,7 @@
 use anyhow::Result;
 
 use crate::client::Target;
+use crate::output::say;
 
 /// Let a node that cannot reach enough peers to recover go back to work on its own disk.
 ///
@@ -19,8 +20,8 @@ pub struct Args {
 
 pub fn run(Args { node, target }: Args) -> Result<()> {
     match target.via(&node).connect()?.post("/admin/vouch", &node)? {
-        0_usize => println!("nothing changed: {node} has no recovering seat that its disk holds data for"),
-        seats => println!("{node} is back in good standing in {seats} seats"),
+        0_usize => say!("nothing changed: {node} has no recovering seat that its disk holds data for")?,
+        seats => say!("{node} is back in good standing in {seats} seats")?,
     }
     Ok(())
 }
