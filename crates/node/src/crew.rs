@@ -18,9 +18,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::{unconstrained, yield_now};
 
-use crate::Config;
 use crate::beat::Beat;
 use crate::pool::Pool;
+use crate::{Config, Sideline};
 
 /// The runtime's thread then goes back to its sockets, where votes and pings may be waiting.
 const TURN: Duration = Duration::from_micros(200);
@@ -75,8 +75,20 @@ impl Crew {
         self: &Arc<Self>,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Task<T> {
+        self.spawn_wandering(work, || None)
+    }
+
+    /// Before each of the task's turns, `aside` may send it to a sideline for that turn.
+    pub fn spawn_wandering<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl Future<Output = T> + Send + 'static,
+        aside: impl Fn() -> Option<Sideline> + Send + Sync + 'static,
+    ) -> Task<T> {
         let crew = self.clone();
-        let (runnable, task) = async_task::spawn(work, move |runnable| crew.add(runnable));
+        let (runnable, task) = async_task::spawn(work, move |runnable| match aside() {
+            Some(sideline) => sideline.add(runnable),
+            None => crew.add(runnable),
+        });
         runnable.schedule();
         task
     }

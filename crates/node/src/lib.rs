@@ -2,8 +2,8 @@
 //!
 //! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
 //! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which
-//! talks to the other regions over links (`net`). `cluster` decides who holds what, and `crew` which
-//! thread does the work.
+//! talks to the other regions over links (`net`). `cluster` decides who holds what, and `crew` and
+//! `sideline` which thread does the work.
 
 mod admission;
 mod beat;
@@ -25,6 +25,7 @@ mod request;
 mod retries;
 mod route;
 mod seat;
+mod sideline;
 mod start;
 mod throttle;
 mod turnstile;
@@ -37,5 +38,6 @@ pub use crew::Crew;
 pub use net::cert::issue_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};
+pub use sideline::Sideline;
 pub use start::{StartError, listen};
 pub use turnstile::Backlog;

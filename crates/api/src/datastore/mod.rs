@@ -31,6 +31,14 @@ pub struct Datastore {
     ids: ids::Stock,
 }
 
+/// Where a call runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Arrival {
+    OnTheCrew,
+    /// On a sideline, which paces it. So it takes no place in the line of reads, where a flood would push others out.
+    Aside,
+}
+
 /// One call, and what all methods need to know of it.
 struct Call<'a> {
     node: &'a Node,
@@ -66,11 +74,13 @@ impl Datastore {
         method: Method,
         bytes: Bytes,
         grant: Option<&Grant>,
+        arrival: Arrival,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
+        let takes_a_turn = method.reads() && arrival == Arrival::OnTheCrew;
         // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
-        let answer = watch.stop(match self.node.await_turn(&bytes, method.reads(), deadline).await {
+        let answer = watch.stop(match self.node.await_turn(&bytes, takes_a_turn, deadline).await {
             true => Box::pin(self.admit(method, bytes.clone(), grant, deadline)).await,
             false => Err(errors::overloaded()),
         });

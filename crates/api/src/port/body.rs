@@ -41,7 +41,7 @@ pub async fn collect(mut body: impl Source, most: usize, charge: &mut Charge) ->
     let mut whole = BytesMut::new();
     while let Some(piece) = next_piece(&mut body).await? {
         charge.add(piece.len())?;
-        if whole.len() + piece.len() > most {
+        if ((whole.len() + piece.len()) as u64).saturating_add(body.size_hint().lower()) > most as u64 {
             return Err(too_large());
         }
         if whole.is_empty() && body.is_end_stream() {

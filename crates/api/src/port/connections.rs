@@ -104,7 +104,7 @@ impl Connections {
 
     fn sweep_at(&self, now: u64) {
         self.now.store(now, Relaxed);
-        let short = self.held.load(Relaxed) > SHARED_BYTES / 2;
+        let short = self.held.load(Relaxed) > SHARED_BYTES / 4;
         self.open.lock().by_age.retain(|_, (connection, task)| {
             let held = connection.held.load(Relaxed);
             if held == 0 {
@@ -157,7 +157,7 @@ impl Connection {
         !self.is_proven() && self.failures.load(Relaxed) > MOST_NONSENSE
     }
 
-    pub fn is_proven(&self) -> bool {
+    fn is_proven(&self) -> bool {
         self.proven.load(Relaxed)
     }
 
@@ -174,7 +174,9 @@ impl Charge {
         self.bytes += bytes;
         let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
         let all = self.connection.all.held.fetch_add(bytes, Relaxed) + bytes;
-        let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= SHARED_BYTES);
+        // Strangers leave half for the clients' large commits.
+        let most = if self.connection.is_proven() { SHARED_BYTES } else { SHARED_BYTES / 2 };
+        let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= most);
         if fits { Ok(()) } else { Err(Full) }
     }
 
@@ -219,6 +221,15 @@ mod tests {
         assert!(is_open(&all, &useful));
         assert_eq!(flood.iter().filter(|idle| is_open(&all, idle)).count(), 3);
         assert!(is_open(&all, &flood[99]));
+    }
+
+    #[tokio::test]
+    async fn strangers_leave_a_client_room_for_large_commits() {
+        let all = Connections::new(8);
+        let [mut hoard, mut stranger, mut client] = [(); 3].map(|()| connect(&all).admit_call().unwrap());
+        client.succeeded();
+        assert!(hoard.add(SHARED_BYTES / 2 - (1 << 20)).is_ok());
+        assert!(stranger.add(10 << 20).is_err() && client.add(10 << 20).is_ok());
     }
 
     #[tokio::test]

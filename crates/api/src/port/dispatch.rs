@@ -11,24 +11,28 @@ use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
 use prost::encoding::string;
-use quorate_node::Node;
+use quorate_node::{Node, Sideline};
 use tonic::{Code, Status};
 use tower_service::Service;
 
 use super::body::Source;
 use super::connections::{Charge, Connection};
+use super::credit::Credit;
 use super::{Message, body, grpc, health, rest};
-use crate::access::Guard;
-use crate::datastore::{Datastore, Method, PROJECT_FIELD};
+use crate::access::{Grant, Guard};
+use crate::datastore::{Arrival, Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// Decoding and compressing more bytes would hold up other calls for a millisecond or longer.
+const LARGE: usize = 256 << 10;
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
     pub services: Arc<Services>,
     pub connection: Arc<Connection>,
+    pub credit: Arc<Credit>,
     pub guard: Guard,
 }
 
@@ -36,6 +40,7 @@ pub struct Services {
     pub node: Arc<Node>,
     pub datastore: Arc<Datastore>,
     pub routes: Router,
+    pub large_calls: Sideline,
 }
 
 impl Dispatcher {
@@ -52,11 +57,35 @@ impl Dispatcher {
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
         drop(head);
         let request = grpc::unframe(body::collect(incoming, body::MOST_BYTES, &mut charge).await?)?;
-        deliver(
-            method,
-            self.services.datastore.call(method, request, grant.as_deref(), deadline).await?,
-            charge,
-        )
+        deliver(method, self.call(method, request, grant, deadline).await?, charge)
+    }
+
+    async fn call(
+        &self,
+        method: Method,
+        request: Bytes,
+        grant: Option<Arc<Grant>>,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
+        self.credit.note_call();
+        let answer = if request.len() > LARGE {
+            let datastore = self.services.datastore.clone();
+            let call = async move {
+                datastore.call(method, request, grant.as_deref(), Arrival::Aside, deadline).await
+            };
+            self.services.large_calls.spawn(call).await
+        } else {
+            let arrival = if self.credit.is_good() { Arrival::OnTheCrew } else { Arrival::Aside };
+            self.services.datastore.call(method, request, grant.as_deref(), arrival, deadline).await
+        };
+        match answer.as_ref().map_err(Status::code) {
+            Ok(_) => self.credit.note_success(),
+            Err(Code::InvalidArgument | Code::PermissionDenied | Code::Unimplemented) => {
+                self.credit.note_bad_call()
+            }
+            Err(_) => {}
+        }
+        answer
     }
 
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
@@ -84,9 +113,7 @@ impl Dispatcher {
         let mut request = Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
-        let reply =
-            self.services.datastore.call(method, request.into(), grant.as_deref(), Instant::now() + PATIENCE);
-        deliver(method, reply.await?, charge)
+        deliver(method, self.call(method, request.into(), grant, Instant::now() + PATIENCE).await?, charge)
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {

@@ -32,6 +32,11 @@ pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
     unit.checked_mul(digits.parse().ok()?)
 }
 
+/// How long the message is that begins so, with its header.
+pub fn framed_length(beginning: &[u8]) -> Option<usize> {
+    Some(HEADER + u32::from_be_bytes(*beginning.get(1..)?.first_chunk()?) as usize)
+}
+
 pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
     match (body.try_get_u8(), body.try_get_u32()) {
         (Ok(0), Ok(length)) if length as usize == body.len() => Ok(body),

@@ -12,7 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use h2::server::SendResponse;
 use h2::{Reason, RecvStream};
 use http::Request;
-use http_body::{Body, Frame};
+use http_body::{Body, Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::timeout;
 
@@ -44,7 +44,7 @@ pub async fn converse(
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
     let mut _backlog = None;
     poll_fn(|cx| {
-        turn.begin(dispatcher.connection.is_proven());
+        turn.begin(dispatcher.credit.is_good());
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
         while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
@@ -61,8 +61,8 @@ pub async fn converse(
         if is_behind && dispatcher.connection.has_only_failed() {
             return Poll::Ready(Ok(()));
         }
-        // Others' reads wait for this, so a stranger cannot claim it.
-        let is_client = dispatcher.connection.is_proven();
+        // Others' reads wait for this, so a connection that may go to a slow lane cannot claim it.
+        let is_client = dispatcher.credit.has_just_paid();
         _backlog = (is_behind && is_client).then(|| dispatcher.services.node.note_backlog());
         if is_behind {
             cx.waker().wake_by_ref();
@@ -75,7 +75,7 @@ pub async fn converse(
 async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
     // Answering fails only if the client has given up on the call.
     if grpc::is_grpc(request.headers()) {
-        let answer = dispatcher.over_grpc(request.map(Incoming)).await;
+        let answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })).await;
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {
         // gRPC's refusals say 200, which a health check or a scraper would take for success.
@@ -84,7 +84,11 @@ async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond
     }
 }
 
-struct Incoming(RecvStream);
+struct Incoming {
+    stream: RecvStream,
+    /// What is still to come, by the length that the first piece gave. An oversized message need not be read.
+    promised: Option<usize>,
+}
 
 impl Body for Incoming {
     type Data = Bytes;
@@ -94,12 +98,20 @@ impl Body for Incoming {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
-        let Some(piece) = ready!(self.0.poll_data(cx)?) else { return Poll::Ready(None) };
-        self.0.flow_control().release_capacity(piece.len())?;
+        let Some(piece) = ready!(self.stream.poll_data(cx)?) else { return Poll::Ready(None) };
+        self.stream.flow_control().release_capacity(piece.len())?;
+        let promised = self.promised.or_else(|| grpc::framed_length(&piece)).unwrap_or(0);
+        self.promised = Some(promised.saturating_sub(piece.len()));
         Poll::Ready(Some(Ok(Frame::data(piece))))
     }
 
+    fn size_hint(&self) -> SizeHint {
+        let mut hint = SizeHint::new();
+        hint.set_lower(self.promised.unwrap_or(0) as u64);
+        hint
+    }
+
     fn is_end_stream(&self) -> bool {
-        self.0.is_end_stream()
+        self.stream.is_end_stream()
     }
 }

@@ -3,6 +3,7 @@
 mod backpressure;
 mod body;
 mod connections;
+mod credit;
 mod dispatch;
 mod gather;
 mod grpc;
@@ -22,7 +23,7 @@ use futures_util::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use quorate_node::Node;
+use quorate_node::{Node, Sideline};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -35,6 +36,7 @@ use crate::datastore::Datastore;
 use crate::routes::routes;
 use backpressure::{Backpressure, Turn};
 use connections::Connections;
+use credit::{Credit, Lanes};
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
@@ -58,7 +60,8 @@ pub async fn serve(
 ) -> io::Result<()> {
     let (guard, mut tls) = security.start(&node).await?;
     let (datastore, routes) = (Datastore::start(node.clone()), routes(node.clone(), guard.keeper()));
-    let services = Arc::new(Services { node, datastore, routes });
+    let (lanes, large_calls) = (Lanes::start()?, Sideline::start("quorate-large", 1.0)?);
+    let services = Arc::new(Services { node, datastore, routes, large_calls });
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MOST_CONNECTIONS.min(files / 2) as usize);
@@ -76,10 +79,14 @@ pub async fn serve(
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },
             accepted = listener.accept() => match accepted {
-                Ok((socket, _)) => connections.spawn(|connection| {
-                    let dispatcher = Dispatcher { services: services.clone(), connection, guard: guard.clone() };
-                    services.node.crew().spawn(greet(socket, tls.clone(), dispatcher))
-                }),
+                Ok((socket, _)) => {
+                    connections.spawn(|connection| {
+                        let (credit, guard) = (Arc::new(Credit::default()), guard.clone());
+                        let dispatcher = Dispatcher { services: services.clone(), connection, credit: credit.clone(), guard };
+                        lanes.run(services.node.crew(), credit, greet(socket, tls.clone(), dispatcher))
+                    });
+                    lanes.newcomers.lap().await;
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
                     sleep(Duration::from_millis(50)).await;

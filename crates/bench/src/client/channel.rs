@@ -55,12 +55,16 @@ fn trust(authority: &Path) -> Result<TlsConnector> {
     for certificate in CertificateDer::pem_file_iter(authority)? {
         roots.add(certificate?)?;
     }
+    Ok(Arc::new(tls_config(roots)?).into())
+}
+
+pub fn tls_config(roots: RootCertStore) -> Result<ClientConfig> {
     #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
     let builder = ClientConfig::builder_with_provider(Arc::new(ring::default_provider()));
     let mut config =
         builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
     config.alpn_protocols = vec![b"h2".to_vec()];
-    Ok(Arc::new(config).into())
+    Ok(config)
 }
 
 /// A node's client port.

@@ -18,6 +18,7 @@ use quorate_lab::Region;
 
 pub use answer::{Found, Row};
 pub use channel::{Credentials, Endpoint};
+pub use channel::{frame, tls_config};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use session::{Reading, Session};
 

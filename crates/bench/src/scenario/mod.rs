@@ -1,5 +1,6 @@
 //! The benchmarks. Each writes a schedule, runs a workload to it, and draws its conclusions.
 
+mod attacks;
 mod faults;
 mod fleet;
 mod hostile;

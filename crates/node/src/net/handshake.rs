@@ -7,19 +7,19 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use async_task::Task;
 use quorate_protocol::{NodeId, Seat};
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::AbortHandle;
 use tokio_rustls::TlsStream;
 
 use super::attempts::Attempts;
 use super::frame::{Connection, decode};
 use super::socket;
 use super::tls::{Tls, check_owner};
-use crate::{Config, Congestion, Member};
+use crate::{Config, Congestion, Member, Sideline};
 
 /// Opens every connection. Its last byte is the version of everything that follows.
 const PREAMBLE: [u8; 8] = *b"quorate\x03";
@@ -27,6 +27,8 @@ const PREAMBLE: [u8; 8] = *b"quorate\x03";
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
 const MOST_UNFINISHED: usize = 1024;
+/// Of one core, for all who have not yet said who they are.
+const SHARE_FOR_STRANGERS: f64 = 0.5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
@@ -98,6 +100,7 @@ pub struct Transport {
     proxy: Option<SocketAddr>,
     stream_congestion: Congestion,
     tls: Option<Tls>,
+    strangers: Sideline,
 }
 
 /// A connection whose peer has not yet said who it is.
@@ -121,6 +124,7 @@ impl Transport {
             proxy: config.wan_proxy,
             stream_congestion: config.stream_congestion,
             tls: config.tls.as_ref().map(|files| Tls::new(files, &cluster.id, &config.name)).transpose()?,
+            strangers: Sideline::start("quorate-greet", SHARE_FOR_STRANGERS)?,
         })
     }
 
@@ -159,7 +163,7 @@ impl Transport {
         listener: &TcpListener,
         serve: impl Fn(Accepted) + Clone + Send + 'static,
     ) {
-        let mut unfinished = VecDeque::<AbortHandle>::new();
+        let mut unfinished = VecDeque::<Task<()>>::new();
         loop {
             let Ok((socket, address)) = listener.accept().await else {
                 // Probably out of file descriptors, which trying again at once will not cure.
@@ -172,10 +176,10 @@ impl Transport {
             }
             unfinished.retain(|handshake| !handshake.is_finished());
             if unfinished.len() >= MOST_UNFINISHED {
-                unfinished.pop_front().inspect(AbortHandle::abort);
+                unfinished.pop_front();
             }
             let (transport, serve) = (self.clone(), serve.clone());
-            let handshake = tokio::spawn(async move {
+            let handshake = self.strangers.spawn(async move {
                 match tokio::time::timeout(PATIENCE, transport.welcome(socket))
                     .await
                     .unwrap_or_else(|late| Err(late.into()))
@@ -184,7 +188,8 @@ impl Transport {
                     Err(error) => tracing::debug!(%address, %error, "refused a connection to the peer port"),
                 }
             });
-            unfinished.push_back(handshake.abort_handle());
+            unfinished.push_back(handshake);
+            self.strangers.lap().await;
         }
     }
 
