@@ -1,7 +1,10 @@
-//! Bounding the work in progress. What does not fit is refused at once, which is cheap.
+//! Bounding the work in progress. What does not fit is refused at once, if that is cheap.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 pub struct Gate {
     most_requests: usize,
@@ -41,9 +44,43 @@ impl Drop for Permit {
     }
 }
 
+/// For bytes that are in memory already, and dear to send again. They wait for room, in order.
+pub struct WaitingGate {
+    most_bytes: u32,
+    patience: Duration,
+    room: Semaphore,
+}
+
+impl WaitingGate {
+    pub fn new(most_bytes: u32, patience: Duration) -> WaitingGate {
+        WaitingGate { most_bytes, patience, room: Semaphore::new(most_bytes as usize) }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.room.available_permits() == 0
+    }
+
+    /// A request that is larger than the gate has it to itself.
+    pub async fn admit(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let room = self.room.acquire_many(bytes.min(self.most_bytes as usize) as u32);
+        tokio::time::timeout(self.patience, room).await.ok()?.ok()
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
+
+    #[tokio::test]
+    async fn what_does_not_fit_waits_for_room() {
+        let gate = WaitingGate::new(100, Duration::from_secs(3600));
+        let (first, mut oversized) = (gate.admit(60).await, Box::pin(gate.admit(1000)));
+        assert!((&mut oversized).now_or_never().is_none());
+        drop(first);
+        assert!(oversized.await.is_some());
+    }
 
     #[test]
     fn both_limits_hold_and_a_refusal_leaves_nothing_behind() {

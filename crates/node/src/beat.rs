@@ -4,8 +4,8 @@
 //! busy machine the threads work to a beat: each does all that has come, and then rests until the next.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
@@ -21,7 +21,7 @@ const NEARLY_IDLE: f64 = 0.1;
 #[derive(Default)]
 pub struct Beat {
     micros: AtomicU32,
-    is_pressed: AtomicBool,
+    pressure_percent: AtomicU32,
 }
 
 /// One thread's place in the beat.
@@ -46,7 +46,12 @@ impl Beat {
 
     /// Whether so many of the cores are in use that threads have begun to wait for them.
     pub fn is_pressed(&self) -> bool {
-        self.is_pressed.load(Relaxed)
+        self.pressure() > 0.5
+    }
+
+    /// From 0 while the cores are at ease, to 1 once they are nearly full.
+    pub fn pressure(&self) -> f64 {
+        f64::from(self.pressure_percent.load(Relaxed)) / 100.0
     }
 
     /// For a thread that works once in so many beats.
@@ -62,7 +67,7 @@ impl Beat {
             tokio::time::sleep(MEASURE_EVERY).await;
             let after = Usage::now();
             let pressure = after.pressure_since(&before, cores);
-            self.is_pressed.store(pressure > 0.5, Relaxed);
+            self.pressure_percent.store((100.0 * pressure) as u32, Relaxed);
             let wanted = longest.mul_f64(pressure);
             let next = if wanted.is_zero() { self.length() / 4 } else { (self.length() + wanted) / 2 };
             self.micros.store(next.as_micros() as u32, Relaxed);

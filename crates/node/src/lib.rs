@@ -29,6 +29,7 @@ mod sideline;
 mod start;
 mod throttle;
 mod turnstile;
+mod uploads;
 mod windows;
 
 pub use admission::Permit;

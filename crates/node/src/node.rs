@@ -15,7 +15,7 @@ use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, St
 use quorate_storage::Store;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::admission::Gate;
+use crate::admission::{Gate, WaitingGate};
 use crate::clock::WallClock;
 use crate::cluster::{Directory, Witness};
 use crate::driver::Driver;
@@ -50,7 +50,7 @@ pub struct Node {
     /// Commits at this node's own seats, each of which may be in all its links' queues.
     pub(crate) committing: Arc<Gate>,
     /// Those of more than `large_entry` bytes are counted apart, so that they keep no small one out.
-    pub(crate) committing_large: Arc<Gate>,
+    pub(crate) committing_large: WaitingGate,
     pub(crate) large_entry: usize,
     /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
     /// fill up with requests that wait for each other.

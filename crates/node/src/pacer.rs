@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Turnstile};
+use crate::uploads::Uploads;
 use crate::windows::{Load, STRAINED, Windows};
 use crate::{Config, Node};
 
@@ -17,6 +18,7 @@ const IDLE_TICK: Duration = Duration::from_millis(200);
 const RUNTIME_DELAY: Duration = Duration::from_millis(60);
 /// Retried requests get more room only while the runtime gets round this quickly.
 const CALM_LAP: Duration = Duration::from_millis(3);
+const READS_MATTER_FOR: Duration = Duration::from_secs(1);
 const JOB_DELAY: Duration = Duration::from_millis(40);
 /// Above any healthy disk's sync, and below what makes a node count as unwell.
 const SYNC_DELAY: Duration = Duration::from_millis(100);
@@ -36,6 +38,7 @@ pub struct Pacer {
     pub reads: Turnstile,
     /// Counts bytes.
     pub commits: Throttle,
+    uploads: Uploads,
     retries: Retries,
     runtime_delay: StandingDelay,
 }
@@ -46,6 +49,7 @@ impl Pacer {
             reads: Turnstile::new(config.runtime_threads(), config.max_requests.div_ceil(2)),
             // These have been admitted, and must leave room for new requests.
             commits: Throttle::new(50.0 * COMMIT_COST as f64, config.max_requests.div_ceil(3)),
+            uploads: Uploads::new(config.max_requests.div_ceil(3)),
             retries: Retries::new(HELD_FOR_EACH_REQUEST * config.max_requests),
             runtime_delay: StandingDelay::default(),
         }
@@ -81,16 +85,26 @@ impl Node {
         !is_read || self.pacer.reads.pass(deadline - DELIVERY).await
     }
 
+    /// Call before reading the rest of a large request, which must be refused if this returns false.
+    pub async fn await_upload(&self, bytes: usize) -> bool {
+        let Some(turn) = self.pacer.uploads.queue(bytes) else { return true };
+        turn.await.is_ok()
+    }
+
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.
     pub(crate) fn pace(self: Arc<Self>) {
-        let Pacer { reads, commits, retries, .. } = &self.pacer;
+        let Pacer { reads, commits, uploads, retries, .. } = &self.pacer;
         let mut lap = None;
-        let (mut ticked, mut adjusted) = (Instant::now(), Instant::now());
+        let [mut ticked, mut adjusted, mut lapped] = [Instant::now(); 3];
         let widest = self.config.settings();
         let mut windows = Windows::narrow(&widest);
         self.driver.act(|host, _| host.set_windows(windows.catch_up, windows.demand));
         loop {
-            let is_busy = lap.is_some() || reads.has_waiters() || commits.is_busy() || retries.is_in_use();
+            let is_busy = lap.is_some()
+                || reads.has_waiters()
+                || commits.is_busy()
+                || retries.is_in_use()
+                || uploads.is_in_use();
             std::thread::sleep(if is_busy { TICK } else { IDLE_TICK });
             let now = Instant::now();
             if is_busy {
@@ -103,6 +117,8 @@ impl Node {
                 let pressure = self.adjust_throttles(elapsed).max(share(lap, RUNTIME_DELAY));
                 let has_waiters = reads.has_waiters() || commits.has_waiters();
                 retries.adjust(pressure <= STRAINED && !has_waiters && lap <= Some(CALM_LAP), elapsed);
+                lapped = if lap.is_some() { now } else { lapped };
+                uploads.adjust(self.room_for_uploads(pressure, now - lapped), commits.throughput(), elapsed);
                 // Short queues say nothing for a window that is not in use, so it shrinks then too.
                 let may_widen = !retries.has_waiters() && self.driver.look(|host, _| host.is_catching_up());
                 let load = Load { pressure, is_short_of_cores: self.crew.beat.is_pressed(), may_widen };
@@ -113,8 +129,18 @@ impl Node {
             }
             reads.expire(now);
             commits.release(now, now - ticked);
+            uploads.release(now, now - ticked);
             retries.release(now - ticked);
             ticked = now;
+        }
+    }
+
+    /// A bulk load may fill the cores for as long as nobody reads.
+    fn room_for_uploads(&self, pressure: f64, since_reads: Duration) -> f64 {
+        match pressure > STRAINED || self.committing_large.is_full() {
+            true => 0.0,
+            false if since_reads > READS_MATTER_FOR => 1.0,
+            false => 1.0 - self.crew.beat.pressure(),
         }
     }
 

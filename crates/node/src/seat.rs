@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::Either::{Left, Right};
 use quorate_entity::{Outcome, Read, Reply, Rows, Visit};
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
 use quorate_storage::{Error, Reach, Store, View};
@@ -66,12 +67,18 @@ impl Node {
     }
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
-        let gate = if txn.body.len() > self.large_entry { &self.committing_large } else { &self.committing };
-        let _room = gate.admit(txn.body.len()).ok_or(Miss::Overloaded)?;
+        let _room = match txn.body.len() {
+            bytes if bytes > self.large_entry => {
+                Left(self.committing_large.admit(bytes).await.ok_or(Miss::Overloaded)?)
+            }
+            bytes => Right(self.committing.admit(bytes).ok_or(Miss::Overloaded)?),
+        };
+        // Large requests were paced as they came in. Their full cost would keep hundreds of small ones out.
+        let bytes = txn.body.len().min(self.large_entry);
         self.check_in_service()?;
         match fare {
-            Fare::Due => self.wait_to_commit(txn.body.len()).await?,
-            Fare::Paid => self.pacer.commits.charge(txn.body.len() as u64),
+            Fare::Due => self.wait_to_commit(bytes).await?,
+            Fare::Paid => self.pacer.commits.charge(bytes as u64),
         }
         match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
             Answer::Decided(outcome) => {

@@ -9,7 +9,7 @@ use quorate_protocol::{Batch, Host, NodeId, Record, Saved, SeatRecord, Stamp};
 use quorate_storage::Store;
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::admission::Gate;
+use crate::admission::{Gate, WaitingGate};
 use crate::clock::{self, WallClock};
 use crate::cluster::{self, Directory, Witness};
 use crate::driver::{Counter, Driver};
@@ -24,7 +24,9 @@ const OWNER: &str = "owner";
 const MOST_BYTES_COMMITTING: usize = 64 << 20;
 /// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
 /// there, so it would take a long one for a loss, and send everything again.
-const MOST_BYTES_IN_BULK: usize = 12 << 20;
+const MOST_BYTES_IN_BULK: u32 = 12 << 20;
+/// Leaves the commit time to be decided before routing gives up on it.
+const LONGEST_WAIT_FOR_BULK: Duration = Duration::from_millis(2500);
 const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
 /// A graceful stop takes no longer.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(6);
@@ -111,7 +113,7 @@ impl Node {
             forwarded: gate(config.max_requests),
             stalled: gate(config.max_requests.div_ceil(4)),
             committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
-            committing_large: Gate::new(usize::MAX, MOST_BYTES_IN_BULK),
+            committing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_FOR_BULK),
             large_entry: config.settings().large_entry,
             pacer: Pacer::new(&config),
             pins: Default::default(),

@@ -103,7 +103,11 @@ impl Throttle {
 
     /// Whether it is worth watching closely.
     pub fn is_busy(&self) -> bool {
-        self.is_engaged() || self.state.lock().throughput > self.least_rate
+        self.is_engaged() || self.throughput() > self.least_rate
+    }
+
+    pub fn throughput(&self) -> f64 {
+        self.state.lock().throughput
     }
 
     /// Returns whether the work may go ahead.

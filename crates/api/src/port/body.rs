@@ -5,12 +5,15 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use http_body::Body;
 use http_body_util::BodyExt;
+use quorate_node::Node;
 use tonic::Status;
 
 use super::connections::{Charge, Full};
 
 /// Datastore's limit, and room for gRPC's frame header.
 pub const MOST_BYTES: usize = (10 << 20) + super::grpc::HEADER;
+/// A larger request is read only when the node can take it. It is also as much as gRPC sends unasked.
+pub const LARGE: usize = 256 << 10;
 /// The longest pause within a body.
 const SILENCE: Duration = Duration::from_secs(10);
 
@@ -29,7 +32,12 @@ impl From<Full> for Status {
 }
 
 /// Reads a whole body. One that came in one piece, as nearly all do, is not copied.
-pub async fn collect(mut body: impl Source, most: usize, charge: &mut Charge) -> Result<Bytes, Status> {
+pub async fn collect(
+    mut body: impl Source,
+    most: usize,
+    charge: &mut Charge,
+    node: &Node,
+) -> Result<Bytes, Status> {
     let too_large = || {
         Status::invalid_argument(
             "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
@@ -38,11 +46,15 @@ pub async fn collect(mut body: impl Source, most: usize, charge: &mut Charge) ->
     if body.size_hint().lower() > most as u64 {
         return Err(too_large());
     }
-    let mut whole = BytesMut::new();
+    let (mut whole, mut has_had_turn) = (BytesMut::new(), false);
     while let Some(piece) = next_piece(&mut body).await? {
         charge.add(piece.len())?;
-        if ((whole.len() + piece.len()) as u64).saturating_add(body.size_hint().lower()) > most as u64 {
+        let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
+        if expected > most {
             return Err(too_large());
+        }
+        if expected > LARGE && !std::mem::replace(&mut has_had_turn, true) {
+            Box::pin(await_turn(expected, charge, node)).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
             return Ok(piece);
@@ -50,6 +62,20 @@ pub async fn collect(mut body: impl Source, most: usize, charge: &mut Charge) ->
         whole.extend_from_slice(&piece);
     }
     Ok(whole.freeze())
+}
+
+/// Flow control holds the rest back meanwhile, and lets the connection's other calls by.
+async fn await_turn(bytes: usize, charge: &Charge, node: &Node) -> Result<(), Status> {
+    if charge.is_a_strangers() {
+        // Its lane paces it, and it must not use up the clients' turns with bytes that it never sends.
+        return Ok(());
+    }
+    let _unread = charge.beside(LARGE)?;
+    node.await_upload(bytes).await.then_some(()).ok_or_else(|| {
+        Status::unavailable(
+            "the node is too busy for a request this large. This call did nothing. Try again later.",
+        )
+    })
 }
 
 async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {

@@ -175,9 +175,19 @@ impl Charge {
         let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
         let all = self.connection.all.held.fetch_add(bytes, Relaxed) + bytes;
         // Strangers leave half for the clients' large commits.
-        let most = if self.connection.is_proven() { SHARED_BYTES } else { SHARED_BYTES / 2 };
+        let most = if self.is_a_strangers() { SHARED_BYTES / 2 } else { SHARED_BYTES };
         let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= most);
         if fits { Ok(()) } else { Err(Full) }
+    }
+
+    /// More on the same connection, which can be given back sooner.
+    pub fn beside(&self, bytes: usize) -> Result<Charge, Full> {
+        let mut charge = Charge { connection: self.connection.clone(), bytes: 0 };
+        charge.add(bytes).map(|()| charge)
+    }
+
+    pub fn is_a_strangers(&self) -> bool {
+        !self.connection.is_proven()
     }
 
     pub fn succeeded(&self) {

@@ -25,8 +25,6 @@ use crate::datastore::{Arrival, Datastore, Method, PROJECT_FIELD};
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// Decoding and compressing more bytes would hold up other calls for a millisecond or longer.
-const LARGE: usize = 256 << 10;
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
@@ -48,7 +46,9 @@ impl Dispatcher {
         let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
-            let request = grpc::unframe(body::collect(incoming, health::MOST_BYTES, &mut charge).await?)?;
+            let request = grpc::unframe(
+                body::collect(incoming, health::MOST_BYTES, &mut charge, &self.services.node).await?,
+            )?;
             return Ok(body::charged(health::check(&self.services.node, request)?.into_framed(), charge));
         }
         let name = head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default();
@@ -56,7 +56,9 @@ impl Dispatcher {
         let (grant, method) = allowed.inspect_err(|_| self.connection.made_nonsense())?;
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
         drop(head);
-        let request = grpc::unframe(body::collect(incoming, body::MOST_BYTES, &mut charge).await?)?;
+        let request = grpc::unframe(
+            body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?,
+        )?;
         deliver(method, self.call(method, request, grant, deadline).await?, charge)
     }
 
@@ -68,7 +70,8 @@ impl Dispatcher {
         deadline: Instant,
     ) -> Result<Message, Status> {
         self.credit.note_call();
-        let answer = if request.len() > LARGE {
+        let answer = if request.len() > body::LARGE {
+            // Decoding and compressing it would hold up other calls for milliseconds.
             let datastore = self.services.datastore.clone();
             let call = async move {
                 datastore.call(method, request, grant.as_deref(), Arrival::Aside, deadline).await
@@ -110,7 +113,8 @@ impl Dispatcher {
         let (head, incoming) = request.into_parts();
         let grant = self.guard.for_rest(&head)?;
         let (project, method) = rest::parse(&head)?;
-        let mut request = Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge).await?);
+        let mut request =
+            Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         deliver(method, self.call(method, request.into(), grant, Instant::now() + PATIENCE).await?, charge)
@@ -125,7 +129,7 @@ impl Dispatcher {
             charge.succeeded();
         }
         let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
-        let whole = Body::from(body::collect(incoming, most, &mut charge).await?);
+        let whole = Body::from(body::collect(incoming, most, &mut charge, &self.services.node).await?);
         let Ok(mut response) = self.services.routes.clone().call(Request::from_parts(head, whole)).await;
         // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));

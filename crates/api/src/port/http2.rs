@@ -19,14 +19,14 @@ use tokio::time::timeout;
 use super::backpressure::{Backpressure, Turn};
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
-use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc};
+use super::{HANDSHAKE, MOST_HEADER_BYTES, body, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
 const MOST_STREAMS: u32 = 1 << 16;
 /// A full turn that brings fewer is reading a large request, and not a backlog.
 const MANY_CALLS: usize = 16;
-const STREAM_WINDOW: u32 = 1 << 20;
-const CONNECTION_WINDOW: u32 = 4 << 20;
+/// More than a connection may hold, so that large requests which wait unread never use it up.
+const CONNECTION_WINDOW: u32 = 512 << 20;
 
 pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
@@ -37,7 +37,7 @@ pub async fn converse(
     let handshake = h2::server::Builder::new()
         .max_concurrent_streams(MOST_STREAMS)
         .max_header_list_size(MOST_HEADER_BYTES as u32)
-        .initial_window_size(STREAM_WINDOW)
+        .initial_window_size(body::LARGE as u32)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };

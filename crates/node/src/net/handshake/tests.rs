@@ -20,6 +20,7 @@ fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
         proxy: None,
         stream_congestion: Congestion::Bbr,
         tls: tls.map(|files| Tls::new(files, cluster, name).unwrap()),
+        strangers: Sideline::start("strangers", 1.0).unwrap(),
     }
 }
 
