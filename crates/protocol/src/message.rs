@@ -66,8 +66,10 @@ pub enum ShardMessage {
     Record {
         token: u64,
     },
+    /// With the grants that may have been sent before that table was.
     Recorded {
         token: u64,
+        grants: Grants,
     },
     Survey(Survey),
     /// Answers a survey. `next` is where the next page begins.

@@ -64,6 +64,8 @@ rules! {
     PeerKeepsItsLife,
     /// Recovery waits until the grants of the last incarnation have run out.
     RecoveryWaitsOutGrants,
+    /// And the leases that other seats may hold with its help.
+    RecoveryWaitsOutAllSeats,
     /// A cursor into one incarnation's stream says nothing about the next.
     NewStreamFromTheStart,
     /// A change to the table is sent ahead of all that follows it.

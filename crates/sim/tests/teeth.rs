@@ -40,6 +40,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         CopyVotes => ("recovery/an_undecided_vote_is_copied", LOST),
         PeerKeepsItsLife => ("traps/07_all_four_is_no_snapshot", LOST),
         RecoveryWaitsOutGrants => ("recovery/a_successor_waits_for_the_old_lease", STALE),
+        RecoveryWaitsOutAllSeats => ("recovery/a_successor_waits_for_leases_that_the_old_node_helps", STALE),
         TableFirst | IgnoreSuperseded => ("traps/09_pong_of_a_zombie", STALE),
         ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),

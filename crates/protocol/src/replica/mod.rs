@@ -178,10 +178,11 @@ impl Replica {
         match message {
             ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
             ShardMessage::Record { token } => {
-                let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token });
+                let grants = self.grants(env, env.now);
+                let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
                 env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
             }
-            ShardMessage::Recorded { token } => self.on_recorded(peer, token),
+            ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
             ShardMessage::Survey(survey) => self.on_survey(env, peer, survey),
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
         }

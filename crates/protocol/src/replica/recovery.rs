@@ -13,8 +13,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope, Seat, Seq,
-    ShardMessage, Standing,
+    Claim, Grants, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope,
+    Seat, Seq, ShardMessage, Standing,
 };
 
 /// Why a node may take a seat. Without one, two nodes could fence each other for ever.
@@ -78,7 +78,8 @@ struct Counted {
     life: u64,
     good: bool,
     handover: Option<Handover>,
-    recorded: bool,
+    /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
+    recorded: Option<Instant>,
     /// The link has been down, so a request or its answer may be lost.
     interrupted: bool,
 }
@@ -87,7 +88,7 @@ impl Counted {
     fn new(node: NodeId, claim: &Claim) -> Counted {
         let good = claim.standing == Standing::Good;
         let &Claim { life, handover, .. } = claim;
-        Counted { node, life, good, handover, recorded: false, interrupted: false }
+        Counted { node, life, good, handover, recorded: None, interrupted: false }
     }
 
     /// It has no seat any more, and stands behind a counted node that is moving in.
@@ -116,6 +117,16 @@ impl Recovery {
 
     fn may_replace(&self, holder: NodeId, me: NodeId) -> bool {
         holder == me || matches!(self.mandate, Mandate::Replace(node) | Mandate::Move(node) if node == holder)
+    }
+
+    /// Two leases can outlast the record: the old incarnation's own, and one that a seat which has not heard
+    /// of the record holds with its help. Each needs a grant that a counted peer sent before its new table.
+    /// A peer in good standing knows when those end.
+    /// Scripts: recovery/a_successor_waits_for_the_old_lease, recovery/a_successor_waits_for_leases_that_the_old_node_helps
+    fn old_leases_end(&self, now: Instant) -> Instant {
+        let end =
+            |peer: &Counted| peer.recorded.filter(|_| peer.good).unwrap_or(now + with_margin(LONGEST_LEASE));
+        self.counted.iter().map(end).max().filter(|_| !Rule::RecoveryWaitsOutGrants.is_off()).unwrap_or(now)
     }
 
     fn pull_inventories(&mut self) {
@@ -170,12 +181,17 @@ impl Replica {
         self.recovery.as_ref().is_some_and(|recovery| recovery.drawn.is_some())
     }
 
-    pub(super) fn on_recorded(&mut self, peer: NodeId, token: u64) {
+    pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
+        let expiries = grants.expiries(env.now);
+        let seats = Seat::ALL
+            .into_iter()
+            .filter(|&seat| seat == env.me.seat || !Rule::RecoveryWaitsOutAllSeats.is_off());
+        let last = seats.map(|seat| expiries[seat.index()]).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
         for counted in
             attempt.flat_map(|recovery| &mut recovery.counted).filter(|counted| counted.node == peer)
         {
-            counted.recorded = true;
+            counted.recorded = last;
         }
     }
 
@@ -211,13 +227,11 @@ impl Replica {
                 recovery.counted.clear();
                 recovery.step = Step::Gathering;
             }
-            Step::Recording if recovery.counted.iter().all(|peer| peer.recorded) => {
+            Step::Recording if recovery.counted.iter().all(|peer| peer.recorded.is_some()) => {
                 if !Rule::RecordBeforeCopy.is_off() {
                     recovery.pull_inventories();
                 }
-                let wait =
-                    if Rule::RecoveryWaitsOutGrants.is_off() { Default::default() } else { LONGEST_LEASE };
-                recovery.step = Step::Copying { until: env.now + with_margin(wait) };
+                recovery.step = Step::Copying { until: recovery.old_leases_end(env.now) };
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
                 recovery.step = Step::Ending;
