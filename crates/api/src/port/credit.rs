@@ -24,7 +24,7 @@ pub struct Lanes {
     /// Until their first good call, or until they have taken too long over it.
     pub newcomers: Sideline,
     strangers: Sideline,
-    /// Clients that are in debt, as one is while it sends megabytes.
+    /// Clients that are in debt, as one is while it sends megabytes, or whose last call was a bad one.
     debtors: Sideline,
 }
 
@@ -68,11 +68,11 @@ impl Lanes {
     }
 
     fn of(&self, credit: &Credit) -> Option<&Sideline> {
-        match (credit.is_client.load(Relaxed), credit.is_in_debt()) {
-            (true, false) => None,
-            (true, true) => Some(&self.debtors),
-            (false, false) => Some(&self.newcomers),
-            (false, true) => Some(&self.strangers),
+        match credit.is_client.load(Relaxed) {
+            true if credit.is_good() => None,
+            true => Some(&self.debtors),
+            false if credit.is_in_debt() => Some(&self.strangers),
+            false => Some(&self.newcomers),
         }
     }
 }
@@ -80,12 +80,12 @@ impl Lanes {
 impl Credit {
     /// Whether it runs on the crew, and not in a slow lane.
     pub fn is_good(&self) -> bool {
-        self.is_client.load(Relaxed) && !self.is_in_debt()
+        self.is_trusted.load(Relaxed) && !self.is_in_debt()
     }
 
     /// Whether its next turn will be on the crew too.
-    pub fn has_just_paid(&self) -> bool {
-        self.has_just_paid.load(Relaxed)
+    pub fn will_stay_good(&self) -> bool {
+        self.is_trusted.load(Relaxed) && self.has_just_paid.load(Relaxed)
     }
 
     /// A whole request has arrived. It pays now if it can, since an overloaded node answers late.

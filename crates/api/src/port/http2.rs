@@ -62,7 +62,7 @@ pub async fn converse(
             return Poll::Ready(Ok(()));
         }
         // Others' reads wait for this, so a connection that may go to a slow lane cannot claim it.
-        let is_client = dispatcher.credit.has_just_paid();
+        let is_client = dispatcher.credit.will_stay_good();
         _backlog = (is_behind && is_client).then(|| dispatcher.services.node.note_backlog());
         if is_behind {
             cx.waker().wake_by_ref();
