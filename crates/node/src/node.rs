@@ -51,6 +51,8 @@ pub struct Node {
     pub(crate) committing: Arc<Gate>,
     /// Those of more than `large_entry` bytes are counted apart, so that they keep no small one out.
     pub(crate) committing_large: WaitingGate,
+    /// Those from its own clients, wherever their seats are.
+    pub(crate) routing_large: WaitingGate,
     pub(crate) large_entry: usize,
     /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
     /// fill up with requests that wait for each other.
@@ -147,6 +149,11 @@ impl Node {
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         let txn = &txn;
+        let mut _room = None;
+        if txn.body.len() > self.large_entry {
+            let room = Box::pin(timeout_at(deadline.into(), self.routing_large.admit(txn.body.len()))).await;
+            _room = Some(room.ok().flatten().ok_or_else(|| self.overloaded(self.id, false))?);
+        }
         let attempt = |node, deadline| async move {
             if node == self.id {
                 return self.commit_here(group, txn.clone(), fare).await;

@@ -137,7 +137,7 @@ impl Node {
 
     /// A bulk load may fill the cores for as long as nobody reads.
     fn room_for_uploads(&self, pressure: f64, since_reads: Duration) -> f64 {
-        match pressure > STRAINED || self.committing_large.is_full() {
+        match pressure > STRAINED || self.routing_large.is_full() {
             true => 0.0,
             false if since_reads > READS_MATTER_FOR => 1.0,
             false => 1.0 - self.crew.beat.pressure(),

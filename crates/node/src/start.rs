@@ -25,8 +25,9 @@ const MOST_BYTES_COMMITTING: usize = 64 << 20;
 /// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
 /// there, so it would take a long one for a loss, and send everything again.
 const MOST_BYTES_IN_BULK: u32 = 12 << 20;
-/// Leaves the commit time to be decided before routing gives up on it.
-const LONGEST_WAIT_FOR_BULK: Duration = Duration::from_millis(2500);
+/// Large commits wait where they came in, and at their seat only for less than would make routing try another.
+const LONGEST_WAIT_TO_ROUTE: Duration = Duration::from_millis(3500);
+const LONGEST_WAIT_FOR_BULK: Duration = Duration::from_millis(700);
 const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
 /// A graceful stop takes no longer.
 const LONGEST_HANDOVER: Duration = Duration::from_secs(6);
@@ -114,6 +115,7 @@ impl Node {
             stalled: gate(config.max_requests.div_ceil(4)),
             committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
             committing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_FOR_BULK),
+            routing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_TO_ROUTE),
             large_entry: config.settings().large_entry,
             pacer: Pacer::new(&config),
             pins: Default::default(),

@@ -91,6 +91,7 @@ pub fn against(node: &NodeInfo) -> Result<Vec<Attack>> {
         client("settings", 40, Greedy, &http2(|_| frame(SETTINGS, 0, &[]))),
         client("headers that never end", 400, Greedy, &http2(header)),
         client("nonsense after a good call", 40, Greedy, &http2(in_turn)),
+        client("good calls that are never read", 4, Deaf, &http2(|stream| call(stream, &good))),
         client("half a request for the console", 4000, Deaf, b"GET / HTTP/1.1\r\nHost: "),
         client("scrapes", 40, Greedy, &b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(10_000)),
         client("handshakes", 100, Restless, &tls_hello()?),
