@@ -24,6 +24,9 @@ const PAGES_PER_POLL: usize = 6;
 const FEW: usize = 8;
 /// So does loading one in this many of a page.
 const SPARSE: usize = 32;
+/// A page with more stale groups than this follows an absence. A seat that has just recovered finds fewer, and
+/// must not slow the recovery of the node's other seats.
+const MUCH_NEWS: usize = 64;
 /// Longer than the wait for a page, and short enough that a summary which is stuck holds up nothing.
 const NEXT_PAGE_WITHIN: Duration = Duration::from_millis(500);
 
@@ -173,7 +176,7 @@ impl Replica {
             }
             Items::Summary(mut items) => {
                 self.marks.raise_known(&mut items);
-                if !items.is_empty() && next.is_some() && !self.can_read(env) {
+                if items.len() > MUCH_NEWS && next.is_some() && !self.can_read(env) {
                     env.backlog.summaries_first_until = env.now + NEXT_PAGE_WITHIN;
                 }
                 for (group, slot) in items.into_iter().filter(|(id, _)| id.shard(shards) == shard) {
