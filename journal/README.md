@@ -17,6 +17,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [turns-for-distant-regions](turns-for-distant-regions.md) | Far regions lost every conflict, and now get a turn |
 | [summaries-without-an-index](summaries-without-an-index.md) | How a seat learns which groups it has missed |
 | [coming-back](coming-back.md) | Catching up millions of groups without hurting clients |
+| [returning-to-a-full-load](returning-to-a-full-load.md) | Five reasons why a region that came back failed its clients |
+| [takeover-in-one-round-trip](takeover-in-one-round-trip.md) | Skipping Prepare breaks the model, and one for a whole shard does not pay |
 
 ## Nodes that come and go
 

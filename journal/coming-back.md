@@ -93,26 +93,6 @@ would need a minute; a region's 10 Gbit/s would need six. There the WAN does bin
 Unpaced, 200 nodes would each ask for all that the link has, and starve the votes that share it. At first use only, the tens of
 millions of groups would stay stale until their logs had expired at the peers, after an hour at most, and each would then cost its whole state.
 
-## Under a full load, on real machines
+## Under a full load
 
-This is not solved. Five 8-core virtual machines ran `mail` at 4,000 writes a second, and us-west's clients all returned with it
-([results](../docs/results.md#a-region-returns-to-its-full-load)). It failed most of its writes for half a minute.
-We repeated that twice with 150 s dark, and with delays on only us-west's links and one other. One run each; the last column followed the other on the same data.
-
-| us-west's writes / reads that failed | Default | `catch_up_window = 0` |
-|---|---|---|
-| First 10 s | 75% / 3.4% | 29% / 17% |
-| To 30 s | 34% / 9% | 0.6% / 0.1% |
-| To 50 s | none | 10% / 3.5% |
-
-**Our guess was that catch-up crowds the clients out. That is at most part of it,** since they fail with none in the background too.
-Ten seconds after the return, with the default:
-
-- Foreground jobs waited 70 ms, while their four threads used 12% of a core each and the machine was a fifth idle. In half of our
-  samples they slept on a lock. We take that for RocksDB's one writer, and did not get a stack.
-- Groups came more often as whole states than as entries, 1,800 a second. Each is a write of its own; only applies share one.
-- No read was under a lease. Each took a barrier, 8,000 requests were in progress, which is the limit, and the mean read took a second.
-- The pacer saw the job queue and cut the node's own commits to almost nothing. They were not what filled it.
-
-What we would try next: let installs share a write; and, while a node's jobs stand and its shards have stale groups, pass its clients to the
-nearest region instead of refusing them. The other regions had carried that same load a moment before. Until then, move clients back gradually.
+That case gives the region a third of its usual reads. With all of them it failed its clients, for [five other reasons](returning-to-a-full-load.md).
