@@ -41,4 +41,4 @@ pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};
 pub use sideline::Sideline;
 pub use start::{StartError, listen};
-pub use turnstile::Backlog;
+pub use turnstile::{Backlog, Caller};

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
-use crate::turnstile::{Backlog, Turnstile};
+use crate::turnstile::{Backlog, Caller, Turnstile};
 use crate::uploads::Uploads;
 use crate::windows::{Load, STRAINED, Windows};
 use crate::{Config, Node};
@@ -76,13 +76,13 @@ impl Node {
 
     /// Call before serving a client's request, which must be refused if this returns false. One with the
     /// same bytes as one that was just refused waits until there is capacity to spare.
-    pub async fn await_turn(&self, request: &[u8], is_read: bool, deadline: Instant) -> bool {
+    pub async fn await_turn(&self, request: &[u8], is_read: bool, caller: Caller, deadline: Instant) -> bool {
         if let Some(turn) = self.pacer.retries.queue(request, deadline - DELIVERY)
             && !turn.await
         {
             return false;
         }
-        !is_read || self.pacer.reads.pass(deadline - DELIVERY).await
+        !is_read || self.pacer.reads.pass(caller, deadline - DELIVERY).await
     }
 
     /// Call before reading the rest of a large request, which must be refused if this returns false.

@@ -14,7 +14,7 @@ use crate::cluster::{self, Command};
 use crate::net::handshake::{Accepted, Purpose};
 use crate::net::responder::{Responder, respond};
 use crate::request::Miss;
-use crate::{Consistency, Fare, Node, Pinning, Service};
+use crate::{Caller, Consistency, Fare, Node, Pinning, Service};
 
 #[derive(Serialize, Deserialize)]
 pub enum Question<'a> {
@@ -123,7 +123,8 @@ impl Node {
         if Instant::now() >= deadline {
             return responder.send::<()>(Err(Miss::Elsewhere));
         }
-        if matches!(question, Question::Read { .. }) && !self.pacer.reads.pass(deadline).await {
+        if matches!(question, Question::Read { .. }) && !self.pacer.reads.pass(Caller::Light, deadline).await
+        {
             return responder.send::<()>(Err(Miss::Overloaded));
         }
         match question {

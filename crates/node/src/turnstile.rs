@@ -6,6 +6,8 @@
 //!
 //! Reading sockets comes before serving what was read. A backlog left there is served oldest first, so
 //! every request would be late, and none refused.
+//!
+//! Light connections wait in a line of their own, so a flood on a few pushes only its own reads out.
 
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -20,11 +22,22 @@ use crate::throttle::{LONGEST_WAIT, MeanDelay};
 /// Under a millisecond of work.
 const BATCH_FOR_EACH_THREAD: usize = 16;
 
+/// What a read's connection asks of the node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Caller {
+    /// It has few calls in progress, or is another node, where the read has had its turn already.
+    Light,
+    Heavy,
+    /// It runs on a sideline, which paces it.
+    Aside,
+}
+
 pub struct Turnstile {
     batch: isize,
     /// Of this batch.
     left: AtomicIsize,
-    waiting: Mutex<Line>,
+    /// The light and the heavy.
+    waiting: Mutex<[Line; 2]>,
     is_low: Notify,
     laps: MeanDelay,
     backlogs: AtomicIsize,
@@ -44,7 +57,7 @@ impl Drop for Backlog<'_> {
 impl Turnstile {
     pub fn new(threads: usize, most_waiting: usize) -> Turnstile {
         let batch = (threads * BATCH_FOR_EACH_THREAD) as isize;
-        let waiting = Mutex::new(Line::new(most_waiting));
+        let waiting = Mutex::new([most_waiting; 2].map(Line::new));
         Turnstile {
             batch,
             left: batch.into(),
@@ -57,7 +70,12 @@ impl Turnstile {
     }
 
     /// Returns whether the read may go ahead.
-    pub async fn pass(&self, until: Instant) -> bool {
+    pub async fn pass(&self, caller: Caller, until: Instant) -> bool {
+        let line = match caller {
+            Caller::Light => 0,
+            Caller::Heavy => 1,
+            Caller::Aside => return true,
+        };
         let left = self.left.fetch_sub(1, Relaxed);
         if left > 0 {
             // In good time, so that on a calm node none waits.
@@ -66,7 +84,7 @@ impl Turnstile {
             }
             return true;
         }
-        let turn = self.waiting.lock().join(until.min(Instant::now() + LONGEST_WAIT), 1);
+        let turn = self.waiting.lock()[line].join(until.min(Instant::now() + LONGEST_WAIT), 1);
         self.is_low.notify_one();
         turn.await.is_ok()
     }
@@ -77,16 +95,23 @@ impl Turnstile {
     }
 
     pub fn expire(&self, now: Instant) {
-        self.waiting.lock().expire(now);
+        self.waiting.lock().iter_mut().for_each(|line| line.expire(now));
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.waiting.lock().is_empty()
+        !self.waiting.lock().iter().all(Line::is_empty)
     }
 
     /// How long going round the queue has taken since the last call, if there were reads enough to tell.
     pub fn take_lap(&self) -> Option<Duration> {
         self.laps.take()
+    }
+
+    /// Each line has half, and what the other leaves. Returns what both leave.
+    fn release_batch(&self) -> isize {
+        let ([light, heavy], half) = (&mut *self.waiting.lock(), (self.batch / 2) as f64);
+        let left = heavy.release(half + light.release(half));
+        light.release(left) as isize
     }
 
     pub async fn turn(&self) {
@@ -98,7 +123,7 @@ impl Turnstile {
                 self.backlog_read.notified().await;
             }
             self.laps.observe(began.elapsed());
-            let left = self.waiting.lock().release(self.batch as f64) as isize;
+            let left = self.release_batch();
             self.left.store(left, Relaxed);
             if left < self.batch / 2 {
                 self.is_low.notify_one();
@@ -121,12 +146,25 @@ mod tests {
     #[tokio::test]
     async fn a_flood_passes_a_batch_at_a_time_and_loses_its_oldest() {
         let turnstile = Turnstile::new(1, BATCH);
-        let mut reads: Vec<_> = (0..3 * BATCH).map(|_| Box::pin(turnstile.pass(Instant::now()))).collect();
+        let mut reads: Vec<_> =
+            (0..3 * BATCH).map(|_| Box::pin(turnstile.pass(Caller::Heavy, Instant::now()))).collect();
         reads.retain_mut(|read| read.now_or_never().is_none());
         tokio::select! {
             passed = join_all(reads) => assert_eq!(passed, [[false; BATCH], [true; BATCH]].concat()),
             () = turnstile.turn() => {}
         }
+    }
+
+    #[test]
+    fn a_flood_neither_pushes_out_nor_overtakes_a_light_connection() {
+        let turnstile = Turnstile::new(1, BATCH);
+        let callers =
+            [[Caller::Heavy; BATCH], [Caller::Light; BATCH], [Caller::Heavy; BATCH], [Caller::Heavy; BATCH]];
+        let mut reads =
+            callers.map(|callers| callers.map(|caller| Box::pin(turnstile.pass(caller, Instant::now()))));
+        reads.as_flattened_mut().iter_mut().for_each(|read| _ = read.now_or_never());
+        (0..2).for_each(|_| _ = turnstile.release_batch());
+        assert_eq!(reads[1].each_mut().map(|read| read.now_or_never()), [Some(true); BATCH]);
     }
 
     #[tokio::test]
@@ -135,8 +173,8 @@ mod tests {
         let turning = turnstile.clone();
         tokio::spawn(async move { turning.turn().await });
         let backlog = turnstile.note_backlog();
-        join_all((0..BATCH).map(|_| turnstile.pass(Instant::now()))).await;
-        let mut read = Box::pin(turnstile.pass(Instant::now()));
+        join_all((0..BATCH).map(|_| turnstile.pass(Caller::Heavy, Instant::now()))).await;
+        let mut read = Box::pin(turnstile.pass(Caller::Heavy, Instant::now()));
         for _ in 0..10 {
             assert_eq!((&mut read).now_or_never(), None);
             tokio::task::yield_now().await;

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use quorate_node::Service;
+use quorate_node::{Caller, Service};
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Arrival, Call, Datastore, Method};
+use super::{Call, Datastore, Method};
 use crate::port::Message;
 use crate::transaction::Fate;
 
@@ -41,7 +41,7 @@ pub fn listen(datastore: &Arc<Datastore>) {
 async fn answer(datastore: Option<Arc<Datastore>>, question: &[u8], deadline: Instant) -> Option<Bytes> {
     let Question::V1(method, request) = postcard::from_bytes(question).ok()?;
     // The node that the client reached has checked its token.
-    Some(match datastore?.call(method, request, None, Arrival::OnTheCrew, deadline).await {
+    Some(match datastore?.call(method, request, None, Caller::Light, deadline).await {
         Ok(reply) => encode(&Answer::Reply(reply.bytes())),
         Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
     })

@@ -14,7 +14,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_entity::{Scope, pb};
-use quorate_node::Node;
+use quorate_node::{Caller, Node};
 use tonic::Status;
 
 use crate::access::{Access, Grant};
@@ -29,14 +29,6 @@ pub struct Datastore {
     node: Arc<Node>,
     transactions: Mutex<Table>,
     ids: ids::Stock,
-}
-
-/// Where a call runs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Arrival {
-    OnTheCrew,
-    /// On a sideline, which paces it. So it takes no place in the line of reads, where a flood would push others out.
-    Aside,
 }
 
 /// One call, and what all methods need to know of it.
@@ -74,13 +66,12 @@ impl Datastore {
         method: Method,
         bytes: Bytes,
         grant: Option<&Grant>,
-        arrival: Arrival,
+        caller: Caller,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        let takes_a_turn = method.reads() && arrival == Arrival::OnTheCrew;
         // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
-        let answer = watch.stop(match self.node.await_turn(&bytes, takes_a_turn, deadline).await {
+        let answer = watch.stop(match self.node.await_turn(&bytes, method.reads(), caller, deadline).await {
             true => Box::pin(self.admit(method, bytes.clone(), grant, deadline)).await,
             false => Err(errors::overloaded()),
         });

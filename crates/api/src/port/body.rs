@@ -99,5 +99,5 @@ pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
         }
     }
 
-    Bytes::from_owner(Charged { reply, _charge: charge })
+    Bytes::from_owner(Charged { reply, _charge: charge.for_reply() })
 }

@@ -21,6 +21,8 @@ const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.
 const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
 const MOST_NONSENSE: usize = 100;
+/// Several turns of a busy connection.
+const MOST_UNDELIVERED: usize = 4096;
 
 pub struct Connections {
     most: usize,
@@ -47,12 +49,15 @@ pub struct Connection {
     /// Calls since its last success that were not even ours to answer.
     nonsense: AtomicUsize,
     failures: AtomicUsize,
+    /// Replies that its client has left no room for.
+    undelivered: AtomicUsize,
 }
 
 /// One call's share of the memory, given back when it is dropped.
 pub struct Charge {
     connection: Arc<Connection>,
     bytes: usize,
+    is_for_a_reply: bool,
 }
 
 /// The connection holds more than the node can spare.
@@ -83,6 +88,7 @@ impl Connections {
             proven: AtomicBool::new(false),
             nonsense: AtomicUsize::new(0),
             failures: AtomicUsize::new(0),
+            undelivered: AtomicUsize::new(0),
         });
         let mut open = self.open.lock();
         if open.by_age.len() >= self.most {
@@ -157,14 +163,26 @@ impl Connection {
         !self.is_proven() && self.failures.load(Relaxed) > MOST_NONSENSE
     }
 
+    pub fn is_light(&self) -> bool {
+        self.held.load(Relaxed) <= RESERVED_BYTES
+    }
+
+    /// Whether it goes on calling, and does not take the answers.
+    pub fn is_deaf(&self) -> bool {
+        self.undelivered.load(Relaxed) > MOST_UNDELIVERED
+    }
+
     fn is_proven(&self) -> bool {
         self.proven.load(Relaxed)
     }
 
     pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {
-        let mut charge = Charge { connection: self, bytes: 0 };
-        charge.add(CALL_BYTES)?;
-        Ok(charge)
+        self.charge(CALL_BYTES)
+    }
+
+    fn charge(self: Arc<Self>, bytes: usize) -> Result<Charge, Full> {
+        let mut charge = Charge { connection: self, bytes: 0, is_for_a_reply: false };
+        charge.add(bytes).map(|()| charge)
     }
 }
 
@@ -182,8 +200,14 @@ impl Charge {
 
     /// More on the same connection, which can be given back sooner.
     pub fn beside(&self, bytes: usize) -> Result<Charge, Full> {
-        let mut charge = Charge { connection: self.connection.clone(), bytes: 0 };
-        charge.add(bytes).map(|()| charge)
+        self.connection.clone().charge(bytes)
+    }
+
+    /// From now on it is for a reply that waits for the socket.
+    pub fn for_reply(mut self) -> Charge {
+        self.is_for_a_reply = true;
+        self.connection.undelivered.fetch_add(1, Relaxed);
+        self
     }
 
     pub fn is_a_strangers(&self) -> bool {
@@ -200,6 +224,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        self.connection.undelivered.fetch_sub(self.is_for_a_reply.into(), Relaxed);
         self.connection.held.fetch_sub(self.bytes, Relaxed);
         self.connection.all.held.fetch_sub(self.bytes, Relaxed);
     }

@@ -101,7 +101,7 @@ impl Credit {
         }
     }
 
-    /// A call that could never have succeeded.
+    /// A call that could never have succeeded, or whose answer will not be read.
     pub fn note_bad_call(&self) {
         self.is_trusted.store(false, Relaxed);
     }

@@ -11,7 +11,7 @@ use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
 use prost::encoding::string;
-use quorate_node::{Node, Sideline};
+use quorate_node::{Caller, Node, Sideline};
 use tonic::{Code, Status};
 use tower_service::Service;
 
@@ -20,7 +20,7 @@ use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::{Message, body, grpc, health, rest};
 use crate::access::{Grant, Guard};
-use crate::datastore::{Arrival, Datastore, Method, PROJECT_FIELD};
+use crate::datastore::{Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
@@ -74,14 +74,14 @@ impl Dispatcher {
             // Decoding and compressing it would hold up other calls for milliseconds.
             let datastore = self.services.datastore.clone();
             let call = async move {
-                datastore.call(method, request, grant.as_deref(), Arrival::Aside, deadline).await
+                datastore.call(method, request, grant.as_deref(), Caller::Aside, deadline).await
             };
             self.services.large_calls.spawn(call).await
         } else {
-            let arrival = if self.credit.is_good() { Arrival::OnTheCrew } else { Arrival::Aside };
-            self.services.datastore.call(method, request, grant.as_deref(), arrival, deadline).await
+            self.services.datastore.call(method, request, grant.as_deref(), self.caller(), deadline).await
         };
         match answer.as_ref().map_err(Status::code) {
+            Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
             Ok(_) => self.credit.note_success(),
             Err(Code::InvalidArgument | Code::PermissionDenied | Code::Unimplemented) => {
                 self.credit.note_bad_call()
@@ -89,6 +89,14 @@ impl Dispatcher {
             Err(_) => {}
         }
         answer
+    }
+
+    fn caller(&self) -> Caller {
+        match self.credit.is_good() {
+            true if self.connection.is_light() => Caller::Light,
+            true => Caller::Heavy,
+            false => Caller::Aside,
+        }
     }
 
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {

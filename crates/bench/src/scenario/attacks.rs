@@ -26,6 +26,7 @@ const WHOLE_HEADERS: [u8; 2] = [1, 4];
 const RESET: [u8; 2] = [3, 0];
 const SETTINGS: [u8; 2] = [4, 0];
 const PING: [u8; 2] = [6, 0];
+const WINDOW_UPDATE: [u8; 2] = [8, 0];
 const MORE_HEADERS: [u8; 2] = [9, 0];
 /// POST and http, then :path and content-type by their numbers in HPACK's static table.
 const LOOKUP: &[u8] = b"\x83\x86\x04\x25/google.datastore.v1.Datastore/Lookup\x0f\x10\x10application/grpc";
@@ -81,6 +82,7 @@ pub fn against(node: &NodeInfo) -> Result<Vec<Attack>> {
         _ if stream % 4 == 1 => ping(0),
         _ => of_no_project(stream),
     };
+    let with_room = |stream| [call(stream, &good), frame(WINDOW_UPDATE, 0, &1000u32.to_be_bytes())].concat();
     Ok(vec![
         client("garbage", 4000, Deaf, &garbage),
         client("half-open connections", 12_000, Deaf, &HTTP2_PREFACE[..9]),
@@ -92,6 +94,7 @@ pub fn against(node: &NodeInfo) -> Result<Vec<Attack>> {
         client("headers that never end", 400, Greedy, &http2(header)),
         client("nonsense after a good call", 40, Greedy, &http2(in_turn)),
         client("good calls that are never read", 4, Deaf, &http2(|stream| call(stream, &good))),
+        client("good calls without a pause", 4, Greedy, &http2(with_room)),
         client("half a request for the console", 4000, Deaf, b"GET / HTTP/1.1\r\nHost: "),
         client("scrapes", 40, Greedy, &b"GET /metrics HTTP/1.1\r\nHost: localhost\r\n\r\n".repeat(10_000)),
         client("handshakes", 100, Restless, &tls_hello()?),
