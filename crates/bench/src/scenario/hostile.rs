@@ -12,6 +12,7 @@ use crate::options::{SiteOptions, seconds};
 use crate::site::Site;
 
 const TARGET: Region = Region::UsEast;
+const BYSTANDER: Region = Region::UsWest;
 const REST: u32 = 3;
 
 /// Run `mail` while slow, oversized and garbage connections attack the first node of us-east
@@ -60,8 +61,13 @@ impl Options {
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::ReadHomeAlone];
         for (number, first, phase) in schedule.spans().filter(|(.., phase)| !phase.interlude) {
-            let reads = outcome.record.latencies(number, Measure::ReadHomeAlone, &[TARGET]);
-            report.figures.add(format!("{}:_home_read_p99_ms", phase.name), reads.quantile_ms(0.99));
+            // The attackers share this process and this machine, which delays the others' reads too.
+            for (whose, region) in [("", TARGET), ("a_bystanders_", BYSTANDER)] {
+                let reads = outcome.record.latencies(number, Measure::ReadHomeAlone, &[region]);
+                report
+                    .figures
+                    .add(format!("{}:_{whose}home_read_p99_ms", phase.name), reads.quantile_ms(0.99));
+            }
             let samples = &outcome.samples[first as usize..=(first + phase.seconds) as usize];
             let peak = samples.iter().map(|sample| sample.resident_bytes[TARGET.index()]).max();
             report.figures.add(format!("{}:_memory_mib", phase.name), (peak.unwrap_or(0) >> 20) as f64);
