@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::{ReaderPolicy, SEATS, Seat, Settings};
@@ -24,6 +25,7 @@ pub struct Config {
     #[serde(default = "number::<600>")]
     pub catch_up_mbit: usize,
     pub catch_up_window: Option<usize>,
+    pub demand_window: Option<NonZeroUsize>,
     pub pipeline: Option<usize>,
     pub batch: Option<usize>,
     #[serde(default = "number::<512>")]
@@ -169,6 +171,7 @@ impl Config {
         let usual = Settings::default();
         Settings {
             catch_up_window: self.catch_up_window.unwrap_or(usual.catch_up_window),
+            demand_window: self.demand_window.map_or(usual.demand_window, usize::from),
             pipeline: self.pipeline.map_or(usual.pipeline, |slots| slots as u64),
             batch: self.batch.unwrap_or(usual.batch),
             shards: self.cluster.shards,
