@@ -28,7 +28,7 @@ const TURN: Duration = Duration::from_micros(200);
 /// With tokio's defaults a node under load answered pings so late that it lost its leases.
 const TASKS_BETWEEN_POLLS: u32 = 5;
 const TASKS_BETWEEN_OUTSIDERS: u32 = 2;
-/// Reads that wait for the disk, at once.
+/// Long reads, and other work that may block, at once.
 const BLOCKING_THREADS: usize = 32;
 
 pub struct Crew {
@@ -45,7 +45,7 @@ impl Crew {
         Crew::of(config.runtime_threads(), Arc::new(Beat::default()))
     }
 
-    fn of(threads: usize, beat: Arc<Beat>) -> io::Result<(Runtime, Arc<Crew>)> {
+    pub(crate) fn of(threads: usize, beat: Arc<Beat>) -> io::Result<(Runtime, Arc<Crew>)> {
         let rest = Mutex::new(beat.metronome(1));
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)

@@ -23,6 +23,7 @@ use crate::net::calls::Calls;
 use crate::net::links::Links;
 use crate::pacer::Pacer;
 use crate::pins::Pins;
+use crate::porters::Porters;
 use crate::questions::Question;
 use crate::request::Miss;
 use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
@@ -46,6 +47,7 @@ pub struct Node {
     pub(crate) calls: Arc<Calls>,
     pub(crate) witness: Arc<Witness>,
     pub(crate) pins: Pins,
+    pub(crate) porters: Porters,
     pub(crate) pacer: Pacer,
     /// Commits at this node's own seats, each of which may be in all its links' queues.
     pub(crate) committing: Arc<Gate>,

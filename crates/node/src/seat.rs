@@ -1,25 +1,20 @@
 //! Reads and commits at this node's own seats.
 
-use std::cell::Cell;
-use std::ops::{ControlFlow, Range};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::Either::{Left, Right};
-use quorate_entity::{Outcome, Read, Reply, Rows, Visit};
+use quorate_entity::{Outcome, Read, Reply};
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
-use quorate_storage::{Error, Reach, Store, View};
+use quorate_storage::Reach;
 
 use crate::pacer::COMMIT_COST;
 use crate::request::Miss;
 use crate::{Consistency, Fare, Node, Pin, Pinning};
 
-/// How much a read may do on a thread that others are waiting for, in bytes: about 200 µs.
-const INLINE_BUDGET: usize = 256 << 10;
 /// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
 const ABORT_JITTER: Duration = Duration::from_millis(40);
-const BYTES_PER_ROW: usize = 512;
 
 impl Node {
     pub(crate) async fn read_here(
@@ -105,70 +100,5 @@ impl Node {
         let standing = self.driver.look(|host, _| host.standing(shard));
         !self.driver.is_halted()
             && matches!(standing, Some(Standing::Good | Standing::Recovering { blank: false }))
-    }
-
-    /// Tries on this thread, and starts again on another if the read turns out cold or long.
-    async fn evaluate(
-        &self,
-        group: GroupId,
-        view: Result<View, Error>,
-        read: &Read,
-    ) -> Result<(Reply, View), Miss> {
-        let inline = view.as_ref().map_err(Error::clone).and_then(|view| {
-            quorate_entity::read(&Budgeted { view, left: INLINE_BUDGET.into() }, view.head().applied, read)
-        });
-        let result = match inline {
-            Ok(reply) => view.map(|view| (reply, view)),
-            Err(Error::WouldBlock) => {
-                let (store, read) = (self.store.clone(), read.clone());
-                let cold = tokio::task::spawn_blocking(move || read_cold(&store, group, view.ok(), &read));
-                cold.await.map_err(|_| Miss::Elsewhere)?
-            }
-            Err(error) => Err(error),
-        };
-        let (mut reply, view) = result.map_err(|error| {
-            self.driver.halt(error);
-            Miss::Elsewhere
-        })?;
-        if let Some(index) = reply.wanted.take() {
-            self.store.want_index(group, index);
-        }
-        Ok((reply, view))
-    }
-}
-
-fn read_cold(store: &Store, group: GroupId, view: Option<View>, read: &Read) -> Result<(Reply, View), Error> {
-    let view = view.map_or_else(|| store.view(group, Reach::Disk), |view| Ok(view.reaching(Reach::Disk)))?;
-    Ok((quorate_entity::read(&view, view.head().applied, read)?, view.reaching(Reach::Memory)))
-}
-
-/// Rows that give up once they have been used for too long.
-struct Budgeted<'a> {
-    view: &'a View,
-    left: Cell<usize>,
-}
-
-impl Budgeted<'_> {
-    fn spend(&self, bytes: usize) -> Result<(), Error> {
-        self.left.set(self.left.get().saturating_sub(bytes + BYTES_PER_ROW));
-        if self.left.get() == 0 { Err(Error::WouldBlock) } else { Ok(()) }
-    }
-}
-
-impl Rows for Budgeted<'_> {
-    type Error = Error;
-
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        let value = self.view.get(key)?;
-        self.spend(value.as_ref().map_or(0, Bytes::len))?;
-        Ok(value)
-    }
-
-    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Error> {
-        self.view.scan(range, reverse, &mut |key, value| match self.spend(value.len()) {
-            Ok(()) => visit(key, value),
-            Err(_) => ControlFlow::Break(()),
-        })?;
-        self.spend(0)
     }
 }

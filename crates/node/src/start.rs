@@ -17,6 +17,7 @@ use crate::net::calls::Calls;
 use crate::net::handshake::{Accepted, Purpose, Transport};
 use crate::net::links::Links;
 use crate::pacer::Pacer;
+use crate::porters::Porters;
 use crate::{ClusterMap, Config, Crew, Node, disk};
 
 const OWNER: &str = "owner";
@@ -78,7 +79,7 @@ impl Node {
         let host = Host::new(config.settings(), id, saved, rand::random(), clock::now());
         let driver = Driver::new(host, store.clone(), crew.beat.clone(), config.cluster.shards);
         driver.start(counter, config.runtime_threads())?;
-        let node = Node::assemble(config, id, crew, driver, &transport, Directory::new(map), witness);
+        let node = Node::assemble(config, id, crew, driver, &transport, Directory::new(map), witness)?;
         let pacing = node.clone();
         std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace())?;
         node.spawn_tasks(transport, listener);
@@ -103,9 +104,9 @@ impl Node {
         transport: &Arc<Transport>,
         directory: Arc<Directory>,
         witness: Arc<Witness>,
-    ) -> Arc<Node> {
+    ) -> io::Result<Arc<Node>> {
         let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
-        Arc::new(Node {
+        Ok(Arc::new(Node {
             id,
             clock: WallClock::new(id.seat),
             links: Links::new(id, config.stream_copies, transport.clone(), directory.clone(), driver.clone()),
@@ -119,6 +120,7 @@ impl Node {
             large_entry: config.settings().large_entry,
             pacer: Pacer::new(&config),
             pins: Default::default(),
+            porters: Porters::hire(crew.clone())?,
             distances: Default::default(),
             handlers: Default::default(),
             changing_map: Default::default(),
@@ -130,7 +132,7 @@ impl Node {
             driver,
             directory,
             witness,
-        })
+        }))
     }
 
     fn spawn_tasks(self: &Arc<Self>, transport: Arc<Transport>, listener: TcpListener) {

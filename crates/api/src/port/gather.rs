@@ -13,7 +13,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// Once this much is kept, a write waits until the socket has taken it.
 const ENOUGH: usize = 64 << 10;
-const USUAL_BYTES: usize = 4 << 10;
+/// A buffer that has grown past this is given back.
+const KEPT_BUFFER: usize = 16 << 10;
 
 /// A reference to it is the socket that h2 gets. Only one task uses it.
 pub struct Gather<S>(Mutex<Inner<S>>);
@@ -41,8 +42,9 @@ impl<S: AsyncWrite + Unpin> Inner<S> {
                 sent => self.kept.advance(sent),
             }
         }
-        // An idle connection holds no buffer.
-        self.kept = BytesMut::new();
+        if self.kept.try_reclaim(KEPT_BUFFER + 1) {
+            self.kept = BytesMut::new();
+        }
         Pin::new(&mut self.socket).poll_flush(cx)
     }
 }
@@ -68,7 +70,6 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for &Gather<S> {
             ready!(inner.poll_send(cx))?;
         }
         let before = inner.kept.len();
-        inner.kept.reserve(USUAL_BYTES.saturating_sub(before));
         for piece in pieces {
             let room = ENOUGH - inner.kept.len();
             inner.kept.extend_from_slice(&piece[..piece.len().min(room)]);
