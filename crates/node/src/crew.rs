@@ -45,7 +45,7 @@ impl Crew {
         Crew::of(config.runtime_threads(), Arc::new(Beat::default()))
     }
 
-    pub(crate) fn of(threads: usize, beat: Arc<Beat>) -> io::Result<(Runtime, Arc<Crew>)> {
+    fn of(threads: usize, beat: Arc<Beat>) -> io::Result<(Runtime, Arc<Crew>)> {
         let rest = Mutex::new(beat.metronome(1));
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use async_task::{Runnable, Task};
 
-use crate::Crew;
 use crate::pool::Pool;
 
 /// Reads that wait for the disk, at once.
@@ -20,13 +19,12 @@ const THREADS: usize = 16;
 pub struct Porters {
     pool: Arc<Pool<Runnable>>,
     foreman: Thread,
-    crew: Arc<Crew>,
 }
 
 impl Porters {
-    pub fn hire(crew: Arc<Crew>) -> io::Result<Porters> {
+    pub fn hire() -> io::Result<Porters> {
         // They do not rest to the beat, so nothing excuses a delay.
-        let pool = Arc::new(Pool::<Runnable>::new(if quorate_storage::trial('d') { crew.beat.clone() } else { Arc::default() }));
+        let pool = Arc::new(Pool::<Runnable>::new(Arc::default()));
         let start = |wait: fn(&Pool<Runnable>)| {
             let pool = pool.clone();
             Builder::new().name("quorate-cold".into()).spawn(move || {
@@ -42,21 +40,15 @@ impl Porters {
         for _ in 1..THREADS {
             start(Pool::wait_until_called)?;
         }
-        Ok(Porters { pool, foreman, crew })
+        Ok(Porters { pool, foreman })
     }
 
     /// Work that has not begun is dropped with its task.
     pub fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Task<T> {
+        // It never waits, so it is never scheduled again.
         let (runnable, task) = async_task::spawn(async move { work() }, |_| {});
-        if self.pool.add(runnable, Duration::ZERO) {
-            if !quorate_storage::trial('d') {
- self.foreman.unpark();
- return task;
-}
-            // After the requests that are ready now, so that one wake-up serves all of theirs.
-            let foreman = self.foreman.clone();
-            self.crew.spawn(async move { foreman.unpark() }).detach();
-        }
+        self.pool.add(runnable, Duration::ZERO);
+        self.foreman.unpark();
         task
     }
 }
@@ -67,17 +59,15 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn later_reads_get_past_one_that_hangs() {
-        let (runtime, crew) = Crew::of(1, Arc::default()).unwrap();
-        let (porters, (release, hang)) = (Porters::hire(crew).unwrap(), channel());
-        runtime.block_on(porters.run(|| ()));
+    #[tokio::test]
+    async fn later_reads_get_past_one_that_hangs() {
+        let (porters, (release, hang)) = (Porters::hire().unwrap(), channel());
         let (hung, next) = (porters.run(move || hang.recv()), porters.run(|| ()));
         while !next.is_finished() {
             porters.run(|| ()).detach();
             thread::sleep(Duration::from_millis(1));
         }
         release.send(7).unwrap();
-        assert_eq!(runtime.block_on(hung), Ok(7));
+        assert_eq!(hung.await, Ok(7));
     }
 }

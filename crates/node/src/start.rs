@@ -120,7 +120,7 @@ impl Node {
             large_entry: config.settings().large_entry,
             pacer: Pacer::new(&config),
             pins: Default::default(),
-            porters: Porters::hire(crew.clone())?,
+            porters: Porters::hire()?,
             distances: Default::default(),
             handlers: Default::default(),
             changing_map: Default::default(),

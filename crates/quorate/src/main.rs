@@ -2,8 +2,6 @@
 
 #![deny(clippy::print_stdout, clippy::print_stderr, reason = "they panic on a closed pipe: see `output`")]
 
-#[cfg(feature = "lifo")]
-mod allocator;
 mod bench;
 mod cert;
 mod client;
@@ -23,15 +21,6 @@ use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
 use tokio::signal::unix::{SignalKind, signal};
 
-#[cfg(feature = "lifo")]
-#[global_allocator]
-static ALLOCATOR: allocator::Warm = allocator::Warm;
-#[cfg(feature = "tikv-jemallocator")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-#[cfg(feature = "tikv-jemallocator")]
-use mimalloc as _;
-#[cfg(not(any(feature = "lifo", feature = "tikv-jemallocator")))]
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

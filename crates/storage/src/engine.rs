@@ -103,7 +103,7 @@ impl Engine {
 
     /// Makes all earlier commits durable. Later ones do not wait for it.
     pub fn sync(&self) -> Result<()> {
-        if let Err(error) = self.db.flush_wal(!crate::trial('s')) {
+        if let Err(error) = self.db.flush_wal(true) {
             let _ = self.fatal.set(self.failed(error));
         }
         self.fatal.get().cloned().map_or(Ok(()), Err)

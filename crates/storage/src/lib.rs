@@ -32,8 +32,3 @@ pub use folder::set_aside;
 pub use store::Store;
 pub use tuning::Options;
 pub use view::{Checksum, View};
-
-static TRIAL: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("QUORATE_TRIAL").unwrap_or_default());
-pub fn trial(letter: char) -> bool {
-    TRIAL.contains(letter)
-}

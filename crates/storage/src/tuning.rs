@@ -45,10 +45,6 @@ impl Tuning {
         // The default mode silently drops everything after a flipped byte.
         options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
         options.set_track_and_verify_wals_in_manifest(true);
-        if crate::trial('r') {
-            options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
-            options.set_recycle_log_file_num(16);
-        }
         // Applied rows ride along with the next synced batch, instead of costing a system call each.
         options.set_manual_wal_flush(true);
         // Bounds the time that a restart takes.
@@ -70,13 +66,7 @@ impl Tuning {
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
         match family {
             Family::Meta => options.set_write_buffer_size(self.buffer / 8),
-            Family::Votes => {
-                options.set_write_buffer_size(self.buffer / 4);
-                if crate::trial('V') {
-                    options.set_memtable_factory(rocksdb::MemtableFactory::Vector);
-                    options.set_write_buffer_size(self.buffer / 8);
-                }
-            }
+            Family::Votes => options.set_write_buffer_size(self.buffer / 4),
             Family::Groups => {
                 options.set_write_buffer_size(self.buffer / 4);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.

@@ -19,8 +19,6 @@ pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
     let mut forgotten = Vec::new();
     for record in records {
         match record {
-            Record::Vote(..) | Record::Unvote(..) if crate::trial('v') => {}
-            Record::Pledge(..) if crate::trial('g') => {}
             Record::Pledge(group, pledge) => {
                 engine.put(&mut write, Family::Groups, &layout::pledge_key(*group), pledge);
             }
