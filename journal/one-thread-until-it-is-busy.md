@@ -72,3 +72,5 @@ queued for RocksDB's one writer. Now up to eight applies share a write, if they 
 | Huge pages, on seven busy cores; on the quiet machine at 6,000 writes a second | 345, 334; 253 | 333, 335; 250 |
 | Keeping freed pages for a second, at 10,000 | 203 | 199 |
 | At most three threads, or two, at 10,000 | five and 25 times the failed calls | |
+
+The first three [were tried again](what-is-left-of-the-cpu.md#not-kept), and two of these trials had been flawed.
