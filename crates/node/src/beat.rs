@@ -60,7 +60,7 @@ impl Beat {
     }
 
     /// Moves only part of the way each time, since a longer beat lowers the load that asked for it.
-    pub async fn follow_load(self: Arc<Self>, longest: Duration) {
+    pub async fn follow_load(self: Arc<Self>, shortest: Duration, longest: Duration) {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut before = Usage::now();
         loop {
@@ -68,7 +68,7 @@ impl Beat {
             let after = Usage::now();
             let pressure = after.pressure_since(&before, cores);
             self.pressure_percent.store((100.0 * pressure) as u32, Relaxed);
-            let wanted = longest.mul_f64(pressure);
+            let wanted = longest.mul_f64(pressure).max(shortest);
             let next = if wanted.is_zero() { self.length() / 4 } else { (self.length() + wanted) / 2 };
             self.micros.store(next.as_micros() as u32, Relaxed);
             before = after;

@@ -41,6 +41,8 @@ pub struct Config {
     pub threads: Option<usize>,
     #[serde(default = "number::<2000>")]
     pub longest_beat_us: usize,
+    #[serde(default)]
+    pub shortest_beat_us: usize,
     pub indexes: Option<PathBuf>,
     pub advertise: Option<String>,
     #[serde(default)]
@@ -190,6 +192,7 @@ impl Config {
         let sizes = [
             ("threads", self.threads.unwrap_or(1), 1024),
             ("longest_beat_us", self.longest_beat_us.max(1), 10_000),
+            ("shortest_beat_us", self.shortest_beat_us.max(1), 10_000),
             ("pipeline", self.pipeline.unwrap_or(1), 1024),
             ("batch", self.batch.unwrap_or(1), 4096),
             ("cache_mib", self.cache_mib, 1 << 24),
