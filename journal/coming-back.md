@@ -82,7 +82,7 @@ one run each, on seven cores that the load alone nearly fills, and a disk shared
 The paced run was unlucky: all regions' writes had stalled for seconds just before the return. On nine cores, with 200,000 stale groups,
 it had 164 ms and took 10 s. Memory grows almost as much when nothing is fetched in bulk, so most of that growth comes with the clients.
 
-## At the customer's peak
+## At the design peak
 
 By extrapolation. Twenty minutes are 300 million writes, to perhaps 40 million groups, or 200,000 on each
 of a region's 200 nodes. Summaries are then 4 MB from each peer, and marks 6 MB of memory. The missed data is

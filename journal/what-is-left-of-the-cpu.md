@@ -76,6 +76,6 @@ with the delay, page faults fell from 9,100 a second to 3,300.
 ## The hop
 
 With three nodes a region, the answering side of a hop and its sockets showed nothing to remove: a question and its answer are one packet each, or less,
-and acknowledgements add 12%. By reasoning only: among 48 nodes at the customer's peak, two of them exchange a call every 6 ms, so no beat of 2 ms can
+and acknowledgements add 12%. By reasoning only: among 48 nodes at the design peak, two of them exchange a call every 6 ms, so no beat of 2 ms can
 batch those. Fewer and larger nodes would.
 

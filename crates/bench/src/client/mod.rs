@@ -1,7 +1,7 @@
 //! A Datastore client that costs a fraction of what the server does.
 //!
 //! It speaks ordinary gRPC, but straight on HTTP/2, from one thread, and it reads answers in place
-//! instead of decoding them. The customer's peak then needs tens of client cores, not hundreds.
+//! instead of decoding them. The design peak then needs tens of client cores, not hundreds.
 
 mod answer;
 mod channel;
