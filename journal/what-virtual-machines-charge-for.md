@@ -48,4 +48,4 @@ with `--no-large-bodies`. We did not find what held up the one link.
 | Huge pages, and an allocator that never gives memory back: busy cores of 20 | 13.6, 13.8 | 13.9 | Nothing, although we expected page faults to be dear here |
 | Clients that gather requests for 2 ms (`--gather-us`): packets a second | 54,000 | 55,000 | Nothing at 1,350 operations a second for each client |
 | Cubic instead of BBR as the kernel's default, so for clients too: home read p50 / p99 | 7.4 / 81 | 6.3 / 51 | Within what two runs differ by |
-| [One write for a connection's answers](client-port.md): packets for each operation | 1.3 to 1.4 | 1.0 to 1.2 | Not like for like: the clients also had four threads, not eight |
+| [One write for a connection's answers](what-is-left-of-the-cpu.md): packets for each operation | 1.3 to 1.4 | 1.0 to 1.2 | Not like for like: the clients also had four threads, not eight |
