@@ -56,6 +56,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [a-storm-of-handshakes](a-storm-of-handshakes.md) | Why a slow node of a thousand never caught up |
 | [lossy-links](lossy-links.md) | Sending copies instead of waiting for TCP |
 | [client-port](client-port.md) | gRPC straight on `h2`, and hostile connections |
+| [hostile-connections](hostile-connections.md) | Connections pay for their time with good calls |
 | [tokens](tokens.md) | Revoking a token without a majority |
 | [metrics-and-console](metrics-and-console.md) | What is measured, and what a request pays for it |
 
@@ -70,6 +71,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [what-virtual-machines-charge-for](what-virtual-machines-charge-for.md) | Why the same load costs more on them |
 | [overload](overload.md) | The first design of admission, partly replaced |
 | [the-queue-that-nobody-saw](the-queue-that-nobody-saw.md) | Why overload outlasted its cause |
+| [large-requests-give-way](large-requests-give-way.md) | A flood of megabytes took small writes down with it |
 | [a-slow-node-that-never-recovered](a-slow-node-that-never-recovered.md) | A collapse that only real machines showed |
 
 ## Testing and measuring

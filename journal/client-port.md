@@ -72,7 +72,7 @@ Those attacks were made by a script. `quorate bench hostile` now makes them, mor
 after they are closed, and the calls that are never read are well-formed lookups. Those stalled every read of the node for
 **8 s**, since none counted as senseless. So a connection that floods, and whose first 100 calls all fail, is now closed too,
 and until one has succeeded it gets only the smallest turns. HTTP/1.1 is also read in turns, which took the reads' p99 beside
-endless bodies from 131 to 88 ms, in one run each. A flood of *valid* calls is simply overload: there are no quotas.
+endless bodies from 131 to 88 ms, in one run each. What was left is in [hostile-connections.md](hostile-connections.md).
 
 The test of slow connections found another gap: hyper has no time limit for HTTP/2's opening, so nine bytes of it held a
 connection for ever. With h2 the handshake is a future of its own, and has one.

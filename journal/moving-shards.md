@@ -67,8 +67,27 @@ No call failed and no answer was wrong. That is 18% more write p99, against a ta
 The moves took 125 and 74 s of phases of 150 and 100 s, so the p99 during the moves alone is somewhat higher. And
 with over 1% of home reads going abroad, *their* p99 is a WAN round trip for as long as shards move.
 
-**It has since got worse:** at `59039a2` the same command gave 225, 322, 225, 268 and 239 for write p99. Between the two, summaries were
-paced, catch-up began to start narrow, and a move gained a sync. Any of them may keep a moving seat out of use for longer. We have not checked.
+## A regression that was not one
+
+At `59039a2` one run of the same command gave a write p99 of 322 while growing, 43% more. We suspected three changes that might keep a
+moving seat out of use for longer: paced summaries, a narrow start to catch-up, and one more sync. **All were innocent.** By the nodes' logs
+a seat was out of use for 1.18 s, of which 1.1 was a fixed wait, and growing took 123 to 125 s, as before. The same code then gave 18% with its data in memory, 15% on a quiet
+machine, and 24% on a disk that others were using. So we suspect the disk in that one run, and cannot show it.
+
+Looking found two things all the same:
+
+- **The fixed wait** was for the longest lease that any node might grant. The peers know better, and now say with their record when their grants
+  end ([step 5](../docs/protocol.md#7-recovery-replicarecoveryrs)). A seat is out of use for 0.61 s.
+- **Each shard that left was compacted away at once,** which flushes and rewrites all that is recent, 96 times on each founder. Now those of a minute go together.
+
+| One run each, on 32 quiet cores | Write p99: calm, growing, shrinking | Read p99 | Home reads local | Written / discarded, GiB |
+|---|---|---|---|---|
+| Before (`4c6ab16`) | 226, 258, 257 | 68, 72, 71 | 98.6% | 35 / 23 |
+| With both | 226, 256, 256 | 67, 67, 67 | 98.9% | 25 / 13 |
+| Again, at `856e2a7` | 225, 256, 256 | 67, 68, 66 | 98.9% | |
+
+Write p99 hardly shows it, because it moves in steps: 225 and 255 are two sums of round trips, and a cluster at rest gives either.
+We did not try fewer moves at a time, which would only make growing longer.
 
 ## Who declares a node dead
 

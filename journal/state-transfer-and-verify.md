@@ -37,7 +37,8 @@ Only a bad checksum or a missing file. Then the node sets its folder aside and r
 and does not decode is *not* damage, though it was in the first draft: that would be a bug, the same on all five replicas,
 and all five would set their disks aside. For the same reason a transaction in the log that does not decode is decided,
 as invalid. At first it was an error, lest replicas of two releases should differ; but that stopped five whole nodes at
-every start. An entity that is stored as it came is still not looked into: only the node that took the request checks it.
+every start. Each replica now decodes the entities too, since one that could not be indexed would have done the same. Rows that come in a
+state transfer are not looked into. Garbage there stops only the node that took it, until its disk is wiped.
 
 `crates/quorate/tests/cluster/recovery.rs` has wiped, old, flipped and full disks under load. Once, by hand, under
 `quorate bench mail --writes 400 --users 50000 --seconds 150`: two regions wiped, then two others, an older folder with its

@@ -42,6 +42,7 @@ half a second late. The likely reason is that a thread's queue holds 256 tasks, 
 they are held, for up to ten, and let in only while no new request waits. We also thought of telling retries by their
 shrinking deadlines, but clients with short deadlines would always have lost. The price is that a new request with
 the same bytes, such as a busy user's, can be held in a retry's place. That is probably the 2 to 4 s of the slowest reads after a heal.
+It has since been limited: when the real retry arrives, it frees the request that was held for it.
 
 **The cheaper an answer, the dearer a refusal.** An operation that fails is parsed three times. When answers became a fifth
 cheaper, that alone collapsed the node again. A waiting call is now its undecoded bytes and a small future.
@@ -52,7 +53,7 @@ cheaper, that alone collapsed the node again. A waiting call is now its undecode
 small writes fell from 500 a second to about 110. We gave large commits a limit of their own, which gave way first: 120. We moved it ahead
 of decoding and compressing: 103. Both were taken out again. A third of the CPU went on reading and compressing requests, which the clients sent again after every
 refusal, on the connections that also carry their small ones; and groups were taken over and transactions resent, as
-the time-outs cannot see the bulk lane. The next thing to try is to leave a large body unread until its turn.
+the time-outs cannot see the bulk lane. What worked later was to [leave a large body unread until its turn](large-requests-give-way.md).
 
 **A slow node still sheds its own clients' commits** while it applies everybody else's. In one write-only overload a region was cut
 to a twentieth of its rate for two seconds. It needs a floor that follows the peers' rates, and its own applies to go first. Not built.

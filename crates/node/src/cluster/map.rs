@@ -13,7 +13,7 @@ pub struct ClusterMap {
     pub version: u64,
     pub catalog: Catalog,
     /// How many of a region's seats may be moving between live nodes at a time. Each is out of use
-    /// for over a second, so this decides how much of the region's traffic notices.
+    /// for about a lease, so this decides how much of the region's traffic notices.
     pub(super) moves_at_once: u16,
     /// By region, then by number. Nobody is ever removed, so a number keeps its meaning.
     pub(super) members: [Vec<Member>; SEATS],
