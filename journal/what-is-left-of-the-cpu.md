@@ -79,3 +79,22 @@ With three nodes a region, the answering side of a hop and its sockets showed no
 and acknowledgements add 12%. By reasoning only: among 48 nodes at the design peak, two of them exchange a call every 6 ms, so no beat of 2 ms can
 batch those. Fewer and larger nodes would.
 
+## In all
+
+`4c6ab16` against `db85f48`, which also has other changes, alternately on a 32-core machine whose host took up to 4% of its time. µs of
+server CPU, one figure for each run of `quorate bench mail --users 100000`; the last two rows are phases of 3 s in a rising load.
+
+| | Before | After |
+|---|---|---|
+| `--writes 8000 --seconds 7 --costs`: an operation | 210, 204, 204 | 205, 210, 215 |
+| a write | 1,322, 1,316, 1,176 | 1,235, 1,304, 1,300 |
+| a read | 117, 114, 116 | **105, 109, 110** |
+| `--writes 6000 --users 80000 --set cache_mib=64`: an operation | 268, 271, 269 | **257, 259, 265** |
+| Only writes, 15,000 a second, of the 18,000 that got done at most | 1,074, 1,105, 1,045 | 1,088, 1,092, 1,117 |
+| Only reads, 250,000 a second, with `--threads 10` | 56, 57, 57 | 56, 52, 54 |
+
+So a read gained 6%, a small cache 4%, and **a write and the mix nothing**. `--costs` offers reads at a fifth of the rate that the machine can
+serve; near that rate, a read was within its target all along.
+
+Both commits are at their limit in the last two rows. At 15,000 writes, 4,464 calls failed in the third run after, when the host took most. At 300,000
+reads, 630 failed in one run before and **203,050 in one run after** (218 already at 250,000), and none in the other four. We did not find out why.
