@@ -19,6 +19,7 @@ var ambushes = []ambush{
 	{"handover", (*Storms).handover},
 	{"relapse", (*Storms).relapse},
 	{"heir", (*Storms).heir},
+	{"stutter", (*Storms).stutter},
 }
 
 // handover loses two regions' disks in the last step of a third region's move:
@@ -76,6 +77,21 @@ func (s *Storms) relapse(region string) {
 	s.rebootAll(others[s.random.IntN(3):])
 	time.Sleep(time.Second)
 	s.inject("heal")
+}
+
+// stutter pauses a move's old nodes again and again, each time for a little less than a lease.
+// So they wake with reads waiting and a lease in hand, and have not heard that a seat has gone.
+func (s *Storms) stutter(region string) {
+	sources, _ := s.moveShards(region)
+	s.fail(s.cluster("rebalance", "--no-wait", "--at-once", "16"))
+	for range 20 {
+		lasts := 250*time.Millisecond + s.within(200*time.Millisecond)
+		for _, m := range sources {
+			s.episode(m, lasts, s.pause)
+		}
+		s.episodes.Wait()
+		time.Sleep(100*time.Millisecond + s.within(400*time.Millisecond))
+	}
 }
 
 // moveShards orders a move within a region, and returns who gives and who takes.

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -95,6 +96,35 @@ func (s *Storms) amnesia() bool {
 	}
 	time.Sleep(2 * time.Second)
 	return true
+}
+
+// trim keeps a region away, and lets it return to peers whose logs no longer have what
+// it missed. It must then put their state in place of its own older rows. No disk counts
+// as lost, since the log of applied entries is never synced and a power cut may empty it.
+func (s *Storms) trim() bool {
+	if len(s.targets) < len(s.regions) {
+		return false
+	}
+	away := pick(s.random, s.regions)
+	s.inject("dark", away)
+	time.Sleep(time.Second + s.within(4*time.Second))
+	s.note("empty the logs of all but %s", away)
+	for _, m := range s.idle(in(s.regionsBut(away)...)) {
+		s.fail(emptyLog(m.Data))
+	}
+	s.inject("heal")
+	return true
+}
+
+// emptyLog truncates the log's files under a running node, which may be deleting them too.
+func emptyLog(data string) error {
+	files, err := filepath.Glob(filepath.Join(data, "log", "*"))
+	for _, file := range files {
+		if failure := os.Truncate(file, 0); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
 }
 
 // damage flips bits in a node's files. The node may notice at any later time,
