@@ -34,7 +34,7 @@ var faults = []fault{
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
 	{"amnesia", 3, (*Storms).amnesia},
-	{"trim", 2, (*Storms).trim},
+	{"trim", 3, (*Storms).trim},
 }
 
 // moves is the kind of fault that adds, drains and replaces nodes.
