@@ -44,9 +44,10 @@ type Op struct {
 	Reads Cells  `json:"reads,omitempty"`
 	Scans []Scan `json:"scans,omitempty"`
 	// Log is the group's list of IDs. It was read if Reads has Count.
-	Log     []int64  `json:"log,omitempty"`
-	Writes  Cells    `json:"writes,omitempty"`
-	Adds    Cells    `json:"adds,omitempty"`
+	Log    []int64 `json:"log,omitempty"`
+	Writes Cells   `json:"writes,omitempty"`
+	Adds   Cells   `json:"adds,omitempty"`
+	// Answers are in the order of their requests. A commit comes after whatever raced it.
 	Answers []Answer `json:"answers"`
 }
 
@@ -67,14 +68,15 @@ type Code string
 
 // The codes that mean something to the judge.
 const (
-	OK                Code = "OK"
-	Aborted           Code = "ABORTED"
-	AlreadyExists     Code = "ALREADY_EXISTS"
-	NotFound          Code = "NOT_FOUND"
-	InvalidArgument   Code = "INVALID_ARGUMENT"
-	Unavailable       Code = "UNAVAILABLE"
-	DeadlineExceeded  Code = "DEADLINE_EXCEEDED"
-	ResourceExhausted Code = "RESOURCE_EXHAUSTED"
+	OK                 Code = "OK"
+	Aborted            Code = "ABORTED"
+	AlreadyExists      Code = "ALREADY_EXISTS"
+	NotFound           Code = "NOT_FOUND"
+	InvalidArgument    Code = "INVALID_ARGUMENT"
+	Unavailable        Code = "UNAVAILABLE"
+	DeadlineExceeded   Code = "DEADLINE_EXCEEDED"
+	ResourceExhausted  Code = "RESOURCE_EXHAUSTED"
+	FailedPrecondition Code = "FAILED_PRECONDITION"
 	// Malformed is the client's word for a successful reply that makes no sense.
 	Malformed Code = "MALFORMED"
 )
@@ -95,7 +97,7 @@ func (op *Op) Denial() *Answer {
 		if a.Rollback {
 			return a.Code == OK
 		}
-		return a.Code == Aborted || a.Code == AlreadyExists || a.Code == NotFound
+		return a.Code == Aborted || a.Code == AlreadyExists || a.Code == NotFound || a.Code == InvalidArgument
 	})
 }
 

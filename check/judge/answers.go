@@ -37,15 +37,15 @@ func committedThoughDenied(op *history.Op, witnesses ...*history.Op) *Violation 
 // checkRetryable refuses every error that a client would not know to retry,
 // except those that the request itself earned.
 func checkRetryable(op *history.Op) *Violation {
-	for _, answer := range op.Answers {
-		if !acceptable(op, answer) {
+	for i, answer := range op.Answers {
+		if !acceptable(op, answer, op.Answers[:i]) {
 			return broken(RetryableErrors, fmt.Sprintf("A valid request was answered with %s.", answer.Code), op)
 		}
 	}
 	return nil
 }
 
-func acceptable(op *history.Op, answer history.Answer) bool {
+func acceptable(op *history.Op, answer history.Answer, before []history.Answer) bool {
 	if answer.Rollback {
 		return true // Its failure only means "it did commit, or might".
 	}
@@ -56,9 +56,15 @@ func acceptable(op *history.Op, answer history.Answer) bool {
 		return requires(op, history.Present)
 	case history.InvalidArgument:
 		// Datastore's answer to a commit of a transaction that was rolled back.
-		return slices.ContainsFunc(op.Answers, func(a history.Answer) bool { return a.Rollback && a.Code == history.OK })
+		return slices.ContainsFunc(before, mayHaveRolledBack)
 	}
 	return answer.Code == history.OK || answer.Code.Retryable()
+}
+
+// mayHaveRolledBack includes a Rollback that cannot tell: it may have reached the
+// transaction's node, whose answer was then lost.
+func mayHaveRolledBack(a history.Answer) bool {
+	return a.Rollback && slices.Contains([]history.Code{history.OK, history.FailedPrecondition, history.Unavailable, history.DeadlineExceeded}, a.Code)
 }
 
 func requires(op *history.Op, value int64) bool {

@@ -1,0 +1,38 @@
+package judge
+
+import (
+	"testing"
+
+	"quorate/check/history"
+)
+
+func TestACommitThatIsCalledInvalid(t *testing.T) {
+	type answers = []history.Answer
+	invalid, acknowledged := history.Answer{At: 1, Code: history.InvalidArgument}, history.Answer{At: 2, Code: history.OK}
+	rollback := func(code history.Code) history.Answer { return history.Answer{At: 2, Rollback: true, Code: code} }
+	inDoubt := rollback(history.FailedPrecondition)
+	for name, c := range map[string]struct {
+		answers answers
+		seen    int64
+		breaks  Promise
+	}{
+		"after a Rollback":                {answers: answers{rollback(history.OK), invalid}},
+		"after one whose answer was lost": {answers: answers{inDoubt, invalid}},
+		"with none":                       {answers: answers{invalid}, breaks: RetryableErrors},
+		"before one":                      {answers: answers{invalid, rollback(history.OK)}, breaks: RetryableErrors},
+		"after one that was refused":      {answers: answers{rollback(history.InvalidArgument), invalid}, breaks: RetryableErrors},
+		"and is then acknowledged":        {answers: answers{inDoubt, invalid, acknowledged}, seen: 1, breaks: AbortedIsFinal},
+		"and takes effect without a word": {answers: answers{inDoubt, invalid}, seen: 1, breaks: Serializable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			commit := &history.Op{Kind: history.Write, Writes: cells{"x": 1}, Answers: c.answers}
+			var broke Promise
+			if violation := Group([]*history.Op{commit, read(3, 4, cells{"x": c.seen})}, false); violation != nil {
+				broke = violation.Promise
+			}
+			if broke != c.breaks {
+				t.Errorf("it breaks %q, and not %q", broke, c.breaks)
+			}
+		})
+	}
+}
