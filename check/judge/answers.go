@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"quorate/check/history"
 )
@@ -56,15 +57,16 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 		return requires(op, history.Present)
 	case history.InvalidArgument:
 		// Datastore's answer to a commit of a transaction that was rolled back.
-		return slices.ContainsFunc(before, mayHaveRolledBack)
+		return slices.ContainsFunc(before, func(earlier history.Answer) bool { return explains(earlier, answer) })
 	}
 	return answer.Code == history.OK || answer.Code.Retryable()
 }
 
-// mayHaveRolledBack includes a Rollback that cannot tell: it may have reached the
-// transaction's node, whose answer was then lost.
-func mayHaveRolledBack(a history.Answer) bool {
-	return a.Rollback && slices.Contains([]history.Code{history.OK, history.FailedPrecondition, history.Unavailable, history.DeadlineExceeded}, a.Code)
+// explains reports whether an earlier answer accounts for a commit's INVALID_ARGUMENT. A Rollback
+// in doubt may have reached the transaction's node, so it does if the refusal says just that.
+func explains(earlier, refusal history.Answer) bool {
+	inDoubt := slices.Contains([]history.Code{history.FailedPrecondition, history.Unavailable, history.DeadlineExceeded}, earlier.Code)
+	return earlier.Rollback && (earlier.Code == history.OK || inDoubt && strings.Contains(refusal.Message, "rolled back"))
 }
 
 func requires(op *history.Op, value int64) bool {

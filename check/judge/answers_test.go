@@ -8,7 +8,8 @@ import (
 
 func TestACommitThatIsCalledInvalid(t *testing.T) {
 	type answers = []history.Answer
-	invalid, acknowledged := history.Answer{At: 1, Code: history.InvalidArgument}, history.Answer{At: 2, Code: history.OK}
+	invalid := history.Answer{At: 1, Code: history.InvalidArgument, Message: "it has already been rolled back"}
+	acknowledged := history.Answer{At: 2, Code: history.OK}
 	rollback := func(code history.Code) history.Answer { return history.Answer{At: 2, Rollback: true, Code: code} }
 	inDoubt := rollback(history.FailedPrecondition)
 	for name, c := range map[string]struct {
@@ -18,6 +19,7 @@ func TestACommitThatIsCalledInvalid(t *testing.T) {
 	}{
 		"after a Rollback":                {answers: answers{rollback(history.OK), invalid}},
 		"after one whose answer was lost": {answers: answers{inDoubt, invalid}},
+		"then, but for another reason":    {answers: answers{inDoubt, {At: 1, Code: history.InvalidArgument}}, breaks: RetryableErrors},
 		"with none":                       {answers: answers{invalid}, breaks: RetryableErrors},
 		"before one":                      {answers: answers{invalid, rollback(history.OK)}, breaks: RetryableErrors},
 		"after one that was refused":      {answers: answers{rollback(history.InvalidArgument), invalid}, breaks: RetryableErrors},
