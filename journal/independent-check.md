@@ -58,6 +58,11 @@ with only that and old disks, `FreshnessCounter` broke 26 groups within 65 s. Th
 moving, which was meant to catch `ReadersOfEarlierSlots`. **It did not**, nor did `amnesia` catch `CopyVotes`.
 These four need races a few messages wide. A pass here says nothing about them: the simulator's scripts hold them.
 
+Two later faults were tried in the same way. `trim` empties the logs while a region is away, so that states are installed over older
+rows. With an install that skipped every row of equal *length*, it broke five groups in its first round. `stutter` was meant for
+`RecoveryWaitsOutGrants`, and **did not catch it** in 17 tries. We think that a move takes longer than what is left of a lease, and
+the demo cannot cut an old node off from its successor, which is in the same region.
+
 ## What it found
 
 1. **A transaction's second read could be stale.** Found in the first eight seconds of the first run, with no
@@ -95,8 +100,13 @@ on the commit before its fix:
 The last two were found by reading the fixes, and the ambushes were written afterwards. So was a crash between
 sending a fence and syncing it, which only a script can time.
 
-No check was loosened for any of these. The check itself was wrong once: it stalled the disk of a node that
+No check was loosened for any of these. The check itself was wrong twice. It stalled the disk of a node that
 was still starting, and failed when the demo refused. It now repeats that order until it takes effect.
+
+And it failed a run in which a `Rollback` was passed to the transaction's node and took effect, its answer was held up on a slow link,
+and the commit was then told, truly, `INVALID_ARGUMENT`: already rolled back. The judge had allowed that only if a `Rollback` said `OK`. It now
+also allows those words after a `Rollback` in doubt. In return the `Rollback` must come first, and the commit must never apply, which
+was not checked before. A review of the change narrowed it to those words.
 
 It **missed** a bug that [a review](bugs-found-by-review.md) found: over 64 MiB of undecided votes in one group
 kept a cluster from restarting. Its largest commits are 600 KB.
