@@ -39,9 +39,12 @@ region would slow down gently. One that lost 36% of its time failed writes at 7,
 
 **Then lost leases.** In three of four such runs, the slowest machine's writes once waited a reader out. That reader then had no lease for 2 to 4 s, in which
 its reads took a round trip to a majority. That alone is more than 1% of a short run's reads. We suspected megabyte writes, but it also happened
-with `--no-large-bodies`. We did not find what held up the one link.
+with `--no-large-bodies`. We did not find what held up the one link. (Changing that flag on the same data spoilt the check of bodies, in that run and in the table's.)
 
 ## Trials
+
+We had no machines left to try `threads`, or `shortest_beat_us`, which keeps the beat on while a machine is not busy. It is meant for these networks, but its gain is
+known only [from one machine](one-thread-until-it-is-busy.md#the-design).
 
 | | Without | With | |
 |---|---|---|---|
