@@ -27,7 +27,7 @@ const LINK_DELAY: Duration = Duration::from_millis(100);
 const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
 /// Of `max_requests`. A retry that is held takes a few KB, and no time.
-const HELD_FOR_EACH_REQUEST: usize = 10;
+const HELD_FOR_EACH_REQUEST: usize = 40;
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(30);
 

@@ -8,13 +8,14 @@
 //! A new request with the same bytes may be taken for the retry. Then the retry itself arrives as if it
 //! were new, and frees it.
 
+use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::oneshot;
 
 use crate::line::Line;
@@ -40,8 +41,8 @@ pub struct Retries {
 
 #[derive(Default)]
 struct State {
-    /// The fingerprints of the requests that were refused lately, and of those before.
-    refused: [FxHashSet<u64>; 2],
+    /// By fingerprint, how many requests were refused lately, and before that. A busy user's are much alike.
+    refused: [FxHashMap<u64, u32>; 2],
     age: Duration,
     held: Line,
     /// By fingerprint, what lets a held request go before its turn.
@@ -52,6 +53,15 @@ struct State {
 
 fn fingerprint(request: &[u8]) -> Option<u64> {
     (request.len() <= LARGEST).then(|| FxBuildHasher.hash_one(request))
+}
+
+fn take_one(refused: &mut FxHashMap<u64, u32>, fingerprint: u64) -> bool {
+    let Entry::Occupied(mut count) = refused.entry(fingerprint) else { return false };
+    *count.get_mut() -= 1;
+    if *count.get() == 0 {
+        count.remove();
+    }
+    true
 }
 
 impl Retries {
@@ -72,8 +82,8 @@ impl Retries {
     pub fn note_refusal(&self, request: &[u8]) {
         let fingerprint = fingerprint(request);
         let mut state = self.state.lock();
-        if state.refused[0].len() < MOST_REMEMBERED {
-            state.refused[0].extend(fingerprint);
+        if let Some(fingerprint) = fingerprint.filter(|_| state.refused[0].len() < MOST_REMEMBERED) {
+            *state.refused[0].entry(fingerprint).or_default() += 1;
         }
         self.is_in_use.store(true, Relaxed);
     }
@@ -82,7 +92,7 @@ impl Retries {
     pub fn queue(&self, request: &[u8], until: Instant) -> Option<impl Future<Output = bool> + use<>> {
         let fingerprint = self.is_in_use().then(|| fingerprint(request))??;
         let mut state = self.state.lock();
-        if !state.refused.iter_mut().any(|refused| refused.remove(&fingerprint)) {
+        if !state.refused.iter_mut().rev().any(|refused| take_one(refused, fingerprint)) {
             _ = state.pardons.remove(&fingerprint)?.send(());
             return None;
         }
@@ -159,6 +169,14 @@ mod tests {
         let innocent = retries.queue(b"ada", Instant::now() + MEMORY).unwrap();
         assert!(retries.queue(b"ada", Instant::now() + MEMORY).is_none());
         assert_eq!(innocent.now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn refusals_of_the_same_bytes_are_counted() {
+        let retries = without_room();
+        (0..2).for_each(|_| retries.note_refusal(b"ada"));
+        let are_held = [(); 3].map(|()| retries.queue(b"ada", Instant::now() + MEMORY).is_some());
+        assert_eq!(are_held, [true, true, false]);
     }
 
     #[test]

@@ -12,6 +12,9 @@ use tokio::task::AbortHandle;
 
 /// Bytes of requests and replies that all connections may hold together, beyond their reserves.
 const SHARED_BYTES: usize = 256 << 20;
+/// Clients' small calls may take this many. After an overload, those that are not held come back again and again.
+const SMALL_CALLS_BYTES: usize = 1 << 30;
+const SMALL_CALL_BYTES: usize = 64 << 10;
 /// Bytes that a connection may hold whatever the others do.
 const RESERVED_BYTES: usize = 128 << 10;
 /// What a call is reckoned to hold before its body: headers, task and stream.
@@ -192,8 +195,12 @@ impl Charge {
         self.bytes += bytes;
         let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
         let all = self.connection.all.held.fetch_add(bytes, Relaxed) + bytes;
-        // Strangers leave half for the clients' large commits.
-        let most = if self.is_a_strangers() { SHARED_BYTES / 2 } else { SHARED_BYTES };
+        let most = match self.is_a_strangers() {
+            // They leave half for the clients' large commits.
+            true => SHARED_BYTES / 2,
+            false if self.bytes <= SMALL_CALL_BYTES => SMALL_CALLS_BYTES,
+            false => SHARED_BYTES,
+        };
         let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= most);
         if fits { Ok(()) } else { Err(Full) }
     }
