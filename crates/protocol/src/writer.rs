@@ -96,6 +96,15 @@ impl Writer {
         self.waiting.push_back((last.map_or(self.synced, |&(seq, _)| seq), action));
     }
 
+    /// The shard is being deleted, so by the time that these messages left, the disk would not bear them out.
+    pub fn withdraw(&mut self, shard: Shard, shards: u16) {
+        self.waiting.retain(|(_, action)| match action {
+            AfterSync::Send(_, _, Message::Group(group, _)) => group.shard(shards) != shard,
+            AfterSync::Send(_, _, Message::Shard(about, _)) => *about != shard,
+            _ => true,
+        });
+    }
+
     pub fn on_synced(&mut self, seq: Seq) {
         assert!(seq < self.open, "synced a batch that was never taken");
         self.synced = self.synced.max(seq);

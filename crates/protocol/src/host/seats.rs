@@ -51,6 +51,7 @@ impl Host {
         if is_quiet {
             self.groups.uncache(|group| group.shard(shards) == shard);
             self.replicas.remove(&shard);
+            self.env.writer.withdraw(shard, shards);
             self.env.writer.write(now, Record::Forget(shard));
         }
         self.finish();
