@@ -99,6 +99,12 @@ Runs that failed for these reasons showed what the shard map has to guarantee.
 - A move from a node that has died must become a replacement. Otherwise it waits for two rebooted
   seats, which wait for it.
 
+## A promise from a deleted seat
+
+Seed 59,952 of a million, at `49d5127`. A promise waited for a stalled disk. Meanwhile the seat moved away and its shard was deleted, so one write
+held both, and the promise then left with nothing on the disk behind it. The node had already told its peers that it was superseded, so by our reading nobody would have counted it.
+But the rule is that nothing is sent that is not saved, and deleting a shard now withdraws its messages. `recovery/a_deleted_seat_promises_nothing`
+
 ## One that it missed
 
 A healthy but distant reader was shunned again each time that its penalty ended, because the leader

@@ -47,6 +47,21 @@ It has since been limited: when the real retry arrives, it frees the request tha
 **The cheaper an answer, the dearer a refusal.** An operation that fails is parsed three times. When answers became a fifth
 cheaper, that alone collapsed the node again. A waiting call is now its undecoded bytes and a small future.
 
+## Four times larger, it collapsed again
+
+All of that was on four to eight cores. On sixteen, the clients' backlog was more than the 82,000 calls that a node would hold, so each retry pushed out another,
+which came back. And refusals were remembered as a set, so of many with the same bytes only one retry was known.
+
+| 13,500 writes a second for 8 s, one run each | Goodput, writes / reads | Calls refused | Write / read p99 from 5 s after | Memory, MiB |
+|---|---|---|---|---|
+| As it was | 5,335 / 53,237 | 3.6 million | 7,053 / 6,210 | 4,685 |
+| No slow lane for clients that lag in reading (a wrong guess) | 5,448 / 58,089 | 3.2 million | 4,149 / 3,219 | 4,545 |
+| Four times as many held | 6,848 / 72,716 | 1.5 million | 293 / 68 | 4,692 |
+| ...and refusals counted | 7,104 / 63,567 | 0.9 million | 288 / 86 | 4,656 |
+
+Holding more took no more memory at its peak. Counting is a draw here, and we kept it for the harder case, with the generator on the nodes' own 32 cores. There it cut
+the calls refused from 5 s after from 2.2 million to 0.2, and the writes that failed from 33% to 9%. That case is still a miss, and any bound has a backlog that exceeds it.
+
 ## What did not work
 
 **Floods of megabyte commits.** Five cores carry fewer than 150 a second (eight carried 60, with no failed call), and at 150
