@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, SEATS, Seats, Slot, Vote};
+use crate::{Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, SEATS, Seat, Seats, Slot, Vote};
 
 /// A link loses nothing while it is up, but a peer may have declined to answer.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -56,7 +56,11 @@ impl Campaign {
         if count < MAJORITY || !self.is_choosy {
             return count >= MAJORITY;
         }
-        if count < cx.reachable().count() && cx.now().since(self.began) < CHOOSE_WITHIN {
+        // A seat whose disk hangs still promises, though it counts as out of reach.
+        let is_awaited = |seat: Seat| self.promises[seat.index()].is_none();
+        if cx.reachable().without(cx.seat()).iter().any(is_awaited)
+            && cx.now().since(self.began) < CHOOSE_WITHIN
+        {
             return false;
         }
         for _ in MAJORITY..count {

@@ -33,8 +33,9 @@ impl Groups {
         self.busy.contains_key(&id)
     }
 
+    /// A load counts, since its clients must be turned away in time if the disk hangs.
     pub fn has_busy(&self) -> bool {
-        !self.busy.is_empty()
+        !self.busy.is_empty() || !self.loading.is_empty()
     }
 
     /// Each group with something under way, and the highest slot that it has heard of.
