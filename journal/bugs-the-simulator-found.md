@@ -105,6 +105,16 @@ Seed 59,952 of a million, at `49d5127`. A promise waited for a stalled disk. Mea
 held both, and the promise then left with nothing on the disk behind it. The node had already told its peers that it was superseded, so by our reading nobody would have counted it.
 But the rule is that nothing is sent that is not saved, and deleting a shard now withdraws its messages. `recovery/a_deleted_seat_promises_nothing`
 
+## Two more that a hung disk causes
+
+The next million, at `1f1b138`, failed on four seeds. Neither cause gives a wrong answer.
+
+- **A group stayed stuck** (562,373 and 580,253). A campaign in a stalled group waits for all the seats in reach, so that it can leave out one that has applied a slot and cannot
+  send it. But it only counted promises, and a seat whose jobs hang still promises while it counts as out of reach. It now waits for each seat by name.
+- **A client waited too long** (237,013 and 893,881). With all links down, nothing woke the host but its chores, once a second, so it was late to see that a load hung.
+
+Only those seeds test these two; they have no scripts yet.
+
 ## One that it missed
 
 A healthy but distant reader was shunned again each time that its penalty ended, because the leader
