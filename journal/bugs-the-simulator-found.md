@@ -111,9 +111,11 @@ The next million, at `1f1b138`, failed on four seeds. Neither cause gives a wron
 
 - **A group stayed stuck** (562,373 and 580,253). A campaign in a stalled group waits for all the seats in reach, so that it can leave out one that has applied a slot and cannot
   send it. But it only counted promises, and a seat whose jobs hang still promises while it counts as out of reach. It now waits for each seat by name.
+  `health/a_campaign_waits_for_each_seat_in_reach`
 - **A client waited too long** (237,013 and 893,881). With all links down, nothing woke the host but its chores, once a second, so it was late to see that a load hung.
+  `health/a_hung_load_is_noticed_without_links`
 
-Only those seeds test these two; they have no scripts yet.
+With its fix taken out, the first script's read ends as unavailable, and the second's client waits 1,600 ms and not 700.
 
 ## One that it missed
 

@@ -57,6 +57,7 @@ impl Campaign {
             return count >= MAJORITY;
         }
         // A seat whose disk hangs still promises, though it counts as out of reach.
+        // Script: health/a_campaign_waits_for_each_seat_in_reach
         let is_awaited = |seat: Seat| self.promises[seat.index()].is_none();
         if cx.reachable().without(cx.seat()).iter().any(is_awaited)
             && cx.now().since(self.began) < CHOOSE_WITHIN

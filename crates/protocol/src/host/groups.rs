@@ -34,6 +34,7 @@ impl Groups {
     }
 
     /// A load counts, since its clients must be turned away in time if the disk hangs.
+    /// Script: health/a_hung_load_is_noticed_without_links
     pub fn has_busy(&self) -> bool {
         !self.busy.is_empty() || !self.loading.is_empty()
     }
