@@ -274,6 +274,25 @@ mod tests {
         assert!(stranger.add(10 << 20).is_err() && client.add(10 << 20).is_ok());
     }
 
+    /// A charge is only a count, so this needs no memory. No one connection may hold enough to reach the limit.
+    #[tokio::test]
+    async fn small_calls_go_on_when_large_ones_are_refused_but_only_up_to_a_gibibyte() {
+        let all = Connections::new(32);
+        let client = || {
+            let client = connect(&all);
+            client.clone().admit_call().unwrap().succeeded();
+            client
+        };
+        let clients = [(); 16].map(|()| client());
+        let small = |client: &Arc<Connection>| client.clone().charge(64 << 10).ok();
+        let mut calls: Vec<_> = clients.iter().cycle().map_while(small).collect();
+        assert_eq!(calls.len() * (64 << 10), 1 << 30);
+        assert!(small(&client()).is_some(), "a newcomer has its reserve");
+
+        calls.truncate(calls.len() / 2);
+        assert!(small(&clients[0]).is_some() && clients[0].clone().charge((64 << 10) + 1).is_err());
+    }
+
     #[tokio::test]
     async fn hoarders_leave_others_their_reserve_and_are_closed() {
         let all = Connections::new(8);
