@@ -74,6 +74,11 @@ impl Node {
         }
     }
 
+    /// How many requests have had to wait because they came back after a refusal.
+    pub fn retries_held(&self) -> u64 {
+        self.pacer.retries.ever_held()
+    }
+
     /// Call before serving a client's request, which must be refused if this returns false. One with the
     /// same bytes as one that was just refused waits until there is capacity to spare.
     pub async fn await_turn(&self, request: &[u8], is_read: bool, caller: Caller, deadline: Instant) -> bool {

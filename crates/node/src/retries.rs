@@ -45,6 +45,7 @@ struct State {
     refused: [FxHashMap<u64, u32>; 2],
     age: Duration,
     held: Line,
+    ever_held: u64,
     /// By fingerprint, what lets a held request go before its turn.
     pardons: FxHashMap<u64, oneshot::Sender<()>>,
     rate: f64,
@@ -79,6 +80,10 @@ impl Retries {
         !self.state.lock().held.is_empty()
     }
 
+    pub fn ever_held(&self) -> u64 {
+        self.state.lock().ever_held
+    }
+
     pub fn note_refusal(&self, request: &[u8]) {
         let fingerprint = fingerprint(request);
         let mut state = self.state.lock();
@@ -101,6 +106,7 @@ impl Retries {
             return None;
         }
         let turn = state.held.join(until.min(Instant::now() + LONGEST_HOLD), 1);
+        state.ever_held += 1;
         let (pardon, pardoned) = oneshot::channel();
         state.pardons.insert(fingerprint, pardon);
         Some(async {
@@ -177,6 +183,7 @@ mod tests {
         (0..2).for_each(|_| retries.note_refusal(b"ada"));
         let are_held = [(); 3].map(|()| retries.queue(b"ada", Instant::now() + MEMORY).is_some());
         assert_eq!(are_held, [true, true, false]);
+        assert_eq!(retries.ever_held(), 2);
     }
 
     #[test]

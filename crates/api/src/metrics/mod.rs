@@ -36,6 +36,11 @@ impl Page {
         self.by("info", "Always 1.", "version", version);
         self.one("ready", "1 if /readyz succeeds.", u8::from(node.readiness().is_ok()));
         self.one("requests_in_progress", "Admitted and not yet answered.", node.requests_in_progress());
+        self.one(
+            "held_retries_total",
+            "Calls that came back after a refusal, and waited.",
+            node.retries_held(),
+        );
         let sizes = node.store().sizes();
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
