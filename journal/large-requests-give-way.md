@@ -38,7 +38,15 @@ an idle cluster, up to 8 failed, and that client never resends. Now they wait, a
 At first they waited at their seat. A process test then failed: after a second, routing sent each to another region as well, so that a
 refusal could no longer say that nothing was written. They now wait before they are routed.
 
+## Without a majority
+
+The waits added up: 3 s to be read, 3.5 s to be routed, and then the 4.5 s after which routing gives up, although a client should hear within five.
+Counting them against those 4.5 s would leave a commit that had only waited its turn too little time, and turn a certain refusal into "may still commit" (reasoning only).
+So a node that reaches no majority of the regions lets nothing wait: it reads at once, and refuses what does not fit.
+Of 40 commits of 1 MB with three regions dark, the last failed after 9.0 s before, and after 4.5 s now.
+
 ## What is left
 
 Nothing is done for requests under 256 KiB but the ordinary throttle. A large request may wait 3 s to be read, whatever its deadline, and
-3.5 s more to be routed. Small writes no longer fail, but their p99 is two to six times higher while the flood lasts ([results](../docs/results.md)).
+3.5 s more to be routed. That still comes on top of the 4.5 s until a node has noticed that it is cut off, and where the regions answer but their disks hang, or only some shards lack a majority.
+Small writes no longer fail, but their p99 is two to six times higher while the flood lasts ([results](../docs/results.md)).

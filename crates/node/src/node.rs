@@ -13,6 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Outcome, Read, Reply};
 use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, Standing, Txn};
 use quorate_storage::Store;
+use tokio::sync::{SemaphorePermit, watch};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::admission::{Gate, WaitingGate};
@@ -31,6 +32,7 @@ use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pin
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
 const LONGEST_DRAIN: Duration = Duration::from_millis(4500);
+const NO_MAJORITY: &str = "no majority of the regions is in reach";
 
 type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
@@ -63,6 +65,8 @@ pub struct Node {
     pub(crate) stalled: Arc<Gate>,
     /// The round trip to each region that answered the latest gossip.
     pub(crate) distances: Mutex<[Option<Duration>; SEATS]>,
+    /// Whether a majority of the regions was out of reach then.
+    pub(crate) is_cut_off: watch::Sender<bool>,
     pub(crate) handlers: RwLock<HashMap<Service, Handler>>,
     /// Changes from one node take turns, instead of aborting each other.
     pub(crate) changing_map: tokio::sync::Mutex<()>,
@@ -153,8 +157,7 @@ impl Node {
         let txn = &txn;
         let mut _room = None;
         if txn.body.len() > self.large_entry {
-            let room = Box::pin(timeout_at(deadline.into(), self.routing_large.admit(txn.body.len()))).await;
-            _room = Some(room.ok().flatten().ok_or_else(|| self.overloaded(self.id, false))?);
+            _room = Some(Box::pin(self.await_room_to_route(txn.body.len(), deadline)).await?);
         }
         let attempt = |node, deadline| async move {
             if node == self.id {
@@ -164,6 +167,26 @@ impl Node {
         };
         let outcome: Bytes = self.route(self.shard_of(group), deadline, attempt).await?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
+    }
+
+    async fn await_room_to_route(
+        &self,
+        bytes: usize,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, Error> {
+        tokio::select! {
+            biased;
+            room = timeout_at(deadline.into(), self.routing_large.admit(bytes)) => {
+                room.ok().flatten().ok_or_else(|| self.overloaded(self.id, false))
+            }
+            () = self.cut_off() => Err(Error::Unavailable { why: NO_MAJORITY.into(), sent: false }),
+        }
+    }
+
+    /// Ends while no majority is in reach. Large requests then wait for no turn: routing needs
+    /// nearly all of the five seconds within which their clients should hear.
+    pub(crate) async fn cut_off(&self) {
+        _ = self.is_cut_off.subscribe().wait_for(|&is_cut_off| is_cut_off).await;
     }
 
     /// Lets a snapshot go before it expires.
@@ -258,12 +281,11 @@ impl Node {
                 return Err(format!("shard {} has no majority in reach", shard.0));
             }
         }
-        let reached = self.id.seat.others().filter(|&seat| self.distance(seat) < Duration::MAX).count();
-        if reached + 1 < MAJORITY || !self.clock.is_settled() {
-            Err("no majority of the regions is in reach".into())
-        } else {
-            Ok(())
-        }
+        if self.reaches_majority() && self.clock.is_settled() { Ok(()) } else { Err(NO_MAJORITY.into()) }
+    }
+
+    pub(crate) fn reaches_majority(&self) -> bool {
+        Seat::ALL.into_iter().filter(|&seat| self.distance(seat) < Duration::MAX).count() >= MAJORITY
     }
 
     /// The round trip to a region, or the longest duration if it is out of reach.

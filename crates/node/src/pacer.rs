@@ -93,7 +93,11 @@ impl Node {
     /// Call before reading the rest of a large request, which must be refused if this returns false.
     pub async fn await_upload(&self, bytes: usize) -> bool {
         let Some(turn) = self.pacer.uploads.queue(bytes) else { return true };
-        turn.await.is_ok()
+        tokio::select! {
+            turn = turn => turn.is_ok(),
+            // It may be a snapshot read, which needs no majority.
+            () = self.cut_off() => true,
+        }
     }
 
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.

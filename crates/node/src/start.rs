@@ -122,6 +122,7 @@ impl Node {
             pins: Default::default(),
             porters: Porters::hire()?,
             distances: Default::default(),
+            is_cut_off: Default::default(),
             handlers: Default::default(),
             changing_map: Default::default(),
             stopping: false.into(),

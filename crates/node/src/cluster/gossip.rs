@@ -77,6 +77,7 @@ impl Node {
                 }
             }
             (*self.distances.lock(), silence) = (distances, silent);
+            self.is_cut_off.send_replace(!self.reaches_majority());
             if second_passed {
                 counted = Instant::now();
                 self.replace_the_dead(&watched, &silence).await;

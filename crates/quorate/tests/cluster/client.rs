@@ -108,6 +108,13 @@ pub fn upsert(key: pb::Key) -> pb::Mutation {
     write(pb::Entity { key: Some(key), ..Default::default() })
 }
 
+pub fn put_noise(group: i64, part: i64, size: usize) -> pb::Mutation {
+    let bytes = pb::value::ValueType::BlobValue(rand::random_iter::<u8>().take(size).collect());
+    let body = pb::Value { value_type: Some(bytes), exclude_from_indexes: true, meaning: 0 };
+    let key = Some(key(&[("Idle", group), ("Part", part)]));
+    write(pb::Entity { key, properties: [("body".into(), body)].into() })
+}
+
 pub fn write(entity: pb::Entity) -> pb::Mutation {
     pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() }
 }

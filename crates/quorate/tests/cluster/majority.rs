@@ -4,9 +4,11 @@ use std::time::Instant;
 
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
+use tokio::task::JoinSet;
 use tonic::Code;
 
 use crate::client::pb::read_options::ReadConsistency;
+use crate::client::put_noise;
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -80,6 +82,29 @@ async fn with_three_killed_only_snapshot_reads_are_answered() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn with_three_dark_only_snapshot_reads_are_answered() {
     two_refuse(dark).await;
+}
+
+/// More than a node reads or routes at a time. Those that waited for room took up to eight seconds to fail.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_three_dark_large_commits_do_not_wait_for_room() {
+    let rig = Rig::start().await;
+    let client = rig.client(UsEast);
+    client.mark(QUIET, 1).await.unwrap();
+    for region in [UsCentral, UsWest, EuWest] {
+        rig.inject(dark(&rig, region)).await;
+    }
+    assert_eq!(client.mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
+    let mut commits = JoinSet::new();
+    for group in 1..=40 {
+        let (client, put, began) = (client.clone(), put_noise(group, 1, 1_000_000), Instant::now());
+        commits.spawn(async move { (client.commit(None, vec![put]).await.unwrap_err(), began.elapsed()) });
+    }
+    let refusals = commits.join_all().await;
+    println!("the last was refused after {:?}", refusals.iter().map(|(_, took)| took).max());
+    for (refusal, _) in refusals {
+        let says_why = ["regions answered", "no majority"].iter().any(|why| refusal.message().contains(why));
+        assert!(refusal.code() == Code::Unavailable && says_why, "{refusal}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -11,7 +11,7 @@ use quorate_lab::{Fault, Region};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use tokio::task::{JoinSet, block_in_place};
 
-use crate::client::{key, pb, write};
+use crate::client::put_noise;
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -19,13 +19,6 @@ const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
 const EUROPE: [Region; 2] = [EuWest, EuEast];
 
 /// Random, so that it does not compress.
-fn put_noise(group: i64, part: i64, size: usize) -> pb::Mutation {
-    let bytes = pb::value::ValueType::BlobValue(rand::random_iter::<u8>().take(size).collect());
-    let body = pb::Value { value_type: Some(bytes), exclude_from_indexes: true, meaning: 0 };
-    let key = Some(key(&[("Idle", group), ("Part", part)]));
-    write(pb::Entity { key, properties: [("body".into(), body)].into() })
-}
-
 /// Beside the load's busy groups there are idle ones, of which one takes several pages to transfer.
 async fn under_load() -> (Rig, Load) {
     let rig = Rig::with_few_shards().await;
