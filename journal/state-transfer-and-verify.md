@@ -31,6 +31,11 @@ through, so the few that they keep coincide. Nothing is added to the write path 
 A million idle groups take 11 s, and 50,000 under `mail` 4 s. A replica that stays behind, or cannot be asked, fails
 the command too: it never passes on what it did not compare.
 
+With `catch_up_window = 0` it used to fail for ever, since nothing fetched an idle stale group. It could have said so and stopped,
+but then such a cluster could never be checked. So being compared counts as being used: before its survey, such a node fetches the
+shard's stale groups, in the background and within its budget. It takes entries where it can, so a difference in its rows is still
+there to be found. It stops waiting after 5 s without progress, or after two minutes, and what is left is reported as behind.
+
 ## What counts as damage
 
 Only a bad checksum or a missing file. Then the node sets its folder aside and recovers. A record that has a good checksum

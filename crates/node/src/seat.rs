@@ -1,7 +1,7 @@
 //! Reads and commits at this node's own seats.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::Either::{Left, Right};
@@ -15,6 +15,8 @@ use crate::{Consistency, Fare, Node, Pin, Pinning};
 
 /// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
 const ABORT_JITTER: Duration = Duration::from_millis(40);
+const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 impl Node {
     pub(crate) async fn read_here(
@@ -84,6 +86,23 @@ impl Node {
                 Ok(outcome)
             }
             refusal => Err(refusal.into()),
+        }
+    }
+
+    /// With catch-up turned off, nothing fetches a stale group until it is used. This uses all of a
+    /// shard's, and returns when they are current, or when this node has stopped getting anywhere.
+    pub async fn use_stale_groups(&self, shard: Shard) {
+        if self.config.settings().catch_up_window > 0 {
+            return;
+        }
+        let (mut stale, mut moved) = (0, Instant::now());
+        while moved.elapsed() < CATCH_UP_STALLED && self.driver.act(|host, _| host.catch_up(shard)) {
+            tokio::time::sleep(LOOK_EVERY).await;
+            // Shards take turns at the window, so this one may have to wait while others move.
+            let left = self.driver.look(|host, _| host.stale_groups());
+            if left != stale {
+                (stale, moved) = (left, Instant::now());
+            }
         }
     }
 

@@ -19,6 +19,7 @@ use quorate_protocol::{GroupId, NodeId, Standing};
 use quorate_storage::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::access::Keeper;
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
@@ -29,6 +30,8 @@ pub use verify::{Finding, Verdict};
 
 /// A question that the disk need not work hard for.
 const QUICK: Duration = Duration::from_secs(5);
+/// Leaves a survey its share of the asker's patience.
+const LONGEST_CATCH_UP: Duration = Duration::from_secs(120);
 
 /// Why a node has no answer, in words for the operator.
 type Answer<T> = Result<T, String>;
@@ -70,6 +73,8 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         Question::Status => encode(Ok(status::of_node(node).await)),
         Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
         Question::Survey { first, last } => {
+            // What is still stale after that is reported as behind.
+            let _ = timeout(LONGEST_CATCH_UP, node.use_stale_groups(node.shard_of(first))).await;
             encode(from_store(node, first, move |store| verify::survey(store, first, last)).await)
         }
         Question::Watch { groups, length } => {

@@ -3,6 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Host;
+use super::seats::LEAST_WINDOW;
 use crate::cache::Cache;
 use crate::context::Cx;
 use crate::group::{Group, Input};
@@ -169,7 +170,7 @@ impl Host {
         self.env.count(Event::Swamped);
         if let GroupMessage::Vote { slot, .. } = message {
             replica.marks.add(id, slot);
-            replica.has_dropped_votes = true;
+            replica.least_window = replica.least_window.max(LEAST_WINDOW);
             self.restless.insert(shard);
         }
     }

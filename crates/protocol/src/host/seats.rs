@@ -11,7 +11,7 @@ use crate::{GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, Shard,
 /// Keeps one call short, however large the window is.
 const ADMITTED_PER_POLL: usize = 1024;
 /// A node recovers, and makes up for votes that it dropped, even if the operator has turned catch-up off.
-const LEAST_WINDOW: usize = 16;
+pub(super) const LEAST_WINDOW: usize = 16;
 
 impl Host {
     pub fn standing(&self, shard: Shard) -> Option<Standing> {
@@ -68,6 +68,22 @@ impl Host {
     /// serve all its reads, stale or not, so catching up should leave the link and the cores to those.
     pub fn is_catching_up(&self) -> bool {
         !self.restless.is_empty() && self.env.now >= self.env.backlog.summaries_first_until
+    }
+
+    /// Fetches the shard's stale groups in the background, as many at a time as it would for clients,
+    /// even if catch-up is turned off. Returns whether a seat in good standing has any, or cannot tell yet.
+    pub fn catch_up(&mut self, shard: Shard) -> bool {
+        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_good()) else {
+            return false;
+        };
+        replica.least_window = self.env.settings.demand_window.max(LEAST_WINDOW);
+        self.restless.insert(shard);
+        replica.stale_groups(&self.env) > 0 || replica.awaits_summaries(&self.env)
+    }
+
+    /// In all its shards.
+    pub fn stale_groups(&self) -> usize {
+        self.replicas.values().map(|replica| replica.stale_groups(&self.env)).sum()
     }
 
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {
@@ -133,8 +149,10 @@ impl Host {
     /// The next group of the shard to catch up, if the window has room.
     fn next_stale(&mut self, shard: Shard) -> Option<(GroupId, Input)> {
         let replica = self.replicas.get_mut(&shard)?;
-        replica.has_dropped_votes &= !replica.marks.is_empty();
-        let least = if replica.is_good() && !replica.has_dropped_votes { 0 } else { LEAST_WINDOW };
+        if replica.marks.is_empty() {
+            replica.least_window = 0;
+        }
+        let least = if replica.is_good() { replica.least_window } else { LEAST_WINDOW };
         if self.env.backlog.admitted.len() >= self.env.settings.catch_up_window.max(least) {
             None
         } else if let Some((group, stored)) = replica.copies.pop_front() {

@@ -49,8 +49,8 @@ pub(crate) struct Replica {
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
     pub marks: Marks,
-    /// Some of the marks stand for votes that this node was too busy to take.
-    pub has_dropped_votes: bool,
+    /// Until the marks are gone, the catch-up window is this wide for them, even if it is set narrower.
+    pub least_window: usize,
     /// What peers hold of some groups, still to be merged into this seat's own.
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
@@ -78,7 +78,7 @@ impl Replica {
             checkpoint: None,
             heard_news: false,
             marks: Marks::default(),
-            has_dropped_votes: false,
+            least_window: 0,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
             recovery: None,

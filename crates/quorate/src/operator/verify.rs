@@ -12,6 +12,7 @@ use crate::output::{print_json, print_table};
 /// Compare the five replicas of every group, logs and rows, by checksum, while the cluster runs.
 ///
 /// Every replica reads all of its data, so this also finds damage that no client has run into.
+/// A node with `catch_up_window = 0` first fetches its stale groups.
 /// It fails if any group differs, or if any replica could not be compared.
 #[derive(clap::Args)]
 pub struct Args {

@@ -9,6 +9,7 @@ use quorate_protocol::{Disk, GroupId};
 use quorate_storage::{Options, Store};
 
 use crate::load::Load;
+use crate::recovery::preload;
 use crate::rig::{BINARY, Rig, eventually};
 
 pub const SHARDS: u16 = 8;
@@ -46,9 +47,46 @@ impl Rig {
         assert!(verdict.same >= 10 || !output.status.success(), "{verdict:#?}");
         output.status.success()
     }
+
+    /// Returns her group, once it is on eu-west's disk.
+    async fn give_ada_a_motto(&self) -> String {
+        self.command("put User/ada motto=original");
+        eventually("verify passes", async || self.try_command("verify").status.success()).await;
+        // Applied entries become durable with the next vote.
+        self.command("put User/bob --via eu-west");
+        serde_json::from_str::<GroupLog>(&self.command("log User/ada --json")).unwrap().group
+    }
+
+    /// Changes the first byte of ada's motto at a node that is down. That is done through the store,
+    /// so every checksum on the disk stays valid.
+    fn spoil_motto(&self, region: Region, group: &str, byte: u8) {
+        let group = GroupId(u128::from_str_radix(group, 16).unwrap().to_be_bytes());
+        let (store, _) =
+            Store::open(&self.node(region).data, &Options { shards: SHARDS, cache_bytes: 0 }).unwrap();
+        let mut page = store.export(group, None).unwrap().unwrap();
+        let mut rows = page.rows.to_vec();
+        let motto = rows.windows(8).position(|bytes| bytes == b"original").unwrap();
+        rows[motto] = byte;
+        page.rows = rows.into();
+        store.install(group, &page).unwrap();
+        store.write(&[]).unwrap();
+    }
+
+    /// Waits until `verify` says that this region stands alone in ada's group.
+    async fn verify_names(&self, region: Region, group: &str) {
+        let alone = format!("against {}", self.name(region));
+        eventually("verify names the group", async || {
+            let output = self.try_command("verify");
+            assert!(!output.status.success());
+            let parts = ["DIFFERS", group, "User/ada", "the rows differ", &alone];
+            String::from_utf8_lossy(&output.stdout)
+                .lines()
+                .any(|line| parts.iter().all(|part| line.contains(part)))
+        })
+        .await;
+    }
 }
 
-/// The row is changed through the store, so every checksum on the disk stays valid.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn verify_names_a_planted_difference_and_a_replica_that_it_could_not_ask() {
     let rig = Rig::with_few_shards().await;
@@ -69,28 +107,33 @@ async fn verify_names_a_planted_difference_and_a_replica_that_it_could_not_ask()
     load.progress_in(&Region::ALL).await;
 
     rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
-    let group = GroupId(u128::from_str_radix(&log.group, 16).unwrap().to_be_bytes());
-    let (store, _) =
-        Store::open(&rig.node(EuWest).data, &Options { shards: SHARDS, cache_bytes: 0 }).unwrap();
-    let mut page = store.export(group, None).unwrap().unwrap();
-    let mut rows = page.rows.to_vec();
-    let motto = rows.windows(8).position(|bytes| bytes == b"original").unwrap();
-    rows[motto] = b'O';
-    page.rows = rows.into();
-    store.install(group, &page).unwrap();
-    store.write(&[]).unwrap();
-    drop(store);
+    rig.spoil_motto(EuWest, &log.group, b'O');
     rig.mend().await;
+    rig.verify_names(EuWest, &log.group).await;
+}
 
-    eventually("verify names the group", async || {
-        let output = rig.try_command("verify");
-        assert!(!output.status.success());
-        let parts = ["DIFFERS", &log.group, "User/ada", "the rows differ", "against eu-west-1"];
-        String::from_utf8_lossy(&output.stdout)
-            .lines()
-            .any(|line| parts.iter().all(|part| line.contains(part)))
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_catch_up_off_verify_fetches_stale_groups_and_still_names_a_difference() {
+    const MISSED: usize = 200;
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(SHARDS.into());
+        options.settings.push("catch_up_window=0".into());
     })
     .await;
+    let group = rig.give_ada_a_motto().await;
+
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    rig.spoil_motto(EuWest, &group, b'O');
+    rig.command("put User/ada/Note/1 text=missed");
+    preload(&rig, (1..MISSED as i64).map(|group| (group, 1, 10))).await;
+    rig.mend().await;
+    let is_stale = |status: NodeStatus| status.stale_groups >= MISSED;
+    eventually("eu-west knows what it has missed", async || rig.status(EuWest).is_some_and(is_stale)).await;
+
+    let verdict: Verdict = serde_json::from_slice(&rig.try_command("verify --json").stdout).unwrap();
+    assert!(verdict.behind == 0 && verdict.absent.is_empty(), "{verdict:#?}");
+    assert!(verdict.different == 1 && verdict.same >= MISSED as u64 - 1, "{verdict:#?}");
+    rig.verify_names(EuWest, &group).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -18,19 +18,22 @@ use crate::rig::{Rig, eventually};
 const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
 const EUROPE: [Region; 2] = [EuWest, EuEast];
 
-/// Random, so that it does not compress.
+/// Writes each part of each idle group, in that size.
+pub async fn preload(rig: &Rig, parts: impl Iterator<Item = (i64, i64, usize)>) {
+    let client = rig.client(UsEast);
+    let mut puts = JoinSet::new();
+    for (group, part, size) in parts {
+        let (client, put) = (client.clone(), put_noise(group, part, size));
+        puts.spawn(async move { while client.commit(None, vec![put.clone()]).await.is_err() {} });
+    }
+    tokio::time::timeout(crate::rig::PATIENCE, puts.join_all()).await.unwrap();
+}
+
 /// Beside the load's busy groups there are idle ones, of which one takes several pages to transfer.
 async fn under_load() -> (Rig, Load) {
     let rig = Rig::with_few_shards().await;
-    let client = rig.client(UsEast);
-    let mut preload = JoinSet::new();
-    for (group, part, size) in
-        (1..=5).map(|part| (1, part, 500_000)).chain((2..=100).map(|group| (group, 1, 2000)))
-    {
-        let (client, put) = (client.clone(), put_noise(group, part, size));
-        preload.spawn(async move { while client.commit(None, vec![put.clone()]).await.is_err() {} });
-    }
-    tokio::time::timeout(crate::rig::PATIENCE, preload.join_all()).await.unwrap();
+    preload(&rig, (1..=5).map(|part| (1, part, 500_000)).chain((2..=100).map(|group| (group, 1, 2000))))
+        .await;
     let load = Load::start(&rig).await;
     (rig, load)
 }
