@@ -33,6 +33,7 @@ fn run((key, value, read, body): Input) {
     }
     let _ = postcard::from_bytes::<Reply>(value).map(|reply| Observed::default().merge(reply.observed));
     quorate_entity::replicated_part(key, value);
+    let _ = quorate_entity::vet_row(key, value);
 
     let Replica { mut rows, catalog, applied, .. } = REPLICA.lock().unwrap().clone();
     rows.0.insert(key.to_vec(), Bytes::copy_from_slice(value));

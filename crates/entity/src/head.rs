@@ -40,7 +40,11 @@ impl Head {
 
     pub fn load<R: Rows>(rows: &R) -> Result<Option<Head>, R::Error> {
         let Some(row) = rows.get(layout::HEAD)? else { return Ok(None) };
-        Ok(Some(decode(FORMAT, &row, "a group's head")?))
+        Ok(Some(Head::decode(&row)?))
+    }
+
+    pub fn decode(row: &[u8]) -> Result<Head, Corrupt> {
+        decode(FORMAT, row, "a group's head")
     }
 
     pub fn encode(&self) -> Bytes {

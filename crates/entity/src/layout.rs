@@ -17,7 +17,7 @@ use crate::{Corrupt, pb};
 pub const ENTITY: u8 = b'e';
 pub const HEAD: &[u8] = b"h";
 pub const INDEX: u8 = b'i';
-const OUTCOME: u8 = b'o';
+pub const OUTCOME: u8 = b'o';
 
 /// What the rows of one kind begin with. A path follows.
 pub fn kind_prefix(kind: &str) -> Vec<u8> {

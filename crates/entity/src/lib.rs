@@ -18,6 +18,7 @@ mod read;
 mod rows;
 mod stored;
 mod value;
+mod vet;
 mod wire;
 mod write;
 
@@ -32,4 +33,5 @@ pub use read::{Read, Reply, read};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
 pub use stored::root_of;
 pub use value::timestamp;
+pub use vet::vet_row;
 pub use write::{Applied, Commit, Committed, Mutation, Outcome, apply};

@@ -20,7 +20,7 @@ const CREATE_TIME: u32 = 6;
 const KEY: u32 = 1;
 const PROPERTIES: u32 = 3;
 
-const DAMAGED: Corrupt = Corrupt("an entity");
+pub const DAMAGED: Corrupt = Corrupt("an entity");
 
 #[derive(Clone, Copy)]
 pub struct Stored<'a> {

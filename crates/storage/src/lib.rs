@@ -30,5 +30,6 @@ pub use engine::{Reach, Sizes};
 pub use error::{Error, Result};
 pub use folder::set_aside;
 pub use store::Store;
+pub use transfer::vet_page;
 pub use tuning::Options;
 pub use view::{Checksum, View};

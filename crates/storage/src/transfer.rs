@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use quorate_entity::{Corrupt, vet_row};
 use quorate_protocol::{GroupId, Page};
 use rocksdb::WriteBatch;
 use serde::{Deserialize, Serialize};
@@ -175,6 +176,13 @@ impl Transfers {
         }
         Ok(())
     }
+}
+
+/// Whether a page from a peer can be unpacked, and each of its rows read. Installing it does not look at them.
+pub fn vet_page(page: &Page) -> std::result::Result<(), Corrupt> {
+    let mut buffer = Vec::new();
+    let content = Content::unpack(&page.rows, &mut buffer).ok_or(Corrupt("a page"))?;
+    content.rows.iter().try_for_each(|(key, value)| vet_row(key, value))
 }
 
 /// Writes the rows that differ, and returns the new front, unless there are too many to look through.

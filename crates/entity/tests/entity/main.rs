@@ -12,3 +12,4 @@ mod once;
 mod queries;
 mod replica;
 mod transactions;
+mod vet;

@@ -85,7 +85,7 @@ impl Replica {
         let entry = Entry { txns: txns.into(), ..Entry::default() };
         let applied = quorate_entity::apply(self, &self.catalog, self.applied, &[entry]).unwrap();
         self.cost.update(|cost| Cost { writes: cost.writes + applied.changes.len(), ..cost });
-        self.rows.write(applied.changes);
+        self.store(applied.changes);
         self.wanted = applied.wanted;
         applied.outcomes.iter().map(|outcome| Outcome::decode(outcome).unwrap()).collect()
     }
@@ -104,7 +104,15 @@ impl Replica {
     /// Takes one step, and says whether there was one to take.
     pub fn upkeep(&mut self, wanted: Option<&Index>) -> bool {
         let changes = quorate_entity::upkeep(&self.rows, &self.catalog, wanted).unwrap();
-        changes.map(|changes| self.rows.write(changes)).is_some()
+        changes.map(|changes| self.store(changes)).is_some()
+    }
+
+    /// A row that peers would refuse could never be transferred, so every test looks for one.
+    fn store(&mut self, changes: quorate_entity::Changes) {
+        for (key, value) in &changes {
+            value.iter().for_each(|value| quorate_entity::vet_row(key, value).unwrap());
+        }
+        self.rows.write(changes);
     }
 
     pub fn read(&self, read: &Read) -> Reply {

@@ -29,6 +29,12 @@ pub struct Excerpt<M = Message> {
     messages: Vec<M>,
 }
 
+impl Excerpt {
+    pub fn map(self, change: impl FnMut(Message) -> Message) -> Excerpt {
+        Excerpt { first: self.first, messages: self.messages.into_iter().map(change).collect() }
+    }
+}
+
 /// What the sender remembers of its stream.
 pub struct Recent<M = Message> {
     sent: u64,

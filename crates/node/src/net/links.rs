@@ -21,6 +21,7 @@ use super::frame::{Connection, Inbox, Outbox, decode};
 use super::handshake::{Purpose, Transport};
 use super::session::{BULK_CONNECTIONS, Frame, Session};
 use super::socket::read_path;
+use super::vet::{vet, vet_aside};
 use crate::Copies;
 use crate::cluster::Directory;
 use crate::driver::Driver;
@@ -275,9 +276,10 @@ async fn listen(
     loop {
         while let Some(frame) = inbox.pop()? {
             match decode(&frame)? {
-                Frame::Message(message) => messages.push(message),
+                Frame::Message(message) if is_stream => messages.push(vet(session.peer, message)),
+                Frame::Message(message) => messages.push(vet_aside(session.peer, message).await?),
                 Frame::Beat { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
-                Frame::Copy(copy) => copies.push(copy),
+                Frame::Copy(copy) => copies.push(copy.map(|message| vet(session.peer, message))),
             }
         }
         if is_stream || !copies.is_empty() {

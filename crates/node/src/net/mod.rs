@@ -11,3 +11,4 @@ pub mod responder;
 pub mod session;
 mod socket;
 mod tls;
+mod vet;

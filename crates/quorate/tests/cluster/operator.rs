@@ -137,6 +137,22 @@ async fn with_catch_up_off_verify_fetches_stale_groups_and_still_names_a_differe
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_refuses_garbage_from_its_nearest_peer_and_recovers_from_another() {
+    let rig = Rig::with_few_shards().await;
+    let group = rig.give_ada_a_motto().await;
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    // No text begins with this byte.
+    rig.spoil_motto(EuWest, &group, 0xff);
+    rig.mend().await;
+
+    rig.inject(Fault::Wipe { node: rig.name(EuEast) }).await;
+    rig.mend().await;
+    let log = std::fs::read_to_string(&rig.node(EuEast).log).unwrap();
+    assert!(log.contains("refused a peer's copy") && !log.contains("out of service"), "{log}");
+    rig.verify_names(EuWest, &group).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_index_is_built_everywhere_and_dropped() {
     let rig = Rig::with_few_shards().await;
     let load = Load::start(&rig).await;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::{Disk, Page, Record};
-use quorate_storage::Error;
+use quorate_storage::{Error, vet_page};
 
 use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message};
 
@@ -98,4 +98,12 @@ fn a_bookmark_that_is_garbage_or_expired_gets_no_page() {
     assert_eq!(source.store.export(group(2), next.as_ref()).unwrap(), None);
     assert_eq!(source.store.export(group(1), Some(&Bytes::from_static(b"\xff\x01?"))).unwrap(), None);
     assert_eq!(source.reopen().store.export(group(1), next.as_ref()).unwrap(), None);
+}
+
+#[test]
+fn only_a_whole_page_passes_vetting() {
+    for page in pages(&holding(1..=4, 500_000)) {
+        assert_eq!(vet_page(&page), Ok(()));
+        assert!(vet_page(&Page { rows: page.rows.slice(..page.rows.len() - 1), ..page }).is_err());
+    }
 }

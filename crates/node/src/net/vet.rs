@@ -1,0 +1,38 @@
+//! Refusing a peer's garbage before the protocol takes its word for a group's state.
+//!
+//! A row that does not decode would take this node's seats out of service whenever it was read. So a
+//! page with one is delivered as "nothing to send", and the protocol asks another peer.
+
+use std::io;
+
+use quorate_protocol::{Goods, Message, NodeId};
+
+/// For the stream, whose pages are small.
+pub fn vet(peer: NodeId, mut message: Message) -> Message {
+    let Message::Supply { goods, .. } = &mut message else { return message };
+    let mut refused = None;
+    for (group, goods) in goods {
+        if let Goods::Page { page, .. } = goods
+            && let Err(error) = quorate_storage::vet_page(page)
+        {
+            *goods = Goods::Nothing;
+            refused = Some((*group, error));
+        }
+    }
+    if let Some((group, error)) = refused {
+        tracing::warn!(?peer, %group, %error, "refused a peer's copy of a group, and will ask another; run `quorate verify`");
+    }
+    message
+}
+
+/// For the bulk connections. A megabyte of pages would hold up every socket, so it goes to another thread.
+pub async fn vet_aside(peer: NodeId, message: Message) -> io::Result<Message> {
+    match &message {
+        Message::Supply { goods, .. }
+            if goods.iter().any(|(_, goods)| matches!(goods, Goods::Page { .. })) =>
+        {
+            Ok(tokio::task::spawn_blocking(move || vet(peer, message)).await?)
+        }
+        _ => Ok(message),
+    }
+}
