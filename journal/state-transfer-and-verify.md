@@ -35,6 +35,7 @@ With `catch_up_window = 0` it used to fail for ever, since nothing fetched an id
 but then such a cluster could never be checked. So being compared counts as being used: before its survey, such a node fetches the
 shard's stale groups, in the background and within its budget. It takes entries where it can, so a difference in its rows is still
 there to be found. It stops waiting after 5 s without progress, or after two minutes, and what is left is reported as behind.
+With 23,891 of 100,000 groups stale in one region, it took 8 s and passed.
 
 ## What counts as damage
 
@@ -42,8 +43,20 @@ Only a bad checksum or a missing file. Then the node sets its folder aside and r
 and does not decode is *not* damage, though it was in the first draft: that would be a bug, the same on all five replicas,
 and all five would set their disks aside. For the same reason a transaction in the log that does not decode is decided,
 as invalid. At first it was an error, lest replicas of two releases should differ; but that stopped five whole nodes at
-every start. Each replica now decodes the entities too, since one that could not be indexed would have done the same. Rows that come in a
-state transfer are not looked into. Garbage there stops only the node that took it, until its disk is wiped.
+every start. Each replica now decodes the entities too, since one that could not be indexed would have done the same.
+
+Rows that came in a state transfer were at first not looked into, so garbage there stopped the node that took it until its disk was
+wiped. The install is too late to refuse them: the group has taken the page's head by then. So a node decodes every row as the page
+arrives (`node/net/vet.rs`), and hands a bad page to the protocol as "nothing to send", which makes it ask another peer. A checksum
+would have been cheaper, but would pass what is already garbage on the sender's disk (reasoning only).
+
+| A wipe, with 100,000 `mail` users; five nodes on 4 cores, data in memory, 4 runs each | Until ready | The node's CPU |
+|---|---|---|
+| Rows not looked into (as in the first table) | 7.9 to 8.4 s | 8.5 to 8.8 s |
+| Every row decoded | 9.0 to 9.9 s | 9.3 to 10.6 s |
+
+Each row is judged alone. Rows that decode but contradict each other, such as an index row without its entity, still stop the node that
+reads them. And if every peer's copy is garbage, the group stays stale, or its shard in recovery, with a warning in the log.
 
 `crates/quorate/tests/cluster/recovery.rs` has wiped, old, flipped and full disks under load. Once, by hand, under
 `quorate bench mail --writes 400 --users 50000 --seconds 150`: two regions wiped, then two others, an older folder with its
