@@ -8,6 +8,7 @@ use bytes::Bytes;
 use quorate_lab::NodeInfo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest, copy, sink};
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tokio_rustls::rustls::{ClientConnection, RootCertStore};
@@ -122,7 +123,8 @@ fn tls_hello() -> Result<Vec<u8>> {
 
 impl Attack {
     /// Goes on until the set is dropped.
-    pub fn launch(self) -> JoinSet<()> {
+    pub fn launch(self, runtime: &Handle) -> JoinSet<()> {
+        let _there = runtime.enter();
         let attack = Arc::new(self);
         let attacker = |number: u32| {
             let attack = attack.clone();

@@ -1,7 +1,13 @@
 //! `quorate bench hostile`: `mail`, while one node is attacked in one way after another.
 
+use std::mem::ManuallyDrop;
+use std::panic::resume_unwind;
+
 use anyhow::{Context, Result, ensure};
+use clap::value_parser;
 use quorate_lab::Region;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use tokio::runtime::{Builder, Handle};
 use tokio::time::sleep_until;
 
 use super::{attacks, offer_mail};
@@ -24,6 +30,9 @@ pub struct Options {
     /// Only the attacks that have this in their names
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     only: String,
+    /// Run the attackers on these cores, such as 6,7. Keep the rest off them with `taskset`
+    #[arg(long, value_name = "N,...", value_delimiter = ',', value_parser = value_parser!(u16).range(..CpuSet::MAX_CPU as i64))]
+    attacker_cores: Vec<u16>,
     #[command(flatten)]
     mail: MailOptions,
     #[command(flatten)]
@@ -32,6 +41,11 @@ pub struct Options {
 
 impl Options {
     pub async fn run(&self) -> Result<Report> {
+        let runtime = if self.attacker_cores.is_empty() {
+            Handle::current()
+        } else {
+            runtime_on(&self.attacker_cores)?
+        };
         let site = Site::open(&self.site).await?;
         let target = site.demo()?.nodes().await?.into_iter().find(|node| node.region == TARGET);
         let mut attacks = attacks::against(&target.context("the demo has no node in us-east")?)?;
@@ -52,7 +66,7 @@ impl Options {
             for (turn, attack) in (1..).zip(attacks) {
                 let start = turn * (self.seconds + REST);
                 sleep_until(clock.at(start).into()).await;
-                let _attackers = attack.launch();
+                let _attackers = attack.launch(&runtime);
                 sleep_until(clock.at(start + self.seconds).into()).await;
             }
         };
@@ -74,4 +88,18 @@ impl Options {
         }
         Ok(report)
     }
+}
+
+/// Filling 400 sockets takes several cores for a moment, and real attackers bring their own.
+/// It lasts as long as the process.
+fn runtime_on(cores: &[u16]) -> Result<Handle> {
+    let (mut set, threads) = (CpuSet::new(), cores.len());
+    cores.iter().for_each(|&core| set.set(core.into()));
+    // Threads run where the one that started them does.
+    let start = move || {
+        sched_setaffinity(None, &set).context("cannot use --attacker-cores")?;
+        let runtime = Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+        Ok(ManuallyDrop::new(runtime).handle().clone())
+    };
+    std::thread::spawn(start).join().unwrap_or_else(|panic| resume_unwind(panic))
 }
