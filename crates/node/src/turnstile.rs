@@ -39,6 +39,7 @@ pub struct Turnstile {
     /// The light and the heavy.
     waiting: Mutex<[Line; 2]>,
     is_low: Notify,
+    light_waits: Notify,
     laps: MeanDelay,
     backlogs: AtomicIsize,
     backlog_read: Notify,
@@ -63,6 +64,7 @@ impl Turnstile {
             left: batch.into(),
             waiting,
             is_low: Notify::new(),
+            light_waits: Notify::new(),
             laps: MeanDelay::default(),
             backlogs: 0.into(),
             backlog_read: Notify::new(),
@@ -86,6 +88,9 @@ impl Turnstile {
         }
         let turn = self.waiting.lock()[line].join(until.min(Instant::now() + LONGEST_WAIT), 1);
         self.is_low.notify_one();
+        if caller == Caller::Light {
+            self.light_waits.notify_one();
+        }
         turn.await.is_ok()
     }
 
@@ -114,13 +119,28 @@ impl Turnstile {
         light.release(left) as isize
     }
 
+    /// A turn that reads a backlog takes milliseconds, and it is not theirs. Never ends.
+    async fn let_light_by(&self) {
+        loop {
+            let is_drained = self.waiting.lock()[0].release((self.batch / 2) as f64) > 0.0;
+            if is_drained {
+                self.light_waits.notified().await;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
     pub async fn turn(&self) {
         loop {
             self.is_low.notified().await;
             let began = Instant::now();
             tokio::task::yield_now().await;
             if self.backlogs.load(Relaxed) > 0 {
-                self.backlog_read.notified().await;
+                tokio::select! {
+                    biased;
+                    () = self.backlog_read.notified() => {}
+                    () = self.let_light_by() => {}
+                }
             }
             self.laps.observe(began.elapsed());
             let left = self.release_batch();
