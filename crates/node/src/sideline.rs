@@ -1,35 +1,29 @@
-//! Threads for tasks that must not hold up the rest, which may work for only a share of the time.
+//! A thread for tasks that must not hold up the rest, which works for only a share of the time.
 //!
 //! A low priority would not do: these tasks take locks that everybody needs.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
-use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
 /// Rest is saved up for this long, so that a short burst runs at full speed.
 const SAVED_UP: Duration = Duration::from_millis(400);
 
-/// Its threads end with its last clone and its last task. A task is in its queue once at most.
+/// Its thread ends with its last clone and its last task. A task is in its queue once at most.
 #[derive(Clone)]
 pub struct Sideline(Sender<Runnable>);
 
 impl Sideline {
-    /// It has as few threads as can use so many `cores`. Must be called on a runtime, whose sockets and timers the tasks then use.
-    pub fn start(name: &str, cores: f64) -> io::Result<Sideline> {
-        let ((sender, queue), threads) = (channel(), cores.ceil());
-        let queue = Arc::new(Mutex::new(queue));
-        for _ in 0..threads as usize {
-            let (queue, runtime) = (queue.clone(), tokio::runtime::Handle::current());
-            std::thread::Builder::new().name(name.into()).spawn(move || {
-                let _sockets_and_timers = runtime.enter();
-                work(&queue, cores / threads);
-            })?;
-        }
+    /// `share` is of one core. Must be called on a runtime, whose sockets and timers the tasks then use.
+    pub fn start(name: &str, share: f64) -> io::Result<Sideline> {
+        let ((sender, queue), runtime) = (channel(), tokio::runtime::Handle::current());
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            let _sockets_and_timers = runtime.enter();
+            work(queue, share);
+        })?;
         Ok(Sideline(sender))
     }
 
@@ -51,10 +45,10 @@ impl Sideline {
     }
 }
 
-fn work(queue: &Mutex<Receiver<Runnable>>, share: f64) {
+fn work(queue: Receiver<Runnable>, share: f64) {
     let used = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
     let (mut counted, mut paid_until) = (used(), Instant::now());
-    for runnable in std::iter::from_fn(|| queue.lock().recv().ok()) {
+    for runnable in queue {
         let began = Instant::now();
         runnable.run();
         let before = std::mem::replace(&mut counted, used());

@@ -32,11 +32,6 @@ impl Turn {
         self.read.store(0, Relaxed);
     }
 
-    /// The turn before this one left a backlog too.
-    pub fn has_grown(&self) -> bool {
-        self.behind.load(Relaxed) > 0
-    }
-
     /// The ration is used up, so more requests are probably waiting.
     pub fn is_over(&self) -> bool {
         self.read.load(Relaxed) >= RATION * (1 + self.behind.load(Relaxed))

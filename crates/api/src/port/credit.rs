@@ -26,8 +26,6 @@ pub struct Lanes {
     strangers: Sideline,
     /// Clients that are in debt, as one is while it sends megabytes, or whose last call was a bad one.
     debtors: Sideline,
-    /// Good clients that are far behind, whose turns take milliseconds. It has as many cores as the crew, so it is not slow.
-    busy: Sideline,
 }
 
 #[derive(Default)]
@@ -37,16 +35,14 @@ pub struct Credit {
     /// Its last call was a good one, so its next are taken to be.
     is_trusted: AtomicBool,
     has_just_paid: AtomicBool,
-    has_long_turns: AtomicBool,
 }
 
 impl Lanes {
-    pub fn start(threads: usize) -> io::Result<Arc<Lanes>> {
+    pub fn start() -> io::Result<Arc<Lanes>> {
         Ok(Arc::new(Lanes {
             newcomers: Sideline::start("quorate-new", 0.5)?,
             strangers: Sideline::start("quorate-strange", 0.25)?,
             debtors: Sideline::start("quorate-debt", 0.25)?,
-            busy: Sideline::start("quorate-busy", threads as f64)?,
         }))
     }
 
@@ -73,7 +69,7 @@ impl Lanes {
 
     fn of(&self, credit: &Credit) -> Option<&Sideline> {
         match credit.is_client.load(Relaxed) {
-            true if credit.is_good() => credit.has_long_turns.load(Relaxed).then_some(&self.busy),
+            true if credit.is_good() => None,
             true => Some(&self.debtors),
             false if credit.is_in_debt() => Some(&self.strangers),
             false => Some(&self.newcomers),
@@ -82,12 +78,12 @@ impl Lanes {
 }
 
 impl Credit {
-    /// Whether it runs at full speed, and not in a slow lane.
+    /// Whether it runs on the crew, and not in a slow lane.
     pub fn is_good(&self) -> bool {
         self.is_trusted.load(Relaxed) && !self.is_in_debt()
     }
 
-    /// Whether its next turn will be at full speed too.
+    /// Whether its next turn will be on the crew too.
     pub fn will_stay_good(&self) -> bool {
         self.is_trusted.load(Relaxed) && self.has_just_paid.load(Relaxed)
     }
@@ -108,10 +104,6 @@ impl Credit {
     /// A call that could never have succeeded, or whose answer will not be read.
     pub fn note_bad_call(&self) {
         self.is_trusted.store(false, Relaxed);
-    }
-
-    pub fn note_next_turn(&self, is_long: bool) {
-        self.has_long_turns.store(is_long, Relaxed);
     }
 
     fn debt(&self) -> Duration {

@@ -64,7 +64,6 @@ pub async fn converse(
         // Others' reads wait for this, so a connection that may go to a slow lane cannot claim it.
         let is_client = dispatcher.credit.will_stay_good();
         _backlog = (is_behind && is_client).then(|| dispatcher.services.node.note_backlog());
-        dispatcher.credit.note_next_turn(is_behind && turn.has_grown());
         if is_behind {
             cx.waker().wake_by_ref();
         }

@@ -60,8 +60,7 @@ pub async fn serve(
 ) -> io::Result<()> {
     let (guard, mut tls) = security.start(&node).await?;
     let (datastore, routes) = (Datastore::start(node.clone()), routes(node.clone(), guard.keeper()));
-    let (lanes, large_calls) =
-        (Lanes::start(node.config().runtime_threads())?, Sideline::start("quorate-large", 1.0)?);
+    let (lanes, large_calls) = (Lanes::start()?, Sideline::start("quorate-large", 1.0)?);
     let services = Arc::new(Services { node, datastore, routes, large_calls });
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
