@@ -8,6 +8,7 @@
 //! every request would be late, and none refused.
 //!
 //! Light connections wait in a line of their own, so a flood on a few pushes only its own reads out.
+//! Nor do they wait until its backlog has been read.
 
 use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -45,7 +46,7 @@ pub struct Turnstile {
     backlog_read: Notify,
 }
 
-/// While there are any, a batch may start only when one is dropped.
+/// While there are any, a batch may start only when one is dropped. Light callers go by meanwhile.
 pub struct Backlog<'a>(&'a Turnstile);
 
 impl Drop for Backlog<'_> {
@@ -185,6 +186,26 @@ mod tests {
         reads.as_flattened_mut().iter_mut().for_each(|read| _ = read.now_or_never());
         (0..2).for_each(|_| _ = turnstile.release_batch());
         assert_eq!(reads[1].each_mut().map(|read| read.now_or_never()), [Some(true); BATCH]);
+    }
+
+    #[tokio::test]
+    async fn light_connections_do_not_wait_for_the_backlog_of_another() {
+        let turnstile = Arc::new(Turnstile::new(1, 2 * BATCH));
+        let turning = turnstile.clone();
+        tokio::spawn(async move { turning.turn().await });
+        let _backlog = turnstile.note_backlog();
+        for _ in 0..3 {
+            let reads = join_all((0..BATCH).map(|_| turnstile.pass(Caller::Light, Instant::now())));
+            let laps = async {
+                for _ in 0..100 {
+                    tokio::task::yield_now().await;
+                }
+            };
+            tokio::select! {
+                passed = reads => assert_eq!(passed, [true; BATCH]),
+                () = laps => panic!("they still wait"),
+            }
+        }
     }
 
     #[tokio::test]
