@@ -38,7 +38,40 @@ reads failed before all this, and 10% and 3% after.
 - That the delay beside endless bodies was all the node's. In one run it was 29 ms in all five regions: the attackers share a process with the
   load. The benchmark now prints a bystander's p99 too.
 
+## Endless bodies: the attackers' own CPU
+
+On 32 quiet cores they gave 17 ms against a bystander's 4. We suspected the memory that they take and give back. **That was wrong:** with `MIMALLOC_PURGE_DELAY=-1`
+p99 was 22 against 20, and in a trace the node's socket thread never slept on a lock of the kernel's.
+
+A trace of the scheduler on eight cores found it. Of the 26 times in 13 s that this thread waited over 2 ms for a core, 24 were in the attack's first second.
+For a quarter of it the attackers used 4.4 cores to fill their 400 sockets, and the node's lanes 1.4. That is 4% of a phase, so it is the p99. Home read p99, one figure for each run:
+
+| The attackers run | Attacked node | Bystander |
+|---|---|---|
+| On the same eight cores as all else | 16.5, 9.2, 20.0, 7.4 | 14.2, 7.6, 16.5, 12.3 |
+| On two of them, and all else on six (`--attacker-cores`) | 2.2, 1.2, 1.1, 3.1 | 1.7, 1.0, 1.0, 3.0 |
+| On the attacked node's three, and all else on five (more load) | 8.1, 5.1 | 2.1, 1.4 |
+| Anywhere but on the attacked node's three (other loads) | 1.6, 3.0, 2.0 | 1.8, 1.6, 7.7 |
+
+With no attack it was mostly 0.7 to 1.7, so a millisecond or so may be the node's. The machine's other cores were busy. At 500 writes a second instead of 200, the second row
+was 8.2, 4.3, 19.6 and 3.2, with up to 7 before the attack, and a bystander within 2 of it each time. That the same happened on 32 cores is inference: we have not run it again there.
+
+## Floods of valid calls: the length of their turns
+
+A connection with a backlog reads up to 64 KiB in a turn, which takes milliseconds. Others waited for that twice: at the turnstile, where no batch starts until a backlog is read,
+and for a thread. The attacked node had six cores of its own here. `mail` is `--writes 2000 --overload 3 --seconds 6` on five cores, alternating with the first row.
+
+| | p99, answers read | never read | `mail`: µs an operation, before the overload | Thousands of reads a second during it |
+|---|---|---|---|---|
+| As it was | 19.5, 22, 23 | 12, 12 | 206, 196, 210; 205, 201, 190 | 36, 30, 30; 21, 36, 34 |
+| Turns never grow past 8 KiB | 3.3 | | | |
+| **Light connections pass the turnstile meanwhile** | 10, 13, 10 | 5.3, 7.8 | second series: 210, 193, 198 | 30, 29, 29 |
+| That, and long turns on threads of their own (`c6a8b52`) | 6.0 | 1.6 | first series: 215, 210, 217 | 33, 27, 27 |
+
+Short turns prove the cause, but would leave an overload's backlog [in the socket](the-queue-that-nobody-saw.md). The last row is the fairest, but `mail` cost about 5% more and its
+reads' median was higher in all three pairs. We do not know why, and the series differ by nearly as much. The last column is too noisy to show a loss of a tenth.
+
 ## What is left
 
-On 32 quiet cores, endless bodies still give 17 ms against a bystander's 4, and we do not know why; we suspect the memory that they take and give back. Floods of valid calls give 8 to 11, probably the length of their turns.
+A flood of valid calls still delays others by a turn.
 A flood of valid *commits* is overload like any other: there are no quotas. During a flood of handshakes, a new honest connection waits in the same queue.
