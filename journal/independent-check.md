@@ -36,7 +36,7 @@ The checker took 0.6 of a core and 650 MB at 2,500 actions a second; the emulato
 
 ## Does it bite?
 
-`check/exam/teeth_test.go` runs the real clients against a stand-in with one of 17 bugs, and demands that the
+`check/exam/teeth_test.go` runs the real clients against a stand-in with one of 18 bugs, and demands that the
 right promise is named.
 
 That says little about whether the *load* reaches the store's rare paths. So the real store was built with one
@@ -107,6 +107,9 @@ And it failed a run in which a `Rollback` was passed to the transaction's node a
 and the commit was then told, truly, `INVALID_ARGUMENT`: already rolled back. The judge had allowed that only if a `Rollback` said `OK`. It now
 also allows those words after a `Rollback` in doubt. In return the `Rollback` must come first, and the commit must never apply, which
 was not checked before. A review of the change narrowed it to those words.
+
+For long it took every `UNAVAILABLE` for a write in doubt, also one that said "This call did nothing". So a node that was wrong
+about having sent a commit on would have passed. In groups with a list, such a write must now be absent.
 
 It **missed** a bug that [a review](bugs-found-by-review.md) found: over 64 MiB of undecided votes in one group
 kept a cluster from restarting. Its largest commits are 600 KB.

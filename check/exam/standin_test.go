@@ -33,6 +33,7 @@ const (
 	movingView     bug = "a transaction reads from several states"
 	wrongSums      bug = "an increment returns the value before it"
 	abortedCommits bug = "a commit is reported as aborted"
+	falseComfort   bug = "a commit is said to have done nothing"
 	appliedTwice   bug = "a commit that is sent again is applied again"
 	lyingRollback  bug = "Rollback always succeeds"
 	internalErrors bug = "a failure is INTERNAL"
@@ -67,7 +68,10 @@ type standIn struct {
 	transactions map[string]*transaction
 }
 
-var errUnavailable = status.Error(codes.Unavailable, "the answer was dropped")
+var (
+	errUnavailable = status.Error(codes.Unavailable, "the answer was dropped")
+	errDidNothing  = status.Error(codes.Unavailable, "This call did nothing.")
+)
 
 func (s *standIn) sometimes(b bug) bool { return s.bug == b && rand.IntN(5) == 0 }
 
@@ -219,6 +223,8 @@ func (s *standIn) Commit(_ context.Context, request *pb.CommitRequest) (*pb.Comm
 		return nil, errUnavailable
 	case s.sometimes(abortedCommits):
 		return nil, status.Error(codes.Aborted, "not really")
+	case s.sometimes(falseComfort):
+		return nil, errDidNothing
 	}
 	return reply, err
 }
@@ -230,6 +236,8 @@ func (s *standIn) commit(g *group, request *pb.CommitRequest) (*pb.CommitRespons
 		return t.result, nil
 	case rand.IntN(30) == 0:
 		return nil, errUnavailable
+	case rand.IntN(30) == 0:
+		return nil, errDidNothing
 	case t.result == nil && (t.finished || s.conflicts(t, g.newest(), request.Mutations)):
 		t.finished = true
 		return nil, status.Error(codes.Aborted, "conflict, or rolled back")

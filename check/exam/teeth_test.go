@@ -96,6 +96,7 @@ func TestEveryPlantedBugIsCaughtAndNamed(t *testing.T) {
 		movingView:     judge.CommittedPrefix,
 		wrongSums:      judge.Serializable,
 		abortedCommits: judge.AbortedIsFinal,
+		falseComfort:   judge.AbortedIsFinal,
 		appliedTwice:   judge.AtMostOnce,
 		lyingRollback:  judge.HonestRollback,
 		internalErrors: judge.RetryableErrors,

@@ -12,9 +12,9 @@ type Totals struct {
 	// Reads and Snapshots count only those that were answered.
 	Reads, Snapshots            int
 	Committed, Refused, InDoubt int
-	// Resent and RolledBack count writes that also appear above.
-	Resent, RolledBack int
-	FailedReads        int
+	// Resent, RolledBack and Disowned count writes that also appear above.
+	Resent, RolledBack, Disowned int
+	FailedReads                  int
 }
 
 // Operations is the number that were held against the model.
@@ -24,8 +24,8 @@ func (t Totals) Operations() int {
 
 func (t Totals) String() string {
 	return fmt.Sprintf("%d operations on %d groups: %d current reads, %d snapshot reads, %d commits, %d refused, %d in doubt "+
-		"(%d sent again, %d rolled back); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots,
-		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.FailedReads)
+		"(%d sent again, %d rolled back, %d told that nothing was written); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots,
+		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.Disowned, t.FailedReads)
 }
 
 // Add counts one group's record.
@@ -49,6 +49,9 @@ func (t *Totals) addWrite(op *history.Op) {
 	switch denial := op.Denial(); {
 	case op.InDoubt():
 		t.InDoubt++
+		if op.ID != 0 && op.Disowned() {
+			t.Disowned++
+		}
 	case denial == nil:
 		t.Committed++
 	default:

@@ -4,7 +4,11 @@
 // describe the check's own load and the mail benchmark's alike.
 package history
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
 // Kind says which promises an operation falls under.
 type Kind string
@@ -104,6 +108,15 @@ func (op *Op) Denial() *Answer {
 // InDoubt reports whether op is a write whose client never learnt its fate.
 func (op *Op) InDoubt() bool {
 	return op.Kind == Write && op.Success() == nil && op.Denial() == nil
+}
+
+// Disowned reports whether op is a write in doubt by its codes, whose every
+// commit was told in words that it had no effect. A person would believe that.
+func (op *Op) Disowned() bool {
+	mayApply := func(a Answer) bool {
+		return !a.Rollback && !strings.Contains(a.Message, "This call did nothing") && !strings.Contains(a.Message, "Nothing was written")
+	}
+	return op.InDoubt() && len(op.Answers) > 0 && !slices.ContainsFunc(op.Answers, mayApply)
 }
 
 // SawLog reports whether op is a successful read of its group's log.

@@ -84,6 +84,8 @@ func orderWrites(ops []*history.Op, witness *history.Op) (*serial, *Violation) {
 			return nil, broken(AtMostOnce, "The log has this write twice.", write, witness)
 		case write.Denial() != nil:
 			return nil, committedThoughDenied(write, witness)
+		case write.Disowned():
+			return nil, broken(AbortedIsFinal, "The client was told that nothing was written, and it was.", write, witness)
 		}
 		run.writes = append(run.writes, write)
 		run.position[write] = len(run.writes)
