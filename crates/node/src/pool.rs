@@ -62,10 +62,23 @@ impl<T> Pool<T> {
     }
 
     pub fn wait_until_called(&self) {
-        let me = thread::current();
+        self.is_called_within(Duration::MAX);
+    }
+
+    pub fn is_called_within(&self, patience: Duration) -> bool {
+        let (me, began) = (thread::current(), Instant::now());
         self.queue.lock().helpers.push(me.clone());
-        while self.queue.lock().helpers.iter().any(|helper| helper.id() == me.id()) {
-            thread::park();
+        loop {
+            let mut queue = self.queue.lock();
+            let Some(place) = queue.helpers.iter().position(|helper| helper.id() == me.id()) else {
+                return true;
+            };
+            let Some(left) = patience.checked_sub(began.elapsed()) else {
+                queue.helpers.remove(place);
+                return false;
+            };
+            drop(queue);
+            thread::park_timeout(left);
         }
     }
 
@@ -95,5 +108,12 @@ mod tests {
             [(3, hour), (1, never), (4, hour), (2, never)].map(|(item, wait)| pool.add(item, wait));
         assert_eq!(was_empty, [true, false, false, false]);
         assert!(std::iter::from_fn(|| pool.take()).map(|(item, _)| item).eq(1..=4));
+    }
+
+    #[test]
+    fn a_helper_that_gave_up_waiting_is_not_called() {
+        let pool = Pool::<()>::new(Arc::default());
+        assert!(!pool.is_called_within(Duration::from_millis(1)));
+        assert!(pool.queue.lock().helpers.is_empty());
     }
 }

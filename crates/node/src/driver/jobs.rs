@@ -2,12 +2,13 @@
 
 use std::io;
 use std::iter::{from_fn, once};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
 use std::thread::{self, Builder, Thread};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use quorate_protocol::Job;
 
 use super::Driver;
@@ -21,13 +22,16 @@ const NAP: Duration = Duration::from_millis(4);
 /// the last, so an apply that somebody waits for shares one only when there is a backlog.
 const BACKLOG: Duration = Duration::from_micros(500);
 const MOST_TOGETHER: usize = 8;
+/// A thread that has worked, and then been idle this long, hands over to a new one. It may have filled the
+/// store's cache, and the allocator lets no other thread reuse that memory while it lives. journal/coming-back.md
+const RETIRE_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Jobs {
     pool: Pool<Job>,
     pub delay: StandingDelay,
     /// The jobs that begin within this time are reported together.
     turn: Duration,
-    foreman: OnceLock<Thread>,
+    foreman: Mutex<Option<Thread>>,
     /// The foreman has had no work for a whole nap, and will not wake by itself.
     is_asleep: AtomicBool,
 }
@@ -42,7 +46,7 @@ impl Jobs {
         let can_wait = job.can_wait();
         self.pool.add(job, if can_wait { NAP } else { Duration::ZERO });
         if !can_wait || self.is_asleep.load(SeqCst) {
-            self.foreman.get().into_iter().for_each(Thread::unpark);
+            self.foreman.lock().iter().for_each(Thread::unpark);
         }
     }
 
@@ -56,13 +60,16 @@ impl Jobs {
         Some(once(first).chain(more.take(room)).collect())
     }
 
-    fn nap(&self) {
+    /// Returns whether the foreman was woken in time.
+    fn nap(&self, patience: Duration) -> bool {
         thread::park_timeout(NAP);
+        let began = Instant::now();
         self.is_asleep.store(true, SeqCst);
         if self.pool.is_empty() {
-            thread::park();
+            thread::park_timeout(patience);
         }
         self.is_asleep.store(false, SeqCst);
+        began.elapsed() < patience
     }
 }
 
@@ -70,28 +77,46 @@ impl Driver {
     /// Background jobs run at the same priority: one that was preempted in the store would hold up all.
     pub(super) fn staff(
         self: &Arc<Self>,
-        name: &str,
+        name: &'static str,
         threads: usize,
         jobs: fn(&Driver) -> &Jobs,
     ) -> io::Result<()> {
-        let (driver, mut metronome) = (self.clone(), self.beat.metronome(1));
-        Builder::new().name(name.into()).spawn(move || {
-            let jobs = jobs(&driver);
-            jobs.foreman.get_or_init(thread::current);
-            while driver.run(jobs) {
-                metronome.rest();
-                jobs.nap();
+        self.hire(name, jobs, Driver::lead)?;
+        (1..threads).try_for_each(|_| self.hire(name, jobs, Driver::help))
+    }
+
+    /// `serve` returns when its thread should retire. One that cannot start its successor carries on.
+    fn hire(
+        self: &Arc<Self>,
+        name: &'static str,
+        jobs: fn(&Driver) -> &Jobs,
+        serve: fn(&Driver, &Jobs),
+    ) -> io::Result<()> {
+        let driver = self.clone();
+        let career = move || {
+            serve(&driver, jobs(&driver));
+            while !driver.is_halted() && driver.hire(name, jobs, serve).is_err() {
+                serve(&driver, jobs(&driver));
             }
-        })?;
-        for _ in 1..threads {
-            let driver = self.clone();
-            Builder::new().name(name.into()).spawn(move || {
-                while driver.run(jobs(&driver)) {
-                    jobs(&driver).pool.wait_until_called();
-                }
-            })?;
+        };
+        Builder::new().name(name.into()).spawn(career).map(drop)
+    }
+
+    fn lead(&self, jobs: &Jobs) {
+        *jobs.foreman.lock() = Some(thread::current());
+        let mut metronome = self.beat.metronome(1);
+        jobs.nap(Duration::MAX);
+        while self.run(jobs) {
+            metronome.rest();
+            if !jobs.nap(RETIRE_AFTER) {
+                return;
+            }
         }
-        Ok(())
+    }
+
+    fn help(&self, jobs: &Jobs) {
+        jobs.pool.wait_until_called();
+        while self.run(jobs) && jobs.pool.is_called_within(RETIRE_AFTER) {}
     }
 
     /// Until none is left. Returns whether the node is still in service.
