@@ -28,6 +28,7 @@ mod retries;
 mod route;
 mod seat;
 mod sideline;
+mod spill;
 mod start;
 mod throttle;
 mod turnstile;

@@ -27,6 +27,7 @@ use crate::pins::Pins;
 use crate::porters::Porters;
 use crate::questions::Question;
 use crate::request::Miss;
+use crate::spill::{Plea, Spillway};
 use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
 
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
@@ -51,6 +52,7 @@ pub struct Node {
     pub(crate) pins: Pins,
     pub(crate) porters: Porters,
     pub(crate) pacer: Pacer,
+    pub(crate) spillway: Spillway,
     /// Commits at this node's own seats, each of which may be in all its links' queues.
     pub(crate) committing: Arc<Gate>,
     /// Those of more than `large_entry` bytes are counted apart, so that they keep no small one out.
@@ -130,17 +132,18 @@ impl Node {
         deadline: Instant,
     ) -> Result<(Reply, Option<Pin>), Error> {
         let read = &read;
-        let attempt = |node, deadline| async move {
+        let attempt = |node, plea, deadline| async move {
             if node == self.id {
                 return self.read_here(group, how, pinning, read).await;
             }
-            self.ask(node, Question::Read { group, how, pinning, read: Cow::Borrowed(read) }, deadline).await
+            self.ask(node, Question::Read { group, how, pinning, read: Cow::Borrowed(read), plea }, deadline)
+                .await
         };
         let Pinning::Reuse(pin) = pinning else {
             return self.route(self.shard_of(group), deadline, attempt).await;
         };
-        match timeout_at(deadline.into(), attempt(pin.node, deadline)).await {
-            Ok(Err(Miss::Overloaded)) => Err(self.overloaded(pin.node, false)),
+        match timeout_at(deadline.into(), attempt(pin.node, Plea::Plain, deadline)).await {
+            Ok(Err(Miss::Overloaded | Miss::Shed)) => Err(self.overloaded(pin.node, false)),
             Ok(result) => result.map_err(|_| Error::PinLost),
             Err(_) => Err(Error::Deadline { sent: false }),
         }
@@ -159,11 +162,11 @@ impl Node {
         if txn.body.len() > self.large_entry {
             _room = Some(Box::pin(self.await_room_to_route(txn.body.len(), deadline)).await?);
         }
-        let attempt = |node, deadline| async move {
+        let attempt = |node, plea, deadline| async move {
             if node == self.id {
                 return self.commit_here(group, txn.clone(), fare).await;
             }
-            self.ask(node, Question::Commit { group, txn: txn.clone(), fare }, deadline).await
+            self.ask(node, Question::Commit { group, txn: txn.clone(), fare, plea }, deadline).await
         };
         let outcome: Bytes = self.route(self.shard_of(group), deadline, attempt).await?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })

@@ -14,6 +14,7 @@ use crate::cluster::{self, Command};
 use crate::net::handshake::{Accepted, Purpose};
 use crate::net::responder::{Responder, respond};
 use crate::request::Miss;
+use crate::spill::Plea;
 use crate::{Caller, Consistency, Fare, Node, Pinning, Service};
 
 #[derive(Serialize, Deserialize)]
@@ -23,11 +24,13 @@ pub enum Question<'a> {
         how: Consistency,
         pinning: Pinning,
         read: Cow<'a, Read>,
+        plea: Plea,
     },
     Commit {
         group: GroupId,
         txn: Txn,
         fare: Fare,
+        plea: Plea,
     },
     /// Gets no answer.
     Unpin(u64),
@@ -104,6 +107,11 @@ impl Node {
         match question {
             Question::News => responder.send(Ok(self.news())),
             Question::Unpin(id) => self.pins.release(id),
+            Question::Read { plea: Plea::IfAtEase, .. } | Question::Commit { plea: Plea::IfAtEase, .. }
+                if self.pacer.is_engaged() =>
+            {
+                responder.send::<()>(Err(Miss::Overloaded))
+            }
             question => {
                 let Some(permit) = self.forwarded.admit(responder.size) else {
                     return responder.send::<()>(Err(Miss::Overloaded));
@@ -128,10 +136,12 @@ impl Node {
             return responder.send::<()>(Err(Miss::Overloaded));
         }
         match question {
-            Question::Read { group, how, pinning, read } => {
+            Question::Read { group, how, pinning, read, .. } => {
                 responder.send(self.read_here(group, how, pinning, &read).await)
             }
-            Question::Commit { group, txn, fare } => responder.send(self.commit_here(group, txn, fare).await),
+            Question::Commit { group, txn, fare, .. } => {
+                responder.send(self.commit_here(group, txn, fare).await)
+            }
             Question::Call(service, request) => {
                 responder.send(self.call_here(service, request, deadline).await)
             }

@@ -99,14 +99,22 @@ pub(crate) enum Miss {
     },
     /// It has too much to do, and has done nothing.
     Overloaded,
+    /// The same, but for a reason that would hold in any region: a hot group, or a flood of large commits.
+    Shed,
     PinLost,
+}
+
+impl Miss {
+    pub fn may_take_effect(self) -> bool {
+        matches!(self, Miss::Unreachable { sent: true } | Miss::Undecided { .. })
+    }
 }
 
 impl From<Answer> for Miss {
     fn from(refusal: Answer) -> Miss {
         match refusal {
             Answer::Elsewhere => Miss::Elsewhere,
-            Answer::Shed => Miss::Overloaded,
+            Answer::Shed => Miss::Shed,
             Answer::Unavailable { silent } => Miss::Undecided { silent },
             Answer::Readable | Answer::Decided(_) => {
                 unreachable!("a read was taken for a commit, or the reverse")

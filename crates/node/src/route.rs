@@ -13,6 +13,7 @@ use quorate_protocol::{NodeId, SEATS, Seat, Seats, Shard};
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::request::Miss;
+use crate::spill::Plea;
 use crate::{Error, Node};
 
 /// Long enough for any failover, and short enough for a client to hear within five seconds.
@@ -39,7 +40,7 @@ impl Node {
         &self,
         shard: Shard,
         deadline: Instant,
-        attempt: impl Fn(NodeId, Instant) -> F,
+        attempt: impl Fn(NodeId, Plea, Instant) -> F,
     ) -> Result<T, Error> {
         let began = Instant::now();
         if began >= deadline {
@@ -47,11 +48,14 @@ impl Node {
         }
         let give_up = deadline.min(began + PATIENCE);
         let first = self.directory.first_choice(shard, self.id);
-        let mut opening = std::pin::pin!(attempt(first, give_up));
+        let mut opening = std::pin::pin!(attempt(first, Plea::Plain, give_up));
         let (hedge, mut look) = (give_up.min(began + HEDGE_AFTER), began + FIRST_LOOK);
         let miss = loop {
             match timeout_at(look.min(hedge).into(), &mut opening).await {
                 Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(Miss::Overloaded)) => {
+                    return Box::pin(self.spill(shard, first, give_up, attempt)).await;
+                }
                 Ok(Err(miss)) => break Some(miss),
                 Err(_) if look >= hedge || self.calls.is_quiet(first) => break None,
                 Err(_) => look = Instant::now() + LOOK_EVERY,
@@ -81,7 +85,7 @@ impl Node {
                 // When nodes are slow because they are busy, rivals only make them slower.
                 Some(node) if self.pacer.is_engaged() && !search.running.is_empty() => untried.push(node),
                 Some(node) if search.asked.contains(&node) => continue,
-                Some(node) => search.add(node, attempt(node, give_up)),
+                Some(node) => search.add(node, attempt(node, Plea::Plain, give_up)),
                 None => (untried, wait) = (self.candidates(shard), PAUSE_BETWEEN_ROUNDS),
             }
             tokio::select! {
@@ -100,7 +104,7 @@ impl Node {
     }
 
     /// The nodes that may hold the shard, with the best last.
-    fn candidates(&self, shard: Shard) -> Vec<NodeId> {
+    pub(crate) fn candidates(&self, shard: Shard) -> Vec<NodeId> {
         let map = self.directory.map();
         let mut seats = Seat::ALL;
         seats.sort_by_cached_key(|&seat| self.distance(seat));
@@ -109,20 +113,17 @@ impl Node {
         nodes
     }
 
-    /// Passing an overloaded node's work to other regions would only spread the overload.
+    /// A refusal ends the search: asking every region in turn would only spread the overload.
     fn note<T>(&self, search: &mut Search<T>, node: NodeId, miss: Miss) -> Result<(), Error> {
         search.asked.remove(&node);
+        search.sent |= miss.may_take_effect();
         match miss {
-            Miss::Overloaded if search.running.is_empty() => return Err(self.overloaded(node, search.sent)),
-            Miss::Elsewhere | Miss::Overloaded | Miss::PinLost => {}
-            Miss::Unreachable { sent } => {
-                search.silent = search.silent.with(node.seat);
-                search.sent |= sent;
+            Miss::Overloaded | Miss::Shed if search.running.is_empty() => {
+                return Err(self.overloaded(node, search.sent));
             }
-            Miss::Undecided { silent } => {
-                search.silent = search.silent.iter().chain(silent.iter()).collect();
-                search.sent = true;
-            }
+            Miss::Elsewhere | Miss::Overloaded | Miss::Shed | Miss::PinLost => {}
+            Miss::Unreachable { .. } => search.silent = search.silent.with(node.seat),
+            Miss::Undecided { silent } => search.silent = search.silent.iter().chain(silent.iter()).collect(),
         }
         Ok(())
     }

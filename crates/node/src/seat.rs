@@ -66,7 +66,7 @@ impl Node {
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
         let _room = match txn.body.len() {
             bytes if bytes > self.large_entry => {
-                Left(self.committing_large.admit(bytes).await.ok_or(Miss::Overloaded)?)
+                Left(self.committing_large.admit(bytes).await.ok_or(Miss::Shed)?)
             }
             bytes => Right(self.committing.admit(bytes).ok_or(Miss::Overloaded)?),
         };

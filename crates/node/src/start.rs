@@ -18,6 +18,7 @@ use crate::net::handshake::{Accepted, Purpose, Transport};
 use crate::net::links::Links;
 use crate::pacer::Pacer;
 use crate::porters::Porters;
+use crate::spill::Spillway;
 use crate::{ClusterMap, Config, Crew, Node, disk};
 
 const OWNER: &str = "owner";
@@ -118,6 +119,7 @@ impl Node {
             committing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_FOR_BULK),
             routing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_TO_ROUTE),
             large_entry: config.settings().large_entry,
+            spillway: Spillway::new(),
             pacer: Pacer::new(&config),
             pins: Default::default(),
             porters: Porters::hire()?,

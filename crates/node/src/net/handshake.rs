@@ -22,7 +22,7 @@ use super::tls::{Tls, check_owner};
 use crate::{Config, Congestion, Member, Sideline};
 
 /// Opens every connection. Its last byte is the version of everything that follows.
-const PREAMBLE: [u8; 8] = *b"quorate\x03";
+const PREAMBLE: [u8; 8] = *b"quorate\x04";
 /// Four round trips to a region that is very slow.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
