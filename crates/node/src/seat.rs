@@ -107,7 +107,11 @@ impl Node {
     }
 
     fn check_in_service(&self) -> Result<(), Miss> {
-        if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
+        match (self.stopping.load(Relaxed), self.pacer.stands_aside()) {
+            (true, _) => Err(Miss::Elsewhere),
+            (false, true) => Err(Miss::Overloaded),
+            (false, false) => Ok(()),
+        }
     }
 
     async fn wait_to_commit(&self, bytes: usize) -> Result<(), Miss> {
