@@ -21,8 +21,8 @@ use tonic::{Code, Status};
 
 /// A node that has not answered a ping or a handshake for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(3);
-/// How long the region's other nodes are preferred to one that could not be reached.
-const SHUNNED: Duration = Duration::from_secs(2);
+/// The pause before a node that could not be reached is tried again.
+const REDIAL_AFTER: Duration = Duration::from_secs(2);
 /// A compression flag and a length come before each gRPC message.
 const FRAME_HEADER: usize = 5;
 
@@ -128,8 +128,14 @@ impl Channel {
         Rc::new(Channel { endpoint, open: RefCell::default(), connecting, failed_at: Cell::default() })
     }
 
-    pub fn is_down(&self) -> bool {
-        self.failed_at.get().is_some_and(|at| at.elapsed() < SHUNNED)
+    /// A node that is down is tried in the background: a machine that is gone would hold calls up for seconds.
+    pub fn is_down(self: &Rc<Self>) -> bool {
+        let Some(failed_at) = self.failed_at.get() else { return false };
+        if failed_at.elapsed() >= REDIAL_AFTER && self.connecting.try_lock().is_ok() {
+            let channel = self.clone();
+            tokio::task::spawn_local(async move { channel.reconnect().await });
+        }
+        true
     }
 
     pub async fn call(
