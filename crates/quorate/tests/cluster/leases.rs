@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::client::pb::read_options::ConsistencyType;
 use crate::client::{key, upsert};
 use crate::load::Load;
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, eventually, metric};
 
 const HOLDER: Region = UsWest;
 /// Longer than any lease.
@@ -49,10 +49,7 @@ async fn trap(rig: &Rig, tally: i64, mishap: impl AsyncFnOnce(), awakening: impl
 }
 
 async fn lease_reads(rig: &Rig) -> u64 {
-    let metrics = quorate_lab::get(&rig.node(HOLDER).endpoint, "/metrics").await.unwrap();
-    let count =
-        metrics.lines().find_map(|line| line.strip_prefix(r#"quorate_events_total{event="lease_read"} "#));
-    count.unwrap().parse().unwrap()
+    metric(rig.node(HOLDER), r#"quorate_events_total{event="lease_read"}"#).await
 }
 
 /// The trap is set once with nothing else going on, so that the lease read is surely its own, and

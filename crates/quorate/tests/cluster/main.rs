@@ -11,5 +11,6 @@ mod load;
 mod majority;
 mod membership;
 mod operator;
+mod overload;
 mod recovery;
 mod rig;

@@ -76,3 +76,8 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
 }
+
+pub async fn metric(node: &NodeInfo, series: &str) -> u64 {
+    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
+    metrics.lines().find_map(|line| line.strip_prefix(series)).unwrap().trim().parse().unwrap()
+}
