@@ -1,7 +1,6 @@
 //! Watching the node's queues, and setting the throttles by them.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use crate::retries::Retries;
@@ -27,9 +26,6 @@ const SYNC_DELAY: Duration = Duration::from_millis(100);
 const LINK_DELAY: Duration = Duration::from_millis(100);
 const LINK_BYTES_PER_SECOND: f64 = 40e6;
 
-/// A node that has fallen behind its peers takes no clients until it has kept up for this long.
-const KEEP_UP_FOR: Duration = Duration::from_secs(1);
-
 /// Of `max_requests`. A retry that is held takes a few KB, and no time.
 const HELD_FOR_EACH_REQUEST: usize = 40;
 /// Time for a refusal to reach a client before it gives up by itself.
@@ -45,7 +41,6 @@ pub struct Pacer {
     uploads: Uploads,
     retries: Retries,
     runtime_delay: StandingDelay,
-    stands_aside: AtomicBool,
 }
 
 impl Pacer {
@@ -57,17 +52,11 @@ impl Pacer {
             uploads: Uploads::new(config.max_requests.div_ceil(3)),
             retries: Retries::new(HELD_FOR_EACH_REQUEST * config.max_requests),
             runtime_delay: StandingDelay::default(),
-            stands_aside: false.into(),
         }
     }
 
     pub fn is_engaged(&self) -> bool {
-        self.reads.has_waiters() || self.commits.is_engaged() || self.stands_aside()
-    }
-
-    /// Its peers' votes alone are more than it keeps up with. All that it served would wait behind them.
-    pub fn stands_aside(&self) -> bool {
-        self.stands_aside.load(Relaxed)
+        self.reads.has_waiters() || self.commits.is_engaged()
     }
 }
 
@@ -114,7 +103,7 @@ impl Node {
     /// Runs on a thread of its own, so that its probes join the back of the runtime's queue.
     pub(crate) fn pace(self: Arc<Self>) {
         let Pacer { reads, commits, uploads, retries, .. } = &self.pacer;
-        let (mut lap, mut lagged) = (None, None);
+        let mut lap = None;
         let [mut ticked, mut adjusted, mut lapped] = [Instant::now(); 3];
         let widest = self.config.settings();
         let mut windows = Windows::narrow(&widest);
@@ -134,7 +123,6 @@ impl Node {
             if now >= adjusted + ADJUST_EVERY {
                 let elapsed = now - std::mem::replace(&mut adjusted, now);
                 lap = reads.take_lap();
-                self.watch_lag(&mut lagged, now);
                 let pressure = self.adjust_throttles(elapsed).max(share(lap, RUNTIME_DELAY));
                 let has_waiters = reads.has_waiters() || commits.has_waiters();
                 retries.adjust(pressure <= STRAINED && !has_waiters && lap <= Some(CALM_LAP), elapsed);
@@ -153,23 +141,6 @@ impl Node {
             uploads.release(now, now - ticked);
             retries.release(now - ticked);
             ticked = now;
-        }
-    }
-
-    /// Slow links make a node late too, but then its clients are no better off elsewhere.
-    fn watch_lag(&self, lagged: &mut Option<Instant>, now: Instant) {
-        let was_aside = lagged.is_some();
-        if (was_aside || self.crew.beat.is_pressed()) && self.driver.look(|host, now| host.is_lagging(now)) {
-            *lagged = Some(now);
-        }
-        lagged.take_if(|&mut lagged| now >= lagged + KEEP_UP_FOR);
-        self.pacer.stands_aside.store(lagged.is_some(), Relaxed);
-        match (was_aside, lagged.is_some()) {
-            (false, true) => {
-                tracing::warn!("short of CPU and behind its peers: other regions serve its shards")
-            }
-            (true, false) => tracing::info!("no longer behind its peers"),
-            _ => {}
         }
     }
 

@@ -107,11 +107,7 @@ impl Node {
     }
 
     fn check_in_service(&self) -> Result<(), Miss> {
-        match (self.stopping.load(Relaxed), self.pacer.stands_aside()) {
-            (true, _) => Err(Miss::Elsewhere),
-            (false, true) => Err(Miss::Overloaded),
-            (false, false) => Ok(()),
-        }
+        if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
     }
 
     async fn wait_to_commit(&self, bytes: usize) -> Result<(), Miss> {

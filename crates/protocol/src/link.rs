@@ -114,14 +114,6 @@ impl Links {
         links.filter_map(|(_, link)| link.round_trip()).min()
     }
 
-    /// Whether pongs from most regions still come, but took longer than `within`.
-    pub fn are_late(&self, now: Instant, within: Duration) -> bool {
-        let is_late =
-            |link: &Link| link.pong.as_ref().is_some_and(|(pong, at)| at.since(pong.ping.sent) > within);
-        let late = self.all.iter().filter(|(_, link)| link.is_reachable(now) && is_late(link));
-        late.map(|(peer, _)| peer.seat).collect::<Seats>().count() >= MAJORITY
-    }
-
     /// Lets what is counted as recent fade.
     pub fn age(&mut self) {
         self.proposed /= 2;

@@ -196,11 +196,6 @@ impl Host {
         (is_stale && !env.backlog.demand(group, env.settings.demand_window)).then_some(Event::StaleElsewhere)
     }
 
-    /// Whether this node hears its peers so late that they find it unhealthy.
-    pub fn is_lagging(&self, now: Instant) -> bool {
-        self.env.links.are_late(now, self.env.settings.suspect_after)
-    }
-
     pub fn output(&mut self) -> &mut Output {
         &mut self.env.out
     }
