@@ -23,9 +23,9 @@ async fn commits_that_their_seat_refuses_are_applied_once_by_way_of_another_regi
     let (mut last, mut acknowledged) = (0, BTreeSet::new());
     eventually("a whole round succeeds, with another region's help", async || {
         let mut round = JoinSet::new();
-        for client in clients.iter().flat_map(|client| [client; ROOM]).cloned() {
+        for client in clients.iter().flat_map(|client| [client; ROOM]) {
             last += 1;
-            let mark = last;
+            let (client, mark) = (client.clone(), last);
             round.spawn(async move { client.mark(1, mark).await.map(|_| mark) });
         }
         let answers = round.join_all().await;
