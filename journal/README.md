@@ -73,6 +73,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [the-queue-that-nobody-saw](the-queue-that-nobody-saw.md) | Why overload outlasted its cause |
 | [large-requests-give-way](large-requests-give-way.md) | A flood of megabytes took small writes down with it |
 | [a-slow-node-that-never-recovered](a-slow-node-that-never-recovered.md) | A collapse that only real machines showed |
+| [the-slowest-of-sixty](the-slowest-of-sixty.md) | One bad machine set the rate of the whole cluster |
 
 ## Testing and measuring
 

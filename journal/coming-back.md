@@ -72,6 +72,25 @@ We then tried the opposite, [giving way sooner](returning-to-a-full-load.md#givi
 catch-up fell from 102 to 82, and memory grew by 48 bytes a group until it ended. But it took 134 s, and all five nodes stalled together several times ([results](../docs/results.md#coming-back)).
 Fetching 25,000 groups a second takes most of an 8-core node, with its compactions, so the 120 s and the other regions' latency pull against each other.
 
+## Twice more, with the disk watched
+
+A fourth run of the same code, on a machine that did nothing else, met the time (103 s) and the reads' target (139 ms). We sampled the disk's counters, and what every blocked thread waited for.
+
+**The stalls are the disk that all five share.** In one second of that run it completed nothing at all, with 64 requests out. In the fifth run, whose worst read p99 was 885 ms,
+its reads took up to 20 ms on average, while it wrote and discarded some hundreds of MB a second, and in the slow seconds threads of several nodes were waiting for it.
+
+**The memory that grew after catch-up was the allocator's.** It grew by about the size of the block cache, at about the rate at which that turns over, and also at the peer that had supplied the data.
+The background threads had filled that cache, and then gone idle. mimalloc keeps what another thread frees for the thread that allocated it, so each evicted block stayed where no one could use it.
+We had guessed at compaction, and then at the cache of groups. Keeping catch-up out of the block cache would also cure it, but catch-up goes in the order of the keys, and neighbours share blocks.
+So a job thread that has been idle for a second now hands over to a new one.
+
+| The returned node's resident memory, MiB | At the return | Peak while catching up | 25 s after that |
+|---|---|---|---|
+| Before | 1,214 | 1,355 | 1,438 |
+| With threads that retire | 941 | 1,198 | 1,002 |
+
+Its peers hold 1,000 to 1,170. The figure for each stale group did not improve (97 bytes against 93), because the node now also gives memory back while it is dark, and starts from less.
+
 ## Three ways, side by side
 
 `quorate bench rejoin --users 600000 --dark-seconds 120 --after-seconds 40`: 300,000 stale groups, **a tenth of the full case**,

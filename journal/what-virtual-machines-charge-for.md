@@ -34,7 +34,7 @@ A read crosses that once, and twice if it is passed on. So a p99 of 15 ms leaves
 | Cores lost to other tenants | 0.1 | 0.2 | 0.2 | 1.1 | 0.8 |
 | Cores that the node used for the same work | 2.4 | 2.7 | 2.3 | 2.6 | 3.3 |
 
-A node sheds its own region's load and does not pass it on, so the slowest machine sets the rate that a cluster can promise. We had guessed that such a
+A node sheds its own region's load and [did not pass it on](the-slowest-of-sixty.md), so the slowest machine sets the rate that a cluster can promise. We had guessed that such a
 region would slow down gently. One that lost 36% of its time failed writes at 7,500 a second, while one that lost 7% kept a write p99 of 224 ms.
 
 **Then lost leases.** In three of four such runs, the slowest machine's writes once waited a reader out. That reader then had no lease for 2 to 4 s, in which
