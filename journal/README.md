@@ -53,7 +53,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | | |
 |---|---|
 | [links](links.md) | Noticing a dead node, and reconnecting |
-| [a-storm-of-handshakes](a-storm-of-handshakes.md) | Why a slow node of a thousand never caught up |
+| [a-storm-of-handshakes](a-storm-of-handshakes.md) | Why a slow node among a thousand never caught up |
 | [lossy-links](lossy-links.md) | Sending copies instead of waiting for TCP |
 | [client-port](client-port.md) | gRPC straight on `h2`, and hostile connections |
 | [hostile-connections](hostile-connections.md) | Connections pay for their time with good calls |

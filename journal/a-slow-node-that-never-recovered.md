@@ -43,3 +43,4 @@ were merely in the links' queues. Those time-outs now run on the time that pongs
 
 A slow node sheds its own clients' commits while it goes on applying everybody else's. During a preload
 that runs flat out, its region therefore gets a small share until the others have finished.
+What it sheds is now [served by the nearest region](the-slowest-of-sixty.md), if that has room.

@@ -53,7 +53,7 @@ So the bound cost nothing, but more clients still brought the collapse back, and
 cause: the protocol's time-outs run on pongs, which travel in the stream, so they do not see a queue on the
 bulk connections, and entries that are only waiting there are sent again. A node admitted 64 MiB of commits.
 Now it admits 12 MiB of those that travel in bulk, which is what three connections carry in a round trip,
-and refuses the rest with a retryable error. Small commits are counted apart.
+and refused the rest with a retryable error, until they were [made to wait](large-requests-give-way.md#a-burst-is-not-a-flood). Small commits are counted apart.
 
 | From five regions | 64 MiB | 12 MiB for all commits | **12 MiB for large ones** |
 |---|---|---|---|

@@ -28,7 +28,8 @@ measure the other shards apart from the victim's.
 
 TCP backs off while a path is dark, and a dial that began then may hang for seconds. So both ends dial every
 200 ms without waiting for earlier attempts, an old session that has been silent for a second gives way to
-the first new connection, and the end with the lower seat picks among them. After 8 s of darkness, eu-east's
+the first new connection, and the end with the lower seat picks among them. (A handshake that has begun is now
+[left alone for a second](a-storm-of-handshakes.md).) After 8 s of darkness, eu-east's
 four links were up 0.37 to 0.60 s after the healing. Our first version tore sessions down on a fast
 network: a bulk connection overtook the frame that begins its session. It now waits for it.
 

@@ -52,7 +52,7 @@ in 30 s, and under churn it writes 9.5 bytes for each stored against 13.1. A pro
 memtable inserts 13%, flushes 7%, the WAL 6%, the log 3%, and in the first and third nearly all is searching. A write is
 about seven gets and nine small puts; its bytes hardly matter. That is also why we did not build a separate log for votes,
 which would keep bodies out of the WAL once: it saved 12 to 27% in the earlier trial, and needs its own recovery and garbage
-collection. What was left was to touch fewer keys, which came later: [fewer-keys.md](fewer-keys.md).
+collection. (In a whole node it [could gain next to nothing](what-is-left-of-the-cpu.md#not-kept).) What was left was to touch fewer keys, which came later: [fewer-keys.md](fewer-keys.md).
 
 ## A gain that was a trap
 

@@ -71,7 +71,8 @@ refusal, on the connections that also carry their small ones; and groups were ta
 the time-outs cannot see the bulk lane. What worked later was to [leave a large body unread until its turn](large-requests-give-way.md).
 
 **A slow node still sheds its own clients' commits** while it applies everybody else's. In one write-only overload a region was cut
-to a twentieth of its rate for two seconds. It needs a floor that follows the peers' rates, and its own applies to go first. Not built.
+to a twentieth of its rate for two seconds. It needs a floor that follows the peers' rates, and its own applies to go first. Not built,
+but [the nearest region now serves what it sheds](the-slowest-of-sixty.md) if it has room.
 
 ## A paused node
 

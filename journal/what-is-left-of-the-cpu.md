@@ -50,7 +50,7 @@ against 1.37 / 4.8 before. A second pair was spoilt by other work.
 
 `quorate bench mail --writes 8000 --users 80000 --seconds 7` on a quiet 32-core machine, two rounds. The control ran first and last in
 each, and drifted by more than most of the differences. A saving also shortens [the beat](one-thread-until-it-is-busy.md), so part of it
-shows as latency. The code is in the commit "Try a thread for short cold reads, other allocators, and a store without votes".
+shows as latency. The code is in `1f18694`.
 
 | | µs an operation | Home read p50, ms | Memory, GiB | |
 |---|---|---|---|---|

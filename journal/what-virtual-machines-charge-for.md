@@ -43,8 +43,8 @@ with `--no-large-bodies`. We did not find what held up the one link. (Changing t
 
 ## Trials
 
-We had no machines left to try `threads`, or `shortest_beat_us`, which keeps the beat on while a machine is not busy. It is meant for these networks, but its gain is
-known only [from one machine](one-thread-until-it-is-busy.md#the-design).
+We had no machines left to try `threads`, or `shortest_beat_us`, which keeps the beat on while a machine is not busy. It is meant for these networks. Two lengths of it
+were [compared later](the-slowest-of-sixty.md#a-longer-beat-no), but a beat against none only [on one machine](one-thread-until-it-is-busy.md#the-design).
 
 | | Without | With | |
 |---|---|---|---|
