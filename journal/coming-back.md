@@ -90,6 +90,7 @@ So a job thread that has been idle for a second now hands over to a new one.
 | With threads that retire | 941 | 1,198 | 1,002 |
 
 Its peers hold 1,000 to 1,170. The figure for each stale group did not improve (97 bytes against 93), because the node now also gives memory back while it is dark, and starts from less.
+Those two figures are the benchmark's own, from the highest of its samples up to the end of the run. The table is from ours.
 
 ## Three ways, side by side
 
