@@ -14,6 +14,7 @@ pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
 const PROPERTY: &str = "encoded";
 /// Rivals spread out over about as long as a few transactions take.
 const LONGEST_BACK_OFF: Duration = Duration::from_millis(600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 fn scope() -> Result<Scope<'static>, Invalid> {
     Scope::new("quorate-system", "")
@@ -30,6 +31,20 @@ fn upsert(map: &ClusterMap) -> Result<Mutation, Invalid> {
     let entity = pb::Entity { key: Some(key()), properties: [(PROPERTY.into(), value)].into() };
     let mutation = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
     Mutation::new(scope()?, mutation, || unreachable!("the key is complete"))
+}
+
+/// The map shares its seats with clients, and an operator needs it most when those are overloaded.
+async fn insist<T, F>(deadline: Instant, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match attempt().await {
+            Err(Error::Overloaded { .. }) if Instant::now() + ASK_AGAIN_AFTER < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    }
 }
 
 impl Node {
@@ -70,7 +85,7 @@ impl Node {
             after.version += 1;
             let (id, now) = (TxnId(rand::random()), self.stamp());
             let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
-            match self.commit(SYSTEM_GROUP, txn, Fare::Paid, deadline).await? {
+            match insist(deadline, || self.commit(SYSTEM_GROUP, txn.clone(), Fare::Paid, deadline)).await? {
                 Outcome::Committed(_) => {
                     self.adopt(after).await;
                     return Ok(());
@@ -83,8 +98,9 @@ impl Node {
 
     async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, Observed), Error> {
         let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
-        let (reply, _) =
-            self.read(SYSTEM_GROUP, Consistency::Current, Pinning::None, read.observing(), deadline).await?;
+        let read = read.observing();
+        let attempt = || self.read(SYSTEM_GROUP, Consistency::Current, Pinning::None, read.clone(), deadline);
+        let (reply, _) = insist(deadline, attempt).await?;
         let mut response = pb::LookupResponse::decode(reply.body).map_err(Error::refusal)?;
         let entity = response.found.pop().and_then(|found| found.entity);
         let map = match entity.and_then(|mut entity| entity.properties.remove(PROPERTY)?.value_type) {

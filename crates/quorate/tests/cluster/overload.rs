@@ -1,4 +1,4 @@
-//! What one node has no room for is served by the nearest region.
+//! What one node has no room for is served by the nearest region, and an operator's order waits for room.
 
 use std::collections::BTreeSet;
 
@@ -40,4 +40,26 @@ async fn commits_that_their_seat_refuses_are_applied_once_by_way_of_another_regi
     let (count, marks) = clients[0].marks(1, last).await.unwrap();
     assert!(acknowledged.is_subset(&marks));
     assert_eq!(count, marks.len() as i64);
+}
+
+/// There is one shard, so in every region the map's seat is passed twice what it can take.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_order_is_taken_while_clients_are_refused() {
+    let rig = Rig::start_with(|options| {
+        (options.nodes_per_region, options.shards) = (Some(3), Some(1));
+        options.settings.push(format!("max_requests={ROOM}"));
+    })
+    .await;
+    let mut crowd = JoinSet::new();
+    for (group, node) in (1..).zip(rig.nodes.iter().flat_map(|node| [node; ROOM])) {
+        let client = Client::new(&node.endpoint);
+        crowd.spawn(async move {
+            loop {
+                _ = client.mark(group, 1).await;
+            }
+        });
+    }
+    for node in &rig.nodes {
+        rig.command(&format!("cluster rebalance --via {}", node.name));
+    }
 }
