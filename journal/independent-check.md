@@ -109,7 +109,8 @@ also allows those words after a `Rollback` in doubt. In return the `Rollback` mu
 was not checked before. A review of the change narrowed it to those words.
 
 For long it took every `UNAVAILABLE` for a write in doubt, also one that said "This call did nothing". So a node that was wrong
-about having sent a commit on would have passed. In groups with a list, such a write must now be absent.
+about having sent a commit on would have passed. Such a write must now be absent. That also spares Porcupine: it once ran out of time on 50 operations,
+among which were 18 tries of one audit that an overloaded node had refused.
 
 It **missed** a bug that [a review](bugs-found-by-review.md) found: over 64 MiB of undecided votes in one group
 kept a cluster from restarting. Its largest commits are 600 KB.

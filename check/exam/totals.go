@@ -49,7 +49,7 @@ func (t *Totals) addWrite(op *history.Op) {
 	switch denial := op.Denial(); {
 	case op.InDoubt():
 		t.InDoubt++
-		if op.ID != 0 && op.Disowned() {
+		if op.Disowned() {
 			t.Disowned++
 		}
 	case denial == nil:

@@ -26,7 +26,7 @@ func search(ops []*history.Op, preloaded bool) *Violation {
 			return broken(Undecided, "A snapshot read can only be judged in a logged group.", op)
 		case success != nil:
 			operations = append(operations, porcupine.Operation{Input: op, Call: op.Call, Return: success.At})
-		case op.InDoubt():
+		case op.InDoubt() && !op.Disowned():
 			operations = append(operations, porcupine.Operation{Input: op, Call: op.Call, Return: math.MaxInt64})
 		}
 	}

@@ -21,6 +21,13 @@ func increment(call, at, sum int64) *history.Op {
 		Answers: []history.Answer{{At: at, Code: history.OK, Sums: cells{"x": sum}}}}
 }
 
+// disowned is a write that was told that it did nothing.
+func disowned(sets cells) *history.Op {
+	op := write(0, 1, history.Unavailable, nil, sets)
+	op.Answers[0].Message = "This call did nothing. Try again."
+	return op
+}
+
 func TestGroupsWithoutALog(t *testing.T) {
 	x0, x1, x2 := cells{"x": 0}, cells{"x": 1}, cells{"x": 2}
 	both := cells{"x": 0, "y": 0}
@@ -36,6 +43,7 @@ func TestGroupsWithoutALog(t *testing.T) {
 			ops: []*history.Op{write(0, 1, history.Unavailable, nil, x1), read(2, 3, x0), read(4, 5, x1)}},
 		"or never":                 {legal: true, ops: []*history.Op{write(0, 1, history.Unavailable, x2, x1), read(2, 3, x0)}},
 		"an aborted write may not": {ops: []*history.Op{write(0, 1, history.Aborted, nil, x1), read(2, 3, x1)}},
+		"nor one that did nothing": {ops: []*history.Op{disowned(x1), read(2, 3, x1)}},
 		"a lost update":            {ops: []*history.Op{write(0, 9, history.OK, x0, x1), write(0, 9, history.OK, x0, x2)}},
 		"write skew":               {ops: []*history.Op{write(0, 9, history.OK, both, x1), write(0, 9, history.OK, both, cells{"y": 1})}},
 		"half a transaction": {
