@@ -100,7 +100,11 @@ on the commit before its fix:
 The last two were found by reading the fixes, and the ambushes were written afterwards. So was a crash between
 sending a fence and syncing it, which only a script can time.
 
-No check was loosened for any of these. The check itself was wrong twice. It stalled the disk of a node that
+Later, runs with a small `max_requests` found that **an operator's order failed at an overloaded node's first refusal**, with nearly all of its minute
+left, although adding nodes is the cure for overload. The map's reads and commits are now sent again until their deadline. Test:
+`overload::an_order_is_taken_while_clients_are_refused`.
+
+No check was loosened for any of these. The check itself was wrong three times. It stalled the disk of a node that
 was still starting, and failed when the demo refused. It now repeats that order until it takes effect.
 
 And it failed a run in which a `Rollback` was passed to the transaction's node and took effect, its answer was held up on a slow link,
