@@ -92,6 +92,17 @@ So a job thread that has been idle for a second now hands over to a new one.
 Its peers hold 1,000 to 1,170. The figure for each stale group did not improve (97 bytes against 93), because the node now also gives memory back while it is dark, and starts from less.
 Those two figures are the benchmark's own, from the highest of its samples up to the end of the run. The table is from ours.
 
+**The other regions' writes are slower mainly where they need the returned one's vote.** We had blamed the shared disk for that too. So we ran `--users 700000 --dark-seconds 150` at `e7c772b`
+four times, with us-west's folder on that disk and in memory by turns. Each cell is the median second's write p99 during catch-up, against that after it:
+
+| us-west's folder | us-central | us-east | eu-west | eu-east |
+|---|---|---|---|---|
+| On the disk | +38%, +36% | +10%, +12% | 0%, +2% | +2%, +4% |
+| In memory | +52%, +36% | +8%, +10% | −1%, 0% | +1%, 0% |
+
+The disk made no difference at this size. us-central's nearest majority includes us-west, so 50 ms become 64 to 78 while that node is busy, against the 95 of its next choice.
+In the full case Europe rose too, by 17 to 40%, and we did not separate that from the disk.
+
 ## Three ways, side by side
 
 `quorate bench rejoin --users 600000 --dark-seconds 120 --after-seconds 40`: 300,000 stale groups, **a tenth of the full case**,

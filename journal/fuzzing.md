@@ -26,3 +26,5 @@ The stored formats and the peers' messages have changed since, and `formats` was
 fail, we took out the log's checksum and narrowed a front's range of keys: its corpus caught both. At `59039a2` the four ran side
 by side for 21 minutes each, on corpora from some minutes on the commits just before, with no crash. They tried 24.5 million
 (`requests`), 8.2 million (`stored`), 2.3 million (`formats`) and 316,000 (`peers`) inputs.
+
+At `2e651ed` each of the four ran for seven more minutes, 13 million inputs in all, and found nothing.

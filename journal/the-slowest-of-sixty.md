@@ -51,5 +51,6 @@ It never began in the trials above, because links come before clients. With eigh
 
 ## Left
 
+A neighbour that is connected but does not answer holds a request that was passed to it for up to 4.5 s, since no third node is asked.
 A slow node should get fewer clients, which is a matter for the load balancer, and fewer shards, which nothing does by itself. And at 70,000 the machines that failed used
 under five of their eight cores. We suspect the protocol's one lock, whose holder another tenant can stop, but have not shown it.
