@@ -133,7 +133,7 @@ impl Keeper {
     fn members(&self) -> Vec<(NodeId, String)> {
         let map = self.node.map();
         map.members()
-            .filter(|member| member.role != Role::Dead)
+            .filter(|member| member.role != Role::Retired)
             .map(|member| (member.id, member.name.clone()))
             .collect()
     }

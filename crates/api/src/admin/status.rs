@@ -103,7 +103,7 @@ pub struct Link {
 
 pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     let map = node.map();
-    let alive = map.members().filter(|member| member.role != Role::Dead);
+    let alive = map.members().filter(|member| member.role != Role::Retired);
     let asking = alive.map(|member| (member.id, member.name.clone())).map(|(id, name)| {
         let node = node.clone();
         async move {

@@ -68,7 +68,8 @@ impl Node {
         if let Some((name, _)) = alive.iter().zip(serving).find(|(_, serving)| !serving) {
             return Err(Error::refusal(format!("{name} does not answer, so it cannot be given shards")));
         }
-        if let Some(member) = dead.and_then(|name| map.named(name)).filter(|member| member.role != Role::Dead)
+        if let Some(member) =
+            dead.and_then(|name| map.named(name)).filter(|member| member.role != Role::Retired)
             && self.is_serving(member.id).await
         {
             let why =
@@ -151,7 +152,7 @@ impl ClusterMap {
     fn assign(&mut self, names: &[String], role: Role) -> Result<BTreeSet<Seat>, String> {
         let ids = self.find_all(names)?;
         for &id in &ids {
-            if role == Role::Active || !self.is_dead(id) {
+            if role == Role::Active || !self.is_retired(id) {
                 self.member_mut(id).role = role;
             }
         }
@@ -164,12 +165,12 @@ impl ClusterMap {
         if heir.is_some_and(|heir| heir.seat != dead.seat || heir == dead) {
             return Err(format!("{name} can only be replaced with another node of its own region"));
         }
-        self.member_mut(dead).role = Role::Dead;
+        self.member_mut(dead).role = Role::Retired;
         heir.into_iter().for_each(|heir| self.member_mut(heir).role = Role::Active);
         for shard in self.shards() {
             let holders = self.holders(shard);
             if holders.contains(&dead)
-                && holders.iter().filter(|&&holder| self.is_dead(holder)).count() >= MAJORITY
+                && holders.iter().filter(|&&holder| self.is_retired(holder)).count() >= MAJORITY
             {
                 return Err(format!(
                     "three of the five copies of shard {} would be written off, and an acknowledged write may be on \

@@ -114,12 +114,12 @@ impl Node {
         let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
         neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
         for seat in self.id.seat.others() {
-            if !neighbours.iter().any(|peer| peer.seat == seat && !map.is_dead(*peer)) {
+            if !neighbours.iter().any(|peer| peer.seat == seat && !map.is_retired(*peer)) {
                 let abroad = active(map, seat);
                 neighbours.extend(abroad.get(rank % abroad.len().max(1)));
             }
         }
-        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_dead(peer))
+        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_retired(peer))
     }
 
     /// The next nodes in the region's ring that have shards, up to the first that answered.
@@ -130,7 +130,7 @@ impl Node {
         let (before, after) = (numbers.range(..self.id.number), numbers.range(self.id.number..));
         let ring = after.chain(before).map(|&number| NodeId { number, ..self.id });
         let mut watched = Vec::new();
-        for peer in ring.filter(|&peer| peer != self.id && !map.is_dead(peer)).take(OUTAGE) {
+        for peer in ring.filter(|&peer| peer != self.id && !map.is_retired(peer)).take(OUTAGE) {
             watched.push(peer);
             if !silence.contains_key(&peer) {
                 break;

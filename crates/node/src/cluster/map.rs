@@ -36,8 +36,9 @@ pub enum Role {
     Active,
     /// It is to hold none: it has only joined, or it has been drained.
     Spare,
-    /// Its disk counts as lost, so its seats are taken over without waiting for their turn.
-    Dead,
+    /// An operator has written it off for good. Its disk counts as lost, and the node can never be
+    /// added, be given a seat, or join again.
+    Retired,
 }
 
 /// One seat of one shard. The numbers are those of nodes in that seat's region.
@@ -108,13 +109,14 @@ impl ClusterMap {
     /// The nodes that may be able to serve a seat, the likelier first.
     pub(crate) fn occupants(&self, shard: Shard, seat: Seat) -> impl Iterator<Item = NodeId> + use<> {
         let Place { holder, incoming, .. } = self.place(shard, seat);
-        let holder_is_dead = incoming.is_some() && self.is_dead(NodeId { seat, number: holder });
+        let holder_is_dead = incoming.is_some() && self.is_retired(NodeId { seat, number: holder });
         let numbers = if holder_is_dead { [incoming, Some(holder)] } else { [Some(holder), incoming] };
         numbers.into_iter().flatten().map(move |number| NodeId { seat, number })
     }
 
-    pub(super) fn is_dead(&self, id: NodeId) -> bool {
-        self.member(id).is_some_and(|member| member.role == Role::Dead)
+    /// Whether an operator has retired the node. Once that is so, it is so in every later map.
+    pub fn is_retired(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| member.role == Role::Retired)
     }
 
     pub(super) fn member_mut(&mut self, id: NodeId) -> &mut Member {

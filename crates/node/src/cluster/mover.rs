@@ -107,7 +107,7 @@ fn mandate(host: &Host, map: &ClusterMap, shard: Shard, me: NodeId) -> Option<Ma
         occupant if occupant == me => {
             (host.standing(shard) != Some(Standing::Superseded)).then_some(Mandate::Resume)
         }
-        occupant if map.is_dead(occupant) => Some(Mandate::Replace(occupant)),
+        occupant if map.is_retired(occupant) => Some(Mandate::Replace(occupant)),
         occupant => Some(Mandate::Move(occupant)),
     }
 }
@@ -117,13 +117,13 @@ impl ClusterMap {
     fn heir(&self, shard: Shard, seat: Seat) -> NodeId {
         let place = self.place(shard, seat);
         let rightful = NodeId { seat, number: place.rightful() };
-        if self.is_dead(rightful) { NodeId { seat, number: place.wanted } } else { rightful }
+        if self.is_retired(rightful) { NodeId { seat, number: place.wanted } } else { rightful }
     }
 
     /// Whom a recovering seat should ask. Two heirs are in no table yet, and may need each other.
     fn contacts(&self, shard: Shard) -> [NodeId; SEATS] {
         self.holders(shard)
-            .map(|holder| if self.is_dead(holder) { self.heir(shard, holder.seat) } else { holder })
+            .map(|holder| if self.is_retired(holder) { self.heir(shard, holder.seat) } else { holder })
     }
 
     /// Records the moves that have finished, and claims the next.
@@ -140,7 +140,7 @@ impl ClusterMap {
     /// A dead node's shards come first, and wait for nothing.
     fn claimable(&self, me: NodeId) -> impl Iterator<Item = Shard> {
         let place = move |shard| self.place(shard, me.seat);
-        let is_lost = |shard, seat: Seat| self.is_dead(self.holders(shard)[seat.index()]);
+        let is_lost = |shard, seat: Seat| self.is_retired(self.holders(shard)[seat.index()]);
         let is_quiet = move |shard, seat| self.place(shard, seat).incoming.is_none() && !is_lost(shard, seat);
         let due = move || {
             let is_due = move |place: Place| {

@@ -162,7 +162,7 @@ fn node_line(Share { name, region, address, role, held, wanted, .. }: &Share) ->
         Role::Active => "active",
         Role::Spare if *held > 0 => "draining",
         Role::Spare => "spare",
-        Role::Dead => "dead",
+        Role::Retired => "retired",
     };
     let change = if held == wanted { String::new() } else { format!(" -> {wanted}") };
     format!("{name}\t{region}\t{address}\t{role}\t{held}{change}")
