@@ -49,7 +49,7 @@ pub fn lookup<R: Rows>(
         }
         let row = rows.get(&sought.row)?;
         if let Some(row) = &row {
-            wire::put_bytes(&mut response, FOUND, &[&masked(mask, row)?]);
+            wire::put_bytes(&mut response, FOUND, &[&masked(mask, row, &crate::Meter::allowing(u64::MAX))?]);
         } else {
             let version = match snapshot {
                 Some(version) => version,

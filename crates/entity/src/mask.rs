@@ -2,17 +2,19 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{refuse, require};
+use crate::indexed::{self, Outline};
+use crate::meter::{Meter, cost};
 use crate::pb::value::ValueType;
 use crate::query::KEY_PROPERTY;
-use crate::stored::Stored;
+use crate::stored::{self, Stored};
 use crate::value::{MOST_DEPTH, check_property_name, plain};
-use crate::{Corrupt, Invalid, pb};
+use crate::{Corrupt, Invalid, pb, wire};
 
 type Properties = BTreeMap<String, pb::Value>;
 
@@ -39,8 +41,22 @@ impl PropertyPath {
             }
             require!(path.parents.len() <= MOST_DEPTH, "a property path is more than {MOST_DEPTH} deep");
         }
-        path.parents.iter().chain([&path.name]).try_for_each(|name| check_property_name(name))?;
+        path.names().try_for_each(|name| check_property_name(name))?;
         Ok(path)
+    }
+
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.parents.iter().chain([&self.name])
+    }
+
+    /// The name that the path has `depth` levels below the entity, which is empty beyond its end.
+    fn name_at(&self, depth: usize) -> &[u8] {
+        self.names().nth(depth).map_or(&[], String::as_bytes)
+    }
+
+    /// Whether `other` is this path, or leads into the value at this path.
+    fn covers(&self, other: &PropertyPath) -> bool {
+        self.names().eq(other.names().take(self.parents.len() + 1))
     }
 
     /// The value at this path, made null if it is missing. What stands in the way is replaced.
@@ -96,6 +112,8 @@ fn make_entity(value: &mut pb::Value) -> &mut Properties {
 }
 
 /// The properties that a read returns, or that a mutation writes. A lookup's thousand groups share one.
+///
+/// Its paths are sorted, and none covers another, so no value is copied twice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mask(Arc<[PropertyPath]>);
 
@@ -106,7 +124,10 @@ impl Mask {
         let Some(pb::PropertyMask { paths }) = mask else { return Ok(None) };
         require!(paths.len() <= Self::MOST_PATHS, "a property mask has more than {} paths", Self::MOST_PATHS);
         let paths = paths.iter().filter(|path| *path != KEY_PROPERTY).map(|path| PropertyPath::parse(path));
-        Ok(Some(Mask(paths.collect::<Result<_, _>>()?)))
+        let mut paths = paths.collect::<Result<Vec<_>, _>>()?;
+        paths.sort_unstable_by(|a, b| a.names().cmp(b.names()));
+        paths.dedup_by(|later, earlier| earlier.covers(later));
+        Ok(Some(Mask(paths.into())))
     }
 
     /// Makes `to` agree with `from` in the masked properties, which may delete some.
@@ -115,19 +136,64 @@ impl Mask {
     }
 }
 
-/// The `EntityResult` that a read with this mask returns for a stored one.
-pub fn masked<'a>(mask: Option<&Mask>, row: &'a [u8]) -> Result<Cow<'a, [u8]>, Corrupt> {
+/// The `EntityResult` that a read with this mask returns for a stored one. It lacks properties if `meter` stops.
+pub fn masked<'a>(mask: Option<&Mask>, row: &'a [u8], meter: &Meter) -> Result<Cow<'a, [u8]>, Corrupt> {
     let Some(mask) = mask else { return Ok(Cow::Borrowed(row)) };
     let stored = Stored::parse(row)?;
-    let mut whole = stored.decode()?;
-    let mut part = pb::Entity { key: whole.key.take(), properties: Properties::new() };
-    mask.copy(&whole, &mut part);
-    Ok(Cow::Owned(Stored::encode(&part.encode_to_vec(), stored.version, stored.created()?).into()))
+    let mut part = stored::key_only(stored.key()?);
+    let _ = select(&mask.0, 0, stored.entity, meter, &mut part);
+    Ok(Cow::Owned(Stored::encode(&part, stored.version, stored.created()?).into()))
+}
+
+/// Appends the properties of an encoded `Entity` that `paths` name, without decoding them. The entity is
+/// embedded `depth` levels deep, and the paths are those that lead into it.
+fn select(
+    paths: &[PropertyPath],
+    depth: usize,
+    entity: &[u8],
+    meter: &Meter,
+    out: &mut Vec<u8>,
+) -> ControlFlow<()> {
+    let search = cost::FIELD * (1 + paths.len().max(1).ilog2() as usize);
+    for property in wire::delimited(entity, stored::PROPERTIES) {
+        meter.spend(search)?;
+        let Some((name, value)) = stored::name_and_value(property) else { continue };
+        let paths = &paths[paths.partition_point(|path| path.name_at(depth) < name)..];
+        let paths = &paths[..paths.partition_point(|path| path.name_at(depth) == name)];
+        let Some(first) = paths.first() else { continue };
+        if first.parents.len() <= depth {
+            meter.spend(property.len() * depth / 4)?;
+            wire::put_bytes(out, stored::PROPERTIES, &[property]);
+        } else if let Outline { entity: Some(embedded), excluded, .. } = Outline::of(value) {
+            let mut inner = Vec::new();
+            select(paths, depth + 1, embedded, meter, &mut inner)?;
+            if !inner.is_empty() {
+                let (mut value, mut property) = (Vec::new(), Vec::new());
+                wire::put_bytes(&mut value, indexed::ENTITY_VALUE, &[&inner]);
+                if excluded {
+                    wire::put_number(&mut value, indexed::EXCLUDED, 1);
+                }
+                wire::put_bytes(&mut property, 1, &[name]);
+                wire::put_bytes(&mut property, 2, &[&value]);
+                wire::put_bytes(out, stored::PROPERTIES, &[&property]);
+            }
+        }
+    }
+    ControlFlow::Continue(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeated_and_overlapping_paths_are_kept_once() {
+        let paths = ["a.b", "a-", "a", "c.d.e", "a", "c.d", "a\\.b", "c.f", "a.b.c"].map(String::from).into();
+        let mask = Mask::parse(Some(pb::PropertyMask { paths })).unwrap().unwrap();
+        let kept: Vec<_> =
+            mask.0.iter().map(|path| path.names().cloned().collect::<Vec<_>>().join("/")).collect();
+        assert_eq!(kept, ["a", "a-", "a.b", "c/d", "c/f"]);
+    }
 
     #[test]
     fn a_clone_takes_no_memory() {

@@ -119,6 +119,72 @@ pub fn past_text(bytes: &[u8]) -> Option<&[u8]> {
     Some(&bytes[bytes.iter().position(|&byte| byte == END)? + 1..])
 }
 
+/// Reads encodings from the front of a tuple, whose columns may have either direction. It accepts every
+/// encoding that [`value`] and [`path`](crate::layout::path) make, and none that is a prefix of another.
+pub struct Reader<'a> {
+    /// The part of the tuple that has not been read.
+    pub rest: &'a [u8],
+    flip: u8,
+}
+
+impl<'a> Reader<'a> {
+    /// A reader at the start of `tuple`.
+    pub fn new(tuple: &'a [u8]) -> Reader<'a> {
+        Reader { rest: tuple, flip: 0 }
+    }
+
+    /// Takes one column, which holds an entity's path or else a value. `None` if it is malformed or cut short.
+    pub fn column(&mut self, is_path: bool, descending: bool) -> Option<&'a [u8]> {
+        let start = self.rest;
+        self.flip = if descending { 0xff } else { 0 };
+        match self.byte()? {
+            KEY if is_path => self.path()?,
+            _ if is_path => return None,
+            NULL => {}
+            INTEGER => self.integer()?,
+            BOOLEAN => self.skip(1)?,
+            TEXT => self.text()?,
+            DOUBLE => self.skip(8)?,
+            POINT => self.skip(16)?,
+            KEY => (0..3).try_for_each(|_| self.text()).and_then(|()| self.path())?,
+            _ => return None,
+        }
+        Some(&start[..start.len() - self.rest.len()])
+    }
+
+    fn byte(&mut self) -> Option<u8> {
+        Some(self.rest.split_off_first()? ^ self.flip)
+    }
+
+    fn skip(&mut self, count: usize) -> Option<()> {
+        self.rest.split_off(..count).map(drop)
+    }
+
+    fn text(&mut self) -> Option<()> {
+        self.skip(self.rest.iter().position(|byte| byte ^ self.flip == END)? + 1)
+    }
+
+    fn integer(&mut self) -> Option<()> {
+        match self.byte()? {
+            length @ 0x80..=0x88 => self.skip(usize::from(length - 0x80)),
+            length @ 0x77..=0x7f => self.skip(usize::from(0x7f - length)),
+            _ => None,
+        }
+    }
+
+    fn path(&mut self) -> Option<()> {
+        while self.byte()? != END {
+            self.text()?;
+            match self.byte()? {
+                ID => self.integer()?,
+                NAME => self.text()?,
+                _ => return None,
+            }
+        }
+        Some(())
+    }
+}
+
 /// Appends an encoding so that it sorts in the given direction.
 pub fn directed(out: &mut Vec<u8>, encoded: &[u8], descending: bool) {
     let flip = if descending { 0xff } else { 0 };
@@ -144,7 +210,7 @@ impl Edge {
         Edge { at: at.to_vec(), past: true }
     }
 
-    /// The same cut among inverted tuples.
+    /// The same cut among inverted tuples, provided that `at` does not go on beyond the end of any of them.
     pub fn inverted(&self) -> Edge {
         Edge { at: self.at.iter().map(|byte| !byte).collect(), past: !self.past }
     }

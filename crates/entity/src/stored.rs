@@ -5,10 +5,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use prost::Message;
 
-use crate::pb::value::ValueType;
 use crate::value::{micros, timestamp};
 use crate::wire::{self, Field};
-use crate::{Corrupt, Rows, layout, ordered, pb};
+use crate::{Corrupt, Meter, Rows, indexed, layout, ordered, pb};
 
 // The fields of `EntityResult`.
 pub const ENTITY: u32 = 1;
@@ -17,8 +16,8 @@ pub const VERSION: u32 = 4;
 const UPDATE_TIME: u32 = 5;
 const CREATE_TIME: u32 = 6;
 // The fields of `Entity`.
-const KEY: u32 = 1;
-const PROPERTIES: u32 = 3;
+pub const KEY: u32 = 1;
+pub const PROPERTIES: u32 = 3;
 
 pub const DAMAGED: Corrupt = Corrupt("an entity");
 
@@ -81,13 +80,7 @@ impl<'a> Stored<'a> {
     /// Visits the indexed values under `name`, where a dot may lead into an embedded entity or be
     /// part of a property's name. No other property is decoded.
     pub fn each_indexed(self, name: &str, visit: &mut dyn FnMut(&pb::Value)) -> Result<(), Corrupt> {
-        for property in wire::delimited(self.entity, PROPERTIES) {
-            let (own, value) = name_and_value(property).ok_or(DAMAGED)?;
-            if let Some(rest) = beyond(name.as_bytes(), own) {
-                descend(&pb::Value::decode(value).map_err(|_| DAMAGED)?, rest, visit);
-            }
-        }
-        Ok(())
+        indexed::each_indexed(self.entity, &[name], &Meter::allowing(u64::MAX), &mut |_, value| visit(value))
     }
 }
 
@@ -102,7 +95,8 @@ pub fn is_readable(entity: &Bytes) -> bool {
         && wire::delimited(entity, PROPERTIES).all(|property| name_and_value(property).is_some())
 }
 
-fn name_and_value(property: &[u8]) -> Option<(&[u8], &[u8])> {
+/// The name and the encoded `Value` of one of an entity's properties.
+pub fn name_and_value(property: &[u8]) -> Option<(&[u8], &[u8])> {
     let mut fields = wire::fields(property);
     match (fields.next()?, fields.next()?) {
         ((1, Field::Bytes(name)), (2, Field::Bytes(value))) => Some((name, value)),
@@ -125,29 +119,4 @@ pub fn key_only(key: &[u8]) -> Vec<u8> {
     let mut entity = Vec::new();
     wire::put_bytes(&mut entity, KEY, &[key]);
     entity
-}
-
-/// What is left of a dotted name after the property `own`, if it leads through it.
-fn beyond<'a>(name: &'a [u8], own: &[u8]) -> Option<&'a [u8]> {
-    match name.strip_prefix(own)? {
-        [] => Some(&[]),
-        [b'.', rest @ ..] if !rest.is_empty() => Some(rest),
-        _ => None,
-    }
-}
-
-fn descend(value: &pb::Value, rest: &[u8], visit: &mut dyn FnMut(&pb::Value)) {
-    match &value.value_type {
-        _ if value.exclude_from_indexes => {}
-        Some(ValueType::ArrayValue(array)) => array.values.iter().for_each(|item| descend(item, rest, visit)),
-        Some(ValueType::EntityValue(entity)) => {
-            for (own, inner) in &entity.properties {
-                if let Some(rest) = beyond(rest, own.as_bytes()) {
-                    descend(inner, rest, visit);
-                }
-            }
-        }
-        Some(_) if rest.is_empty() => visit(value),
-        _ => {}
-    }
 }

@@ -7,13 +7,16 @@ pub enum Field<'a> {
     Bytes(&'a [u8]),
 }
 
-/// The fields of a message that has only varints and delimited fields, up to anything else.
+/// The fields of a message that has only varints, doubles and delimited fields, up to anything else.
 pub fn fields(mut message: &[u8]) -> impl Iterator<Item = (u32, Field<'_>)> {
     std::iter::from_fn(move || {
         if message.is_empty() {
             return None;
         }
         let (tag, kind) = decode_key(&mut message).ok()?;
+        if kind == WireType::SixtyFourBit {
+            return Some((tag, Field::Number(u64::from_le_bytes(message.split_off(..8)?.try_into().ok()?))));
+        }
         let number = decode_varint(&mut message).ok()?;
         match kind {
             WireType::Varint => Some((tag, Field::Number(number))),

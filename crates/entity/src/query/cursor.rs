@@ -1,14 +1,15 @@
 //! Cursors: an edge among positions, sealed to the group and the query that it came from.
 //!
 //! The seal catches mistakes, not forgeries. A forged cursor only names a place among results that
-//! its holder may read anyway.
+//! its holder may read anyway. That place must be a whole position, so a cursor that was cut short or
+//! padded is refused. The plans do not rely on that: they are exact for any bytes.
 
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
-use super::Query;
-use crate::error::refuse;
-use crate::ordered::Edge;
+use super::{KEY_PROPERTY, Query};
+use crate::error::{refuse, require};
+use crate::ordered::{Edge, Reader};
 use crate::{Invalid, head};
 
 const FORMAT: u8 = 1;
@@ -45,16 +46,40 @@ impl Seal {
         header
     }
 
-    pub(super) fn open(self, cursor: &[u8]) -> Result<Option<Edge>, Invalid> {
+    /// The edge that a cursor of `query` names, or `None` for an empty cursor.
+    pub(super) fn open(self, query: &Query, cursor: &[u8]) -> Result<Option<Edge>, Invalid> {
         match cursor.split_first_chunk::<HEADER>() {
             None if cursor.is_empty() => Ok(None),
             Some(([FORMAT, flags, hash @ ..], at)) if *hash == self.hash => {
                 let edge = Edge { at: at.to_vec(), past: flags & PAST != 0 };
-                Ok(Some(if (flags & DESCENDING != 0) == self.descending { edge } else { edge.inverted() }))
+                let edge = if (flags & DESCENDING != 0) == self.descending { edge } else { edge.inverted() };
+                require!(
+                    flags & !(PAST | DESCENDING) == 0 && query.is_whole(&edge),
+                    "the cursor is damaged: pass it on exactly as it was returned, or start the query again"
+                );
+                Ok(Some(edge))
             }
             _ => refuse!(
                 "the cursor is not from this query: its ancestor, kind, filters and order must stay the same"
             ),
         }
+    }
+}
+
+impl Query {
+    /// Splits a position into its columns, as far as they are well formed, and returns what is left too.
+    pub(super) fn split<'a>(&self, position: &'a [u8]) -> (Vec<&'a [u8]>, &'a [u8]) {
+        let mut reader = Reader::new(position);
+        let sorts = self.columns.iter().map(|column| &column.sort);
+        let columns: Vec<_> =
+            sorts.map_while(|sort| reader.column(sort.property == KEY_PROPERTY, sort.descending)).collect();
+        let length = columns.iter().map(|column| column.len()).sum();
+        (columns, &position[length..])
+    }
+
+    /// Whether the edge lies at an end of the order, at a whole position, or at the distinct part of one.
+    pub(super) fn is_whole(&self, edge: &Edge) -> bool {
+        let (columns, rest) = self.split(&edge.at);
+        rest.is_empty() && [0, self.distinct, self.columns.len()].contains(&columns.len())
     }
 }

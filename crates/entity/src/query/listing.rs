@@ -125,7 +125,7 @@ impl Listing {
     /// An encoded `EntityResult`, without its cursor.
     fn result<'a>(&self, hit: &Hit<'a>) -> Result<Cow<'a, [u8]>, Corrupt> {
         let entity = match &self.shape {
-            Shape::Whole(mask) => return masked(mask.as_ref(), hit.row),
+            Shape::Whole(mask) => return masked(mask.as_ref(), hit.row, &crate::Meter::allowing(u64::MAX)),
             Shape::Projected(names) if names.is_empty() => stored::key_only(Stored::parse(hit.row)?.key()?),
             Shape::Projected(names) => self.project(names, hit)?.encode_to_vec(),
         };

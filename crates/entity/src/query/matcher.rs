@@ -1,8 +1,13 @@
 //! Whether an entity is a result, and at which positions. This is what a query means.
+//!
+//! An entity is walked once, and its values are sorted. Each condition then takes one binary search, so
+//! matching takes time in proportion to the entity's size plus the query's, times a logarithm.
 
 use std::ops::{ControlFlow, Range};
 
-use super::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality};
+use super::{Condition, KEY_PROPERTY, Query, Test};
+use crate::indexed::each_indexed;
+use crate::meter::{Meter, cost};
 use crate::stored::Stored;
 use crate::{Corrupt, ordered};
 
@@ -17,12 +22,25 @@ pub struct Position {
 /// Is offered positions in rising order, and breaks when it wants no later one.
 pub type Offer<'a> = dyn FnMut(&Position) -> ControlFlow<()> + 'a;
 
+/// A query, prepared for being tried against one entity after another.
 pub struct Matcher<'q> {
     query: &'q Query,
     /// The positions between the cursors.
     pub window: Range<Vec<u8>>,
-    /// Each property that the query names, and its values in the entity at hand.
-    values: Vec<(&'q str, Vec<Vec<u8>>)>,
+    /// Each property that the query names, in order. Elsewhere a property is its place in this list.
+    names: Vec<&'q str>,
+    /// For each property, its values in the entity at hand, in order and each once.
+    values: Vec<Vec<Vec<u8>>>,
+    /// For each clause, its rules in the order of their properties.
+    clauses: Vec<Vec<Rule<'q>>>,
+    /// The property of each column.
+    columns: Vec<usize>,
+}
+
+/// All the conditions that one clause puts on one property.
+struct Rule<'q> {
+    property: usize,
+    conditions: &'q [Condition],
 }
 
 impl Query {
@@ -34,86 +52,136 @@ impl Query {
 
 impl<'q> Matcher<'q> {
     pub fn new(query: &'q Query) -> Matcher<'q> {
-        let mut values: Vec<_> = query.properties().map(|property| (property, Vec::new())).collect();
-        values.sort_unstable();
-        values.dedup();
-        Matcher { query, window: query.start.under(&[])..query.end.under(&[]), values }
+        let mut names: Vec<_> = query.properties().collect();
+        names.sort_unstable();
+        names.dedup();
+        let place = |property: &str| names.partition_point(|name| *name < property);
+        let rules = |clause: &'q Vec<Condition>| {
+            let by_property = clause.chunk_by(|a, b| a.property == b.property);
+            by_property
+                .map(|conditions| Rule { property: place(&conditions[0].property), conditions })
+                .collect()
+        };
+        Matcher {
+            query,
+            window: query.start.under(&[])..query.end.under(&[]),
+            values: vec![Vec::new(); names.len()],
+            clauses: query.clauses.iter().map(rules).collect(),
+            columns: query.columns.iter().map(|column| place(&column.sort.property)).collect(),
+            names,
+        }
     }
 
     /// Offers the entity's positions within the window, each clause's in order. Some may repeat.
     pub fn positions(&mut self, path: &[u8], entity: Stored, offer: &mut Offer) -> Result<(), Corrupt> {
-        for (property, values) in &mut self.values {
-            *values =
-                if *property == KEY_PROPERTY { vec![path.to_vec()] } else { entity.ordered(property)? };
+        self.metered_positions(path, entity, &Meter::allowing(u64::MAX), offer)
+    }
+
+    /// Like [`Matcher::positions`], but counts its work, and offers nothing more once `meter` has stopped.
+    /// The work depends only on the query, the entity, and where `offer` breaks.
+    pub fn metered_positions(
+        &mut self,
+        path: &[u8],
+        entity: Stored,
+        meter: &Meter,
+        offer: &mut Offer,
+    ) -> Result<(), Corrupt> {
+        let values = &mut self.values;
+        values.iter_mut().for_each(Vec::clear);
+        each_indexed(entity.entity, &self.names, meter, &mut |place, value| {
+            values[place].extend(value.value_type.as_ref().and_then(ordered::value));
+        })?;
+        if meter.spend(cost::CONDITION + 4 * values.len()).is_break() {
+            return Ok(());
         }
-        let clauses = self.query.clauses.iter().filter(|clause| self.satisfies(clause));
-        if self.query.is_spread() {
-            for choices in clauses.filter_map(|clause| self.choices(clause)) {
-                let _ = self.combine(&choices, 0, &mut Position::default(), offer);
-            }
-        } else if let Some(first) = clauses.filter_map(|clause| self.first_position(clause)).min() {
-            // Its place must not depend on the cursor, or a later page would return it again.
-            if self.window.contains(&first.bytes) {
-                let _ = offer(&first);
-            }
+        for values in values.iter_mut().filter(|values| values.len() > 1) {
+            values.sort_unstable();
+            values.dedup();
         }
+        if let Ok(key) = self.names.binary_search(&KEY_PROPERTY) {
+            values[key].clear();
+            values[key].push(path.to_vec());
+        }
+        let _ = self.offer_positions(meter, offer);
         Ok(())
     }
 
-    fn values(&self, property: &str) -> &[Vec<u8>] {
-        self.values.iter().find(|(name, _)| *name == property).map_or(&[], |(_, values)| values)
-    }
-
-    fn satisfies(&self, clause: &[Condition]) -> bool {
-        clause.iter().all(|condition| match condition.test {
-            Test::Equal => self.values(&condition.property).binary_search(&condition.value).is_ok(),
-            _ => self.admitted(clause, &condition.property).next().is_some(),
-        })
-    }
-
-    /// The values by which a property sorts under a clause, in rising order: those in its range, or
-    /// else those that it is to equal, or else all.
-    fn admitted<'a>(
-        &'a self,
-        clause: &'a [Condition],
-        property: &'a str,
-    ) -> impl DoubleEndedIterator<Item = &'a Vec<u8>> {
-        let ranged = has_inequality(clause, property);
-        let conditions = conditions_on(clause, property);
-        self.values(property).iter().filter(move |value| {
-            let mut conditions = conditions.clone().peekable();
-            if ranged {
-                conditions.all(|condition| condition.test == Test::Equal || condition.admits(value))
-            } else {
-                conditions.peek().is_none() || conditions.any(|condition| condition.admits(value))
+    /// Breaks if the meter has stopped.
+    fn offer_positions(&self, meter: &Meter, offer: &mut Offer) -> ControlFlow<()> {
+        let mut first: Option<Position> = None;
+        for clause in &self.clauses {
+            if !self.satisfies(clause, meter)? {
+                continue;
             }
-        })
+            meter.spend(cost::CONDITION * self.columns.len())?;
+            if !self.query.is_spread() {
+                let Some(position) = self.first_position(clause) else { continue };
+                meter.spend(position.bytes.len())?;
+                first = first.into_iter().chain([position]).min();
+            } else if let Some(choices) = self.choices(clause) {
+                meter.spend(choices.iter().map(|values| 8 * values.len()).sum())?;
+                let _ = self.combine(&choices, 0, &mut Position::default(), meter, offer);
+            }
+        }
+        // Its place must not depend on the cursor, or a later page would return it again.
+        first
+            .filter(|first| self.window.contains(&first.bytes))
+            .map_or(ControlFlow::Continue(()), |at| offer(&at))
     }
 
-    fn first_position(&self, clause: &[Condition]) -> Option<Position> {
+    fn satisfies(&self, clause: &[Rule], meter: &Meter) -> ControlFlow<(), bool> {
+        for Rule { property, conditions } in clause {
+            let values = &self.values[*property];
+            let Some(probes) = values.len().checked_ilog2() else { return ControlFlow::Continue(false) };
+            // No value in an entity is longer than a key, so no comparison is either.
+            let compared = conditions.iter().map(|condition| 4 + condition.value.len().min(8 << 10) / 16);
+            meter.spend(
+                cost::CONDITION * conditions.len() + (2 + probes as usize) * compared.sum::<usize>(),
+            )?;
+            let mut equalities = conditions.iter().filter(|condition| condition.test == Test::Equal);
+            if !equalities.all(|condition| values.binary_search(&condition.value).is_ok())
+                || admitted(values, conditions).next().is_none()
+            {
+                return ControlFlow::Continue(false);
+            }
+        }
+        ControlFlow::Continue(true)
+    }
+
+    /// The values by which a column sorts under a clause that the entity satisfies, in rising order.
+    fn sorted_by<'a>(
+        &'a self,
+        clause: &'a [Rule],
+        column: usize,
+    ) -> impl DoubleEndedIterator<Item = &'a Vec<u8>> {
+        let property = self.columns[column];
+        let rule = clause.binary_search_by_key(&property, |rule| rule.property);
+        admitted(&self.values[property], rule.map_or(&[], |place| clause[place].conditions))
+    }
+
+    fn first_position(&self, clause: &[Rule]) -> Option<Position> {
         let mut position = Position { bytes: Vec::with_capacity(48), identity: 0 };
         for (place, column) in self.query.columns.iter().enumerate() {
-            let mut values = self.admitted(clause, &column.sort.property);
-            self.push(
-                &mut position,
-                place,
-                if column.sort.descending { values.next_back() } else { values.next() }?,
-            );
+            let mut values = self.sorted_by(clause, place);
+            let first = if column.sort.descending { values.next_back() } else { values.next() }?;
+            self.push(&mut position, place, first);
         }
         Some(position)
     }
 
     /// For each column, the values that it can take, in its order. `None` if one can take none.
-    fn choices<'a>(&'a self, clause: &'a [Condition]) -> Option<Vec<Vec<&'a Vec<u8>>>> {
-        let choices = self.query.columns.iter().map(|column| {
-            let mut values: Vec<_> = self.admitted(clause, &column.sort.property).collect();
+    fn choices<'a>(&'a self, clause: &'a [Rule]) -> Option<Vec<Vec<&'a Vec<u8>>>> {
+        // Only a column that has no value fails, and it is found before any long list is made.
+        (0..self.columns.len()).try_for_each(|place| self.sorted_by(clause, place).next().map(drop))?;
+        let choices = self.query.columns.iter().enumerate().map(|(place, column)| {
+            let (values, most) = (self.sorted_by(clause, place), if column.spread { usize::MAX } else { 1 });
             if column.sort.descending {
-                values.reverse();
+                values.rev().take(most).collect()
+            } else {
+                values.take(most).collect()
             }
-            values.truncate(if column.spread { usize::MAX } else { 1 });
-            (!values.is_empty()).then_some(values)
         });
-        choices.collect()
+        Some(choices.collect())
     }
 
     /// There can be billions of combinations, so those outside the window are never made.
@@ -122,6 +190,7 @@ impl<'q> Matcher<'q> {
         choices: &[Vec<&Vec<u8>>],
         place: usize,
         position: &mut Position,
+        meter: &Meter,
         offer: &mut Offer,
     ) -> ControlFlow<()> {
         let Range { start, end } = &self.window;
@@ -136,9 +205,10 @@ impl<'q> Matcher<'q> {
             return if position.bytes >= *start { offer(position) } else { ControlFlow::Continue(()) };
         };
         values.iter().try_for_each(|value| {
+            meter.spend(cost::CONDITION + value.len() + length / 16)?;
             position.bytes.truncate(length);
             self.push(position, place, value);
-            self.combine(choices, place + 1, position, offer)
+            self.combine(choices, place + 1, position, meter, offer)
         })
     }
 
@@ -148,4 +218,27 @@ impl<'q> Matcher<'q> {
             position.identity = position.bytes.len();
         }
     }
+}
+
+/// The values by which a property sorts under a clause's conditions on it, in rising order: those in their
+/// range, or else those that it is to equal, or else all. The entity must have those that it is to equal.
+/// The conditions are sorted by their test, and then by their value.
+fn admitted<'a>(
+    values: &'a [Vec<u8>],
+    conditions: &'a [Condition],
+) -> impl DoubleEndedIterator<Item = &'a Vec<u8>> {
+    let (equal, unequal) = conditions.split_at(conditions.partition_point(|on| on.test == Test::Equal));
+    let (excluded, bounds) = unequal.split_at(unequal.partition_point(|on| on.test == Test::NotEqual));
+    let (equal, mut range) = match (equal, unequal) {
+        ([_, ..], []) => (equal, &values[..0]),
+        _ => (&equal[..0], values),
+    };
+    for bound in bounds {
+        range = match bound.test {
+            Test::Below | Test::AtMost => &range[..range.partition_point(|value| bound.admits(value))],
+            _ => &range[range.partition_point(|value| !bound.admits(value))..],
+        };
+    }
+    let in_range = range.iter().filter(|value| excluded.binary_search_by(|on| on.value.cmp(value)).is_err());
+    equal.iter().map(|condition| &condition.value).chain(in_range)
 }

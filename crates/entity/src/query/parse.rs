@@ -55,8 +55,8 @@ impl Listing {
         );
         let group = group_of(&ancestor)?;
         let seal = cursor::Seal::of(group, &query);
-        query.start = seal.open(&request.start_cursor)?.unwrap_or(Edge::FIRST);
-        query.end = seal.open(&request.end_cursor)?.unwrap_or(Edge::LAST);
+        query.start = seal.open(&query, &request.start_cursor)?.unwrap_or(Edge::FIRST);
+        query.end = seal.open(&query, &request.end_cursor)?.unwrap_or(Edge::LAST);
         let (Ok(offset), Ok(limit)) =
             (request.offset.try_into(), request.limit.map(usize::try_from).transpose())
         else {

@@ -105,10 +105,13 @@ impl Query {
             [by_key] => (true, by_key.sort.descending),
             _ => (false, false),
         };
-        if ordered {
+        // A backward scan inverts the edges, which gives the same cuts only if they are whole paths.
+        // For any other edges it covers all rows, and leaves the window to the matcher.
+        let narrowed = ordered && (!reverse || (self.is_whole(&self.start) && self.is_whole(&self.end)));
+        if narrowed {
             span.narrow(&self.start, &self.end, reverse);
         }
-        let exact = ordered && self.only_clause().is_some_and(<[_]>::is_empty);
+        let exact = narrowed && self.only_clause().is_some_and(<[_]>::is_empty);
         Source { range: span.range, prefix: kind.len(), over: Over::Entities { reverse }, ordered, exact }
     }
 

@@ -1,0 +1,132 @@
+//! Finding the indexed values of an encoded entity, in one pass for any number of property names.
+//!
+//! Only the values that are asked for are decoded. Decoding a whole entity can take a hundred times its
+//! size in memory, and doing so for each name would multiply the entity's size by the query's.
+
+use std::ops::ControlFlow;
+
+use prost::Message;
+
+use crate::meter::{Meter, cost};
+use crate::stored::{DAMAGED, PROPERTIES, name_and_value};
+use crate::wire::{self, Field};
+use crate::{Corrupt, pb};
+
+// The fields of `Value`, and the field of `ArrayValue`.
+pub const ENTITY_VALUE: u32 = 6;
+const ARRAY_VALUE: u32 = 9;
+pub const EXCLUDED: u32 = 19;
+const ITEMS: u32 = 1;
+
+/// No entity that protobuf can decode is nested more deeply.
+const MOST_NESTING: usize = 100;
+
+/// Is shown the place of a name among those that were asked for, and one of its values.
+pub type Found<'a> = dyn FnMut(usize, &pb::Value) + 'a;
+
+/// Visits the indexed values of `entity` under each of `names`, which are sorted and all different. A dot
+/// in a name may lead into an embedded entity, or be part of a property's name. Ends early if `meter` stops.
+pub fn each_indexed(entity: &[u8], names: &[&str], meter: &Meter, found: &mut Found) -> Result<(), Corrupt> {
+    let flow = Walk { meter, found }.entity(entity, Names { first: 0, names, matched: 0 }, 0);
+    flow.break_value().flatten().map_or(Ok(()), Err)
+}
+
+/// The parts of an encoded `Value` that say whether and where to look inside it.
+#[derive(Default)]
+pub struct Outline<'a> {
+    /// The value is excluded from indexes, with all that it holds.
+    pub excluded: bool,
+    /// The encoded `Entity`, if the value is one.
+    pub entity: Option<&'a [u8]>,
+    array: Option<&'a [u8]>,
+}
+
+impl<'a> Outline<'a> {
+    /// Reads the outline of an encoded `Value`, in a time that does not depend on what it holds.
+    pub fn of(value: &'a [u8]) -> Outline<'a> {
+        let mut outline = Outline::default();
+        for field in wire::fields(value) {
+            match field {
+                (EXCLUDED, Field::Number(flag)) => outline.excluded = flag != 0,
+                (ENTITY_VALUE, Field::Bytes(entity)) => outline.entity = Some(entity),
+                (ARRAY_VALUE, Field::Bytes(array)) => outline.array = Some(array),
+                _ => {}
+            }
+        }
+        outline
+    }
+}
+
+/// The names that begin with the path that the walk has taken, which is `matched` bytes long.
+#[derive(Clone, Copy)]
+struct Names<'a> {
+    /// The place of `names[0]` among all names.
+    first: usize,
+    names: &'a [&'a str],
+    matched: usize,
+}
+
+impl<'a> Names<'a> {
+    /// Those that continue with `part`, if any do.
+    fn followed_by(self, part: &[u8]) -> Option<Names<'a>> {
+        let rest = |name: &'a str| name.as_bytes().get(self.matched..).unwrap_or_default();
+        let before = self.names.partition_point(|name| rest(name) < part);
+        let count = self.names[before..].partition_point(|name| rest(name).starts_with(part));
+        let names = &self.names[before..before + count];
+        (count > 0).then_some(Names { first: self.first + before, names, matched: self.matched + part.len() })
+    }
+
+    /// The place of the name that is exactly the path, if there is one.
+    fn exact(self) -> Option<usize> {
+        (self.names.first()?.len() == self.matched).then_some(self.first)
+    }
+}
+
+/// Breaks with `None` if the meter has stopped.
+type Flow = ControlFlow<Option<Corrupt>>;
+
+struct Walk<'a> {
+    meter: &'a Meter<'a>,
+    found: &'a mut Found<'a>,
+}
+
+impl Walk<'_> {
+    fn spend(&self, units: usize) -> Flow {
+        self.meter.spend(units).map_break(|()| None)
+    }
+
+    fn entity(&mut self, entity: &[u8], names: Names, depth: usize) -> Flow {
+        let search = cost::FIELD * (1 + names.names.len().max(1).ilog2() as usize / 2);
+        for (name, value) in wire::delimited(entity, PROPERTIES).filter_map(name_and_value) {
+            self.spend(search)?;
+            if let Some(names) = names.followed_by(name) {
+                self.value(value, names.exact(), names.followed_by(b"."), depth + 1)?;
+            }
+        }
+        Flow::Continue(())
+    }
+
+    /// `exact` is the place of the name that leads to this value, and `inner` are those that lead into it.
+    fn value(&mut self, value: &[u8], exact: Option<usize>, inner: Option<Names>, depth: usize) -> Flow {
+        if depth > MOST_NESTING {
+            return Flow::Break(Some(DAMAGED));
+        }
+        match (Outline::of(value), exact, inner) {
+            (Outline { excluded: true, .. }, ..) | (_, None, None) => {}
+            (Outline { array: Some(array), .. }, ..) => {
+                for item in wire::delimited(array, ITEMS) {
+                    self.spend(cost::FIELD)?;
+                    self.value(item, exact, inner, depth + 1)?;
+                }
+            }
+            (Outline { entity: Some(entity), .. }, _, Some(inner)) => self.entity(entity, inner, depth)?,
+            (Outline { entity: None, .. }, Some(place), _) => {
+                self.spend(cost::VALUE + 4 * value.len())?;
+                let Ok(value) = pb::Value::decode(value) else { return Flow::Break(Some(DAMAGED)) };
+                (self.found)(place, &value);
+            }
+            _ => {}
+        }
+        Flow::Continue(())
+    }
+}

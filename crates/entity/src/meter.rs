@@ -1,0 +1,121 @@
+//! Counting the work of one read, so that it can be paused, moved to another thread, or refused.
+//!
+//! Work is counted in units that take roughly a nanosecond each. The count depends on which indexes
+//! a replica has, so it must never decide the outcome of a transaction.
+
+use std::cell::Cell;
+use std::ops::ControlFlow;
+
+/// What each step of a read costs. Bytes that a step copies or compares cost one unit each on top.
+pub(crate) mod cost {
+    /// Starting a scan.
+    pub const SEEK: usize = 2048;
+    /// Fetching one row, or stepping to it in a scan.
+    pub const ROW: usize = 512;
+    /// Stepping over one property or array element of an encoded entity.
+    pub const FIELD: usize = 32;
+    /// Decoding one indexed value, and sorting it among the others.
+    pub const VALUE: usize = 192;
+    /// Trying one condition, or filling one column of a position.
+    pub const CONDITION: usize = 48;
+    /// Offering one position to the selection of the first results.
+    pub const CANDIDATE: usize = 256;
+}
+
+/// The owner of a meter is consulted once in this much work.
+const CONSULT_EVERY: u64 = 256 << 10;
+
+/// What the owner of a [`Meter`] wants a read to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signal {
+    /// The read may go on.
+    Proceed,
+    /// The read should return a partial batch as soon as it can, and otherwise go on.
+    Hurry,
+    /// Nobody is waiting for the answer any more.
+    Abandon,
+}
+
+/// Why a read was stopped without an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stopped {
+    /// It needs more work than its meter allows.
+    Work,
+    /// It needs more memory than any read may use.
+    Memory,
+    /// The meter's owner sent [`Signal::Abandon`].
+    Abandoned,
+}
+
+/// The work that one read has done, and may do. Once a meter has stopped, it stays stopped: every loop
+/// of the read ends early, and [`read`](crate::read) discards what they found.
+pub struct Meter<'a> {
+    most: u64,
+    spent: Cell<u64>,
+    /// Up to this total, spending needs no further checks.
+    checked_until: Cell<u64>,
+    hurried: Cell<bool>,
+    stopped: Cell<Option<Stopped>>,
+    owner: &'a dyn Fn() -> Signal,
+}
+
+impl<'a> Meter<'a> {
+    /// The most work that any read may do: about two seconds of one core.
+    pub const MOST_WORK: u64 = 2 << 30;
+    /// A query or lookup that has done this much work returns what it has, if the client can ask for the rest.
+    pub const BATCH_WORK: u64 = 256 << 20;
+
+    /// A meter that allows `most` units of work, and consults `owner` several times in a millisecond.
+    pub fn new(most: u64, owner: &'a dyn Fn() -> Signal) -> Meter<'a> {
+        let checked_until = Cell::new(most.min(CONSULT_EVERY));
+        Meter { most, spent: 0.into(), checked_until, hurried: false.into(), stopped: None.into(), owner }
+    }
+
+    /// A meter that allows `most` units of work, however long they take.
+    pub fn allowing(most: u64) -> Meter<'static> {
+        Meter::new(most, &|| Signal::Proceed)
+    }
+
+    /// The work that has been counted so far.
+    pub fn spent(&self) -> u64 {
+        self.spent.get()
+    }
+
+    /// Why the read was stopped, if it was.
+    pub fn stopped(&self) -> Option<Stopped> {
+        self.stopped.get()
+    }
+
+    /// Counts work that is about to be done. If this breaks, the caller must not do it.
+    pub(crate) fn spend(&self, units: usize) -> ControlFlow<()> {
+        let spent = self.spent.get().saturating_add(units as u64);
+        self.spent.set(spent);
+        if spent < self.checked_until.get() { ControlFlow::Continue(()) } else { self.check(spent) }
+    }
+
+    #[cold]
+    fn check(&self, spent: u64) -> ControlFlow<()> {
+        if spent > self.most || self.stopped().is_some() {
+            return self.stop(Stopped::Work);
+        }
+        match (self.owner)() {
+            Signal::Proceed => {}
+            Signal::Hurry => self.hurried.set(true),
+            Signal::Abandon => return self.stop(Stopped::Abandoned),
+        }
+        self.checked_until.set(self.most.min(spent.saturating_add(CONSULT_EVERY)));
+        ControlFlow::Continue(())
+    }
+
+    /// Stops the read. The first reason is the one that is kept.
+    pub(crate) fn stop(&self, why: Stopped) -> ControlFlow<()> {
+        self.stopped.set(self.stopped().or(Some(why)));
+        self.checked_until.set(0);
+        ControlFlow::Break(())
+    }
+
+    /// Whether a read that can return a partial answer should do so, counting its work from `since`.
+    pub(crate) fn wants_pause(&self, since: u64) -> bool {
+        self.hurried.get() || self.spent() - since >= Meter::BATCH_WORK
+    }
+}
