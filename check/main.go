@@ -23,6 +23,7 @@ type options struct {
 	seed                    uint64
 	rate                    float64
 	optimistic, keepGoing   bool
+	secure                  bool
 	dir                     string
 
 	binary, readers, faults string
@@ -47,6 +48,7 @@ func parseFlags() options {
 	flag.StringVar(&o.binary, "binary", "target/release/quorate", "the program to examine")
 	flag.StringVar(&o.readers, "readers", "adaptive", "the demo's reader policy: adaptive, all or none")
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
+	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
 	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")

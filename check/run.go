@@ -72,8 +72,12 @@ func (r run) examineDemo(ctx context.Context) error {
 	if err := os.WriteFile(indexes, []byte(client.Indexes), 0o644); err != nil {
 		return err
 	}
-	flags := append([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes,
-		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion)}, r.demoFlags...)
+	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
+	flags := slices.Concat([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes,
+		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion)}, demo.Flags(kinds), r.demoFlags)
+	if r.secure {
+		flags = append(flags, "--secure")
+	}
 	if r.optimistic {
 		flags = append(flags, "--optimistic-reads")
 	}
@@ -87,10 +91,20 @@ func (r run) examineDemo(ctx context.Context) error {
 		return err
 	}
 	defer log.Close()
-	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
 	storms, err := demo.NewStorms(cluster, r.seed, r.storm, kinds, log)
 	if err != nil {
 		return err
+	}
+	if storms.Skipped != nil {
+		fmt.Println("WARNING:", storms.Skipped)
+	}
+	if r.secure {
+		trust, token, err := storms.Secure(ctx)
+		if err != nil {
+			return err
+		}
+		client.Secure(trust, token)
+		defer func() { fmt.Printf("%d requests with revoked tokens were answered\n", storms.RevokedTokensShown()) }()
 	}
 	clients, err := r.connect(storms.Nodes())
 	if err != nil {

@@ -13,7 +13,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"quorate/check/history"
@@ -30,8 +29,7 @@ type Node struct {
 // restart are among those most worth examining.
 func Dial(name, region, endpoint string) (*Node, error) {
 	const window = 16 << 20
-	connection, err := grpc.NewClient("passthrough:///"+endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithInitialWindowSize(window),
@@ -39,7 +37,7 @@ func Dial(name, region, endpoint string) (*Node, error) {
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
-		}))
+		}))...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package demo
 
 import (
 	"math"
-	"os"
 	"slices"
 	"time"
 )
@@ -20,6 +19,8 @@ var ambushes = []ambush{
 	{"relapse", (*Storms).relapse},
 	{"heir", (*Storms).heir},
 	{"stutter", (*Storms).stutter},
+	{"rebuild", (*Storms).rebuild},
+	{"last-copy", (*Storms).lastCopy},
 }
 
 // handover loses two regions' disks in the last step of a third region's move:
@@ -61,8 +62,7 @@ func (s *Storms) relapse(region string) {
 	sources, targets := s.moveShards(region)
 	source, target := sources[0], targets[0]
 	source.awaitLog("Superseded", 5*time.Second)
-	s.fail(os.RemoveAll(s.olderFolder(target)))
-	s.copyFolder(target, 0)
+	s.fail(s.takeNewCopy(target))
 	s.fail(s.cluster("rebalance", "--at-once", "256"))
 
 	if source.drained {
@@ -112,6 +112,7 @@ func (s *Storms) moveShards(region string) (sources, targets []*member) {
 // the dead, perhaps the map's own, then needs its heirs in order to recover.
 func (s *Storms) heir(region string) {
 	bereaved := append([]string{region}, shuffled(s.random, s.regionsBut(region))[:s.random.IntN(2)]...)
+	s.restoreAddresses() // A spare may be needed.
 	var wills []will
 	for _, region := range bereaved {
 		wills = append(wills, s.drawWill(region))

@@ -26,7 +26,9 @@ const commandLimit = 2 * time.Minute
 // Node is an entry of cluster.json.
 type Node struct {
 	Name, Region, Endpoint, Data string
-	Pid                          int
+	// Peer is the address that the demo gave the node for its peers, and Config its configuration file.
+	Peer, Config string
+	Pid          int
 }
 
 // Demo is a running cluster.
@@ -34,6 +36,11 @@ type Demo struct {
 	binary, dir string
 	process     *exec.Cmd
 	exited      chan struct{}
+	// machines is nil if the nodes run without the preloaded library, and noMachines then says why.
+	machines   *machines
+	noMachines error
+	// token is what commands show, if not the demo's root token.
+	token string
 }
 
 // Start runs a demo in dir with extra flags, and waits until it is ready.
@@ -48,6 +55,11 @@ func Start(binary, dir string, flags []string) (*Demo, error) {
 		return nil, err
 	}
 	d.process = exec.Command(binary, append([]string{"demo", "--dir", dir, "--set", "counter_dir=" + strconv.Quote(d.counters())}, flags...)...)
+	if d.machines, d.noMachines = newMachines(dir + "-machine.so"); d.noMachines == nil {
+		d.process.Env = append(os.Environ(), d.machines.environment()...)
+	} else {
+		d.machines = nil
+	}
 	d.process.Stdout, d.process.Stderr = log, log
 	// A group of its own, so that Ctrl-C ends the faults and leaves the cluster up for the audit.
 	d.process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
@@ -61,6 +73,7 @@ func Start(binary, dir string, flags []string) (*Demo, error) {
 	for deadline := time.Now().Add(commandLimit); time.Now().Before(deadline); {
 		select {
 		case <-d.exited:
+			d.Stop()
 			return nil, fmt.Errorf("the demo exited: see %s", log.Name())
 		case <-time.After(100 * time.Millisecond):
 		}
@@ -91,6 +104,9 @@ func (d *Demo) Stop() {
 	case <-d.exited:
 	case <-time.After(commandLimit):
 		_ = d.process.Process.Kill()
+	}
+	if d.machines != nil {
+		_ = os.RemoveAll(d.machines.dir) // It is in memory, and of no use to anyone now.
 	}
 }
 
@@ -126,32 +142,93 @@ func (d *Demo) terminate(name string) error {
 
 // Command runs a quorate command on this cluster.
 func (d *Demo) Command(command string, arguments ...string) error {
-	return run(d.binary, append([]string{command, "--dir", d.dir}, arguments...)...)
+	_, err := d.Output(command, arguments...)
+	return err
+}
+
+// Output runs a quorate command on this cluster, and returns its standard output.
+func (d *Demo) Output(command string, arguments ...string) ([]byte, error) {
+	var environment []string
+	if d.token != "" {
+		environment = []string{"QUORATE_TOKEN=" + d.token}
+	}
+	return output(environment, d.binary, append([]string{command, "--dir", d.dir}, arguments...)...)
 }
 
 func run(program string, arguments ...string) error {
+	_, err := output(nil, program, arguments...)
+	return err
+}
+
+func output(environment []string, program string, arguments ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandLimit)
 	defer cancel()
 	command := exec.CommandContext(ctx, program, arguments...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s %s: %w\n%s", filepath.Base(program), strings.Join(arguments, " "), err, output)
+	var remarks bytes.Buffer
+	command.Env, command.Stderr = append(os.Environ(), environment...), &remarks
+	text, err := command.Output()
+	if err != nil {
+		return nil, fmt.Errorf("%s %s: %w\n%s%s", filepath.Base(program), strings.Join(arguments, " "), err, text, &remarks)
 	}
-	return nil
+	return text, nil
+}
+
+// log returns all that the node has logged, or nothing if that cannot be read.
+func (n Node) log() []byte {
+	text, _ := os.ReadFile(filepath.Join(filepath.Dir(n.Data), "node.log"))
+	return text
 }
 
 // awaitLog waits until the node logs that text, but no longer than limit. It only aims a fault.
 func (n Node) awaitLog(text string, limit time.Duration) {
-	count := func() int {
-		log, _ := os.ReadFile(filepath.Join(filepath.Dir(n.Data), "node.log"))
-		return bytes.Count(log, []byte(text))
-	}
+	count := func() int { return bytes.Count(n.log(), []byte(text)) }
 	for before, deadline := count(), time.Now().Add(limit); count() == before && time.Now().Before(deadline); {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
 
 var web = http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// admin is how Get reaches a node. Storms.Secure changes it.
+var admin = struct {
+	web           *http.Client
+	scheme, token string
+}{web: &web, scheme: "http"}
+
+// Get returns the body of a node's answer to an HTTP GET, sent with TLS and a token if the demo is a secure one.
+func (n Node) Get(path string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), web.Timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin.scheme+"://"+n.Endpoint+path, nil)
+	if err != nil {
+		return "", err
+	}
+	if admin.token != "" {
+		request.Header.Set("Authorization", "Bearer "+admin.token)
+	}
+	reply, err := admin.web.Do(request)
+	if err != nil {
+		return "", err
+	}
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	if err == nil && reply.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers %s with %s", n.Name, path, reply.Status)
+	}
+	return string(body), err
+}
+
+// awaitReady reports a broken promise if the node is not ready by the deadline.
+func (n Node) awaitReady(deadline time.Time) error {
+	for err := n.ready(); err != nil; err = n.ready() {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s is not ready, %s after a heal: %w", n.Name, recoveryLimit, err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
 
 // ready returns nil if the node says that it has recovered.
 func (n Node) ready() error {

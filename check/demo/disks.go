@@ -3,7 +3,6 @@ package demo
 import (
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,7 +15,7 @@ func (s *Storms) mayLoseDisk(victim *member) bool {
 	others := map[string]bool{}
 	for _, m := range s.members {
 		// While shards move, a ready node may have passed its loss on to another.
-		if m.lost && !s.moving && !m.busy.Load() && m.ready() == nil {
+		if m.lost && !m.cloned && !s.mayBeMoving(m.Region) && !m.busy.Load() && m.ready() == nil {
 			m.lost = false
 		}
 		if m.lost && m.Region != victim.Region {
@@ -47,10 +46,20 @@ func (s *Storms) oldDisk() bool {
 	return false
 }
 
-func (s *Storms) copyFolder(m *member, _ time.Duration) {
+func (s *Storms) copyFolder(m *member, _ time.Duration) { s.copyFolderTo(m, s.olderFolder(m)) }
+
+// takeNewCopy replaces the older copy of a node's folder, if there is one.
+func (s *Storms) takeNewCopy(m *member) error {
+	err := os.RemoveAll(s.olderFolder(m))
+	s.copyFolder(m, 0)
+	m.copied = true
+	return err
+}
+
+func (s *Storms) copyFolderTo(m *member, copy string) {
 	s.inject("pause", m.Name) // So that the copy is one that a crash could have left.
 	s.note("copy the folder of %s", m.Name)
-	s.fail(run("cp", "-a", m.Data, s.olderFolder(m)))
+	s.fail(run("cp", "-a", m.Data, copy))
 	s.inject("resume", m.Name)
 }
 
@@ -68,6 +77,9 @@ func (s *Storms) loseDisk(m *member, older bool) harm {
 			s.fail(os.Rename(s.olderFolder(m), m.Data))
 		} else {
 			s.inject("wipe", m.Name)
+		}
+		if s.demo.machines != nil {
+			s.fail(s.demo.machines.settle(m.Node))
 		}
 		if rebooted {
 			s.clearMemory(m)
@@ -125,55 +137,4 @@ func emptyLog(data string) error {
 		}
 	}
 	return err
-}
-
-// damage flips bits in a node's files. The node may notice at any later time,
-// so its disk counts as lost until it is wiped when the storm ends.
-func (s *Storms) damage() bool {
-	nodes := s.idle(s.mayLoseDisk)
-	if len(nodes) == 0 {
-		return false
-	}
-	nodes[0].lost = true
-	random := rand.New(rand.NewPCG(s.random.Uint64(), 0))
-	s.episode(nodes[0], s.lasting(), func(m *member, lasts time.Duration) {
-		s.inject("kill", m.Name)
-		path, err := flipBits(m.Data, random)
-		s.note("flip bits in %s", path)
-		s.fail(err)
-		s.startAfter(m, lasts)
-		<-s.calmed
-		s.inject("wipe", m.Name)
-		s.inject("start", m.Name)
-	})
-	return true
-}
-
-// flipBits harms one file under folder, and returns its path. Larger files are likelier.
-func flipBits(folder string, random *rand.Rand) (string, error) {
-	var victim string
-	var total int64
-	err := filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		info, err := entry.Info()
-		if err == nil && info.Size() > 0 {
-			if total += info.Size(); random.Int64N(total) < info.Size() {
-				victim = path
-			}
-		}
-		return err
-	})
-	if err != nil || victim == "" {
-		return "no file", err
-	}
-	data, err := os.ReadFile(victim)
-	if err != nil {
-		return victim, err
-	}
-	for range 1 + random.IntN(20) {
-		data[random.IntN(len(data))] ^= 1 << random.IntN(8)
-	}
-	return victim, os.WriteFile(victim, data, 0)
 }

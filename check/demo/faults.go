@@ -30,12 +30,22 @@ var faults = []fault{
 	{"kill-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.crash) }},
 	{"reboot", 2, func(s *Storms) bool { return s.onNodes(1, s.reboot) }},
 	{"reboot-all", 1, func(s *Storms) bool { return s.onNodes(len(s.members), s.reboot) }},
-	{"damage", 1, (*Storms).damage},
+	{"damage", 3, (*Storms).damage},
 	{"wipe", 2, (*Storms).wipe},
 	{"old-disk", 4, (*Storms).oldDisk},
 	{"amnesia", 3, (*Storms).amnesia},
 	{"trim", 3, (*Storms).trim},
+	{"full-disk", 4, (*Storms).fillDisks},
+	{"power-cut", 4, (*Storms).powerCut},
+	{"clock", 3, (*Storms).wrongClock},
+	{"clone", 3, (*Storms).clone},
+	{"revenant", 2, (*Storms).revenant},
+	{"readdress", 2, (*Storms).readdress},
+	{"tokens", 4, (*Storms).turnOverTokens},
 }
+
+// needMachines are the kinds of fault that need the preloaded library.
+var needMachines = []string{"full-disk", "power-cut", "clock"}
 
 // moves is the kind of fault that adds, drains and replaces nodes.
 const moves = "moves"

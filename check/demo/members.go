@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,16 @@ type member struct {
 	busy atomic.Bool
 	// lost means that it lost its disk, and has not been seen ready since.
 	lost bool
+	// damaged means that one of its files was harmed in this storm.
+	damaged bool
+	// damageReports is how often it had called its store damaged when the last storm ended.
+	damageReports int
+	// cloned means that a clone has run in this storm, and may have stood in for it.
+	cloned bool
+	// cloneEndpoint is where its clones take clients.
+	cloneEndpoint string
+	// address is where its peers reach it now.
+	address string
 	// copied means that an older copy of its folder is at hand.
 	copied bool
 	// drained means that it holds no shards, and only passes requests on.
@@ -34,7 +45,7 @@ func (s *Storms) discover() error {
 	for _, node := range nodes {
 		if !s.known[node.Name] {
 			s.known[node.Name] = true
-			s.members = append(s.members, &member{Node: node})
+			s.members = append(s.members, &member{Node: node, address: node.Peer})
 		}
 		if !slices.Contains(s.regions, node.Region) {
 			s.regions = append(s.regions, node.Region)
@@ -50,6 +61,18 @@ func (s *Storms) Nodes() []Node {
 		nodes = append(nodes, m.Node)
 	}
 	return nodes
+}
+
+// changeAudience makes a change to the members or the visitors known to the clients and the token probes.
+func (s *Storms) changeAudience(change func()) {
+	s.audienceMutex.Lock()
+	defer s.audienceMutex.Unlock()
+	change()
+	nodes := append(s.Nodes(), s.visitors...)
+	s.audience.Store(&nodes)
+	if s.NodesChanged != nil {
+		s.fail(s.NodesChanged(nodes))
+	}
 }
 
 // reshape gives an order that moves shards in a target region. It comes as a
@@ -95,6 +118,7 @@ func (s *Storms) drain(m *member) {
 }
 
 func (s *Storms) grow(region string) *member {
+	s.restoreAddresses()
 	s.order("add", "--new", "1", "--region", region)
 	return s.welcome()
 }
@@ -110,8 +134,7 @@ func (s *Storms) startSpare(region string) *member {
 
 // welcome has clients use the node that was just started, and returns it.
 func (s *Storms) welcome() *member {
-	s.fail(s.discover())
-	s.fail(s.NodesChanged(s.Nodes()))
+	s.changeAudience(func() { s.fail(s.discover()) })
 	return s.members[len(s.members)-1]
 }
 
@@ -146,18 +169,24 @@ func (s *Storms) running() *member {
 
 // settle waits for the moves that were ordered, and retires replaced nodes.
 func (s *Storms) settle() error {
-	if !s.moving {
-		return nil
+	for s.noticeRebuilds(); s.moving && s.err() == nil; s.noticeRebuilds() {
+		s.moving = false
+		for _, m := range s.members {
+			if m.replaced {
+				s.retired = append(s.retired, m)
+			}
+		}
+		s.changeAudience(func() { s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.replaced }) })
+		s.note("cluster rebalance")
+		if err := s.cluster("rebalance"); err != nil {
+			return err
+		}
 	}
-	s.moving = false
-	s.members = slices.DeleteFunc(s.members, func(m *member) bool { return m.replaced })
-	s.fail(s.NodesChanged(s.Nodes()))
-	s.note("cluster rebalance")
-	return s.cluster("rebalance")
+	return s.err()
 }
 
 // Verify has the store compare its replicas. The cluster must be calm.
 func (s *Storms) Verify() error {
 	s.note("verify")
-	return s.demo.Command("verify", "--via", s.running().Name)
+	return errors.Join(s.demo.Command("verify", "--via", s.running().Name), s.err())
 }

@@ -32,6 +32,18 @@ type Storms struct {
 	random   *rand.Rand
 	log      io.Writer
 	members  []*member
+	// retired are the nodes that were replaced in earlier storms, and are down.
+	retired []*member
+	// visitors are the clones and retired nodes that clients use just now. The audience is these and the members.
+	visitors      []Node
+	audience      atomic.Pointer[[]Node]
+	audienceMutex sync.Mutex
+	// clockErrors has the regions whose wall clocks are wrong.
+	clockErrors map[string]time.Duration
+	// tokens is nil unless the demo is a secure one.
+	tokens *tokens
+	// Skipped says why some kinds of fault cannot be injected on this system, if any.
+	Skipped error
 	// known are the names of all nodes that there have ever been.
 	known   map[string]bool
 	regions []string
@@ -40,6 +52,8 @@ type Storms struct {
 	storms  int
 	// reshapes allows moving shards; moving says that some may be under way.
 	reshapes, moving bool
+	// rebuilds says that the cluster soon moves a silent node's shards by itself.
+	rebuilds bool
 	// NodesChanged is told the new Nodes, and must be set.
 	NodesChanged func([]Node) error
 	// Faults counts what was injected, by kind. Undoing one is not counted.
@@ -55,8 +69,13 @@ type Storms struct {
 // NewStorms prepares storms of the given length, of the named kinds of fault.
 func NewStorms(demo *Demo, seed uint64, length time.Duration, kinds []string, log io.Writer) (*Storms, error) {
 	s := &Storms{demo: demo, length: length, random: rand.New(rand.NewPCG(seed, 2)), log: log,
-		Faults: map[string]int{}, known: map[string]bool{}, calmed: make(chan struct{})}
+		Faults: map[string]int{}, known: map[string]bool{}, calmed: make(chan struct{}),
+		clockErrors: map[string]time.Duration{}, rebuilds: wantsRebuilds(kinds)}
 	for _, name := range kinds {
+		if demo.machines == nil && slices.Contains(needMachines, name) {
+			s.Skipped = fmt.Errorf("the faults %s are skipped, because they need a C compiler and /dev/shm: %w", strings.Join(needMachines, ", "), demo.noMachines)
+			continue
+		}
 		if name == moves {
 			s.reshapes = true
 			continue
@@ -132,20 +151,24 @@ func (s *Storms) keepBroken() {
 // Calm implements exam.Weather.
 func (s *Storms) Calm() error {
 	s.inject("heal")
+	s.correctClocks()
 	close(s.calmed)
 	s.episodes.Wait()
 	s.calmed = make(chan struct{})
 	if err := s.err(); err != nil {
 		return err
 	}
-	if err := s.awaitReady(); err != nil {
+	if err := errors.Join(s.awaitReady(), s.checkNoStoreGivenUp()); err != nil {
 		return err
 	}
 	if err := s.settle(); err != nil {
 		return err
 	}
 	s.note("calm")
-	return s.awaitReady()
+	if err := s.awaitReady(); err != nil {
+		return err
+	}
+	return s.reconcileTokens()
 }
 
 func (s *Storms) awaitReady() error {
@@ -154,13 +177,10 @@ func (s *Storms) awaitReady() error {
 		if m.replaced {
 			continue
 		}
-		for err := m.ready(); err != nil; err = m.ready() {
-			if time.Now().After(deadline) {
-				return fmt.Errorf("BROKEN: nodes recover by themselves\n%s is not ready, %s after a heal: %w", m.Name, recoveryLimit, err)
-			}
-			time.Sleep(100 * time.Millisecond)
+		if err := m.awaitReady(deadline); err != nil {
+			return err
 		}
-		m.lost = false
+		m.lost, m.cloned = false, false
 	}
 	return nil
 }
@@ -197,10 +217,14 @@ func (s *Storms) fail(err error) {
 }
 
 func (s *Storms) err() error {
-	if err := s.failure.Load(); err != nil {
+	switch err := s.failure.Load(); {
+	case err == nil:
+		return nil
+	case strings.HasPrefix((*err).Error(), "BROKEN"):
+		return *err
+	default:
 		return errors.Join(errors.New("a fault could not be injected or undone"), *err)
 	}
-	return nil
 }
 
 func (s *Storms) note(format string, args ...any) {
