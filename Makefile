@@ -39,7 +39,7 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 
 test-check: build checker
 	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
-	target/release/quorate-check --length 45s --storm 10s --rate 400
+	target/release/quorate-check --length 45s --storm 10s --rate 400 --secure
 
 test-console: build
 	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts

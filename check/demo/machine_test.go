@@ -43,7 +43,7 @@ func (b bench) must(err error) {
 
 // python runs a program in which f is an open file in the data folder, and returns its output.
 func (b bench) python(program string) string {
-	command := exec.Command("python3", "-c", "import os, time\nf = os.open('file', os.O_RDWR | os.O_CREAT)\n"+program, "--config", b.node.Config)
+	command := exec.Command("python3", "-IS", "-c", "import os, time\nf = os.open('file', os.O_RDWR | os.O_CREAT)\n"+program, "--config", b.node.Config)
 	command.Dir, command.Env = b.node.Data, append(os.Environ(), b.environment()...)
 	text, _ := command.CombinedOutput()
 	return strings.TrimSpace(string(text))
