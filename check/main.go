@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quorate/check/demo"
+	"quorate/check/hostile"
 )
 
 type options struct {
@@ -30,6 +31,9 @@ type options struct {
 	nodesPerRegion, port    int
 	// demoFlags are whatever follows "--".
 	demoFlags []string
+
+	hostile string
+	calm    time.Duration
 
 	endpoints, survivors string
 	judge                string
@@ -51,6 +55,8 @@ func parseFlags() options {
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
+	flag.StringVar(&o.hostile, "hostile", strings.Join(hostile.Names(), ","), "the kinds of hostile client that run beside the ordinary load")
+	flag.DurationVar(&o.calm, "calm", 15*time.Second, "how long the demo is left without faults, before every sixth round; no ordinary request may fail then")
 	flag.StringVar(&o.endpoints, "endpoints", "", "examine this cluster instead of a demo, and leave the faults to you: `REGION=HOST:PORT,...`")
 	flag.StringVar(&o.survivors, "survivors", "", "with --endpoints, the `REGION,...` that must answer the final audit (default all)")
 	flag.StringVar(&o.judge, "judge", "", "only judge the history in this `FILE`")

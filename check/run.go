@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,8 +17,8 @@ import (
 	"quorate/check/demo"
 	"quorate/check/exam"
 	"quorate/check/history"
+	"quorate/check/hostile"
 	"quorate/check/judge"
-	"quorate/check/load"
 )
 
 // run is one examination of a live cluster.
@@ -64,7 +66,8 @@ func (r run) examineEndpoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.examine(ctx, clients.Load, exam.Outside{Survivors: survivors})
+	r.calm = 0 // Nothing is known about when this cluster is free of faults.
+	return r.examine(ctx, clients, exam.Outside{Survivors: survivors})
 }
 
 func (r run) examineDemo(ctx context.Context) error {
@@ -111,7 +114,7 @@ func (r run) examineDemo(ctx context.Context) error {
 		return err
 	}
 	storms.NodesChanged = clients.use
-	if err = r.examine(ctx, clients.Load, storms); err == nil {
+	if err = r.examine(ctx, clients, storms); err == nil {
 		err = storms.Verify()
 	}
 	total := 0
@@ -122,47 +125,10 @@ func (r run) examineDemo(ctx context.Context) error {
 	return err
 }
 
-// clients are the load and its connections, which last as long as the process.
-type clients struct {
-	*load.Load
-	connections map[demo.Node]*client.Node
-}
-
-func (r run) connect(nodes []demo.Node) (*clients, error) {
-	c := &clients{connections: map[demo.Node]*client.Node{}}
-	connections, err := c.dial(nodes)
-	if err != nil {
-		return nil, err
-	}
-	name := strconv.FormatInt(time.Now().UnixMilli(), 36)
-	c.Load = load.New(load.Options{Run: name, Seed: r.seed, Rate: r.rate, Optimistic: r.optimistic}, connections)
-	return c, nil
-}
-
-func (c *clients) use(nodes []demo.Node) error {
-	connections, err := c.dial(nodes)
-	if err == nil {
-		c.SetNodes(connections)
-	}
-	return err
-}
-
-func (c *clients) dial(nodes []demo.Node) (connections []*client.Node, err error) {
-	for _, node := range nodes {
-		if c.connections[node] == nil {
-			if c.connections[node], err = client.Dial(node.Name, node.Region, node.Endpoint); err != nil {
-				return nil, err
-			}
-		}
-		connections = append(connections, c.connections[node])
-	}
-	return connections, nil
-}
-
-func (r run) examine(ctx context.Context, clients *load.Load, weather exam.Weather) error {
+func (r run) examine(ctx context.Context, clients *clients, weather exam.Weather) error {
 	start := time.Now()
 	e := exam.Exam{
-		Load:    clients,
+		Load: clients.ordinary, Hostile: clients.hostile, Metrics: clients.metrics, CalmSpell: r.calm,
 		Weather: weather, Length: r.length, Patience: r.patience, KeepGoing: r.keepGoing,
 		Progress: func(t exam.Totals) {
 			fmt.Printf("%7s  round %d: %d operations judged\n", time.Since(start).Round(time.Second), t.Rounds, t.Operations())
@@ -170,6 +136,7 @@ func (r run) examine(ctx context.Context, clients *load.Load, weather exam.Weath
 	}
 	err := e.Run(ctx)
 	fmt.Printf("%.0f s, %s\n", time.Since(start).Seconds(), e.Totals)
+	fmt.Println("hostile trials that ran to their end:", clients.hostile)
 	return errors.Join(err, report(e.Findings, e.Totals, r.folder))
 }
 
@@ -190,23 +157,27 @@ func judgeFile(path string) error {
 	return report(findings, totals, "")
 }
 
-// report prints the shortest case of each broken promise, and saves its
-// group's record if there is a folder.
+// report prints the shortest case of each broken promise, for the ordinary load and
+// for each kind of hostile client, and saves its group's record if there is a folder.
 func report(findings []exam.Finding, totals exam.Totals, folder string) error {
 	slices.SortFunc(findings, func(a, b exam.Finding) int { return len(a.Record) - len(b.Record) })
-	cases := map[judge.Promise]int{}
+	cases := map[string]int{}
 	var err error
 	for _, finding := range findings {
-		if cases[finding.Promise]++; cases[finding.Promise] > 1 {
+		what := strconv.Quote(string(finding.Promise))
+		if kind := hostile.KindOf(finding.Group); kind != "" {
+			what += ", by the hostile client " + kind
+		}
+		if cases[what]++; cases[what] > 1 {
 			continue
 		}
-		fmt.Printf("\nGroup %s\n%s", finding.Group, finding.Violation)
-		if folder != "" {
+		fmt.Printf("\nGroup %s\n%s", cmp.Or(finding.Group, "unknown"), finding.Violation)
+		if folder != "" && finding.Group != "" {
 			err = errors.Join(err, history.Save(filepath.Join(folder, finding.Group+".jsonl"), finding.Record))
 		}
 	}
-	for promise, count := range cases {
-		err = errors.Join(err, fmt.Errorf("%d groups break %q", count, promise))
+	for _, what := range slices.Sorted(maps.Keys(cases)) {
+		err = errors.Join(err, fmt.Errorf("%d cases break %s", cases[what], what))
 	}
 	if err == nil && totals.Operations() == 0 {
 		return errors.New("there was nothing to judge")

@@ -20,7 +20,7 @@ type Commit struct {
 // single-use one if that is nil. There, op.Reads are the conditions of an
 // insert or an update.
 func NewCommit(op *history.Op, transaction []byte) *Commit {
-	c := &Commit{request: &pb.CommitRequest{ProjectId: project, Mode: pb.CommitRequest_TRANSACTIONAL}}
+	c := &Commit{request: &pb.CommitRequest{ProjectId: Project(op.Group), Mode: pb.CommitRequest_TRANSACTIONAL}}
 	for cell, amount := range op.Adds {
 		c.counters = append(c.counters, cell)
 		c.request.Mutations = append(c.request.Mutations, increment(op, cell, amount))
@@ -47,6 +47,12 @@ func NewCommit(op *history.Op, transaction []byte) *Commit {
 	default:
 		c.request.TransactionSelector = &pb.CommitRequest_SingleUseTransaction{SingleUseTransaction: transactionOptions(ReadWrite)}
 	}
+	return c
+}
+
+// With adds mutations of entities that are not cells, and returns c.
+func (c *Commit) With(mutations ...*pb.Mutation) *Commit {
+	c.request.Mutations = append(c.request.Mutations, mutations...)
 	return c
 }
 
@@ -94,10 +100,10 @@ func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 	return answer
 }
 
-// Rollback asks that a transaction never commit.
-func (n *Node) Rollback(transaction []byte, timeout time.Duration) history.Answer {
+// Rollback asks that a transaction of the group's project never commit.
+func (n *Node) Rollback(group string, transaction []byte, timeout time.Duration) history.Answer {
 	answer := n.call(timeout, func(ctx context.Context) error {
-		_, err := n.api.Rollback(ctx, &pb.RollbackRequest{ProjectId: project, Transaction: transaction})
+		_, err := n.api.Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction})
 		return err
 	})
 	answer.Rollback = true

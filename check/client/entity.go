@@ -15,7 +15,6 @@ import (
 // Each cell is an entity under its group's root. Items and counters are of
 // different kinds, so that a query for items does not touch the log.
 const (
-	project     = "check"
 	groupKind   = "Group"
 	itemKind    = "Item"
 	counterKind = "Counter"
@@ -36,9 +35,21 @@ const Indexes = `indexes:
         direction: desc
 `
 
-func groupKey(group string) *pb.Key {
+// Hostile, in a group's name, puts the group in the hostile clients' project.
+const Hostile = "hostile"
+
+// Project returns the project that a group belongs to.
+func Project(group string) string {
+	if strings.Contains(group, Hostile) {
+		return "check-hostile"
+	}
+	return "check"
+}
+
+// GroupKey returns the key of a group's root.
+func GroupKey(group string) *pb.Key {
 	return &pb.Key{
-		PartitionId: &pb.PartitionId{ProjectId: project},
+		PartitionId: &pb.PartitionId{ProjectId: Project(group)},
 		Path:        []*pb.Key_PathElement{{Kind: groupKind, IdType: &pb.Key_PathElement_Name{Name: group}}},
 	}
 }
@@ -48,7 +59,7 @@ func cellKey(group, cell string) *pb.Key {
 	if strings.HasPrefix(cell, history.ItemPrefix) {
 		kind = itemKind
 	}
-	key := groupKey(group)
+	key := GroupKey(group)
 	key.Path = append(key.Path, &pb.Key_PathElement{Kind: kind, IdType: &pb.Key_PathElement_Name{Name: cell}})
 	return key
 }

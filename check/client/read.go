@@ -71,7 +71,7 @@ func (v *View) Begin() history.Answer {
 	v.Op.How += ", begin"
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
 		reply, err := v.Node.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
-			ProjectId: project, TransactionOptions: transactionOptions(v.Mode)})
+			ProjectId: Project(v.Op.Group), TransactionOptions: transactionOptions(v.Mode)})
 		if err != nil {
 			return err
 		}
@@ -84,7 +84,7 @@ func (v *View) Lookup(cells []string) history.Answer {
 	if v.Mode == ReadOnly || v.Mode == ReadWrite {
 		v.Op.How += ", lookup " + strings.Join(cells, " ") // Which call saw what.
 	}
-	request := &pb.LookupRequest{ProjectId: project, ReadOptions: v.options()}
+	request := &pb.LookupRequest{ProjectId: Project(v.Op.Group), ReadOptions: v.options()}
 	for _, cell := range cells {
 		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
 	}
@@ -140,8 +140,8 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 func (v *View) Query(scan history.Scan) history.Answer {
 	v.Op.How += ", query"
 	request := &pb.RunQueryRequest{
-		ProjectId:   project,
-		PartitionId: &pb.PartitionId{ProjectId: project},
+		ProjectId:   Project(v.Op.Group),
+		PartitionId: &pb.PartitionId{ProjectId: Project(v.Op.Group)},
 		ReadOptions: v.options(),
 		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
 	}
@@ -170,7 +170,7 @@ func (v *View) Query(scan history.Scan) history.Answer {
 
 func query(group string, scan history.Scan) *pb.Query {
 	filters := []*pb.Filter{
-		filter("__key__", pb.PropertyFilter_HAS_ANCESTOR, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: groupKey(group)}}),
+		filter("__key__", pb.PropertyFilter_HAS_ANCESTOR, &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: GroupKey(group)}}),
 	}
 	if scan.Colour != 0 {
 		filters = append(filters, filter(colourProperty, pb.PropertyFilter_EQUAL, integer(scan.Colour)))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"quorate/check/history"
+	"quorate/check/hostile"
 	"quorate/check/judge"
 	"quorate/check/load"
 )
@@ -32,7 +33,7 @@ type Weather interface {
 	Calm() error
 }
 
-// Finding is a violation, with the whole record of its group.
+// Finding is a violation, with the whole record of its group if it has one.
 type Finding struct {
 	*judge.Violation
 	Group  string
@@ -49,9 +50,14 @@ type archived struct {
 // Exam is one run of the check.
 type Exam struct {
 	Load    *load.Load
+	Hostile *hostile.Clients
 	Weather Weather
-	// Length is the time after which no further round begins.
+	// Metrics returns the page of metrics of each node that answers, by the node's name.
+	Metrics func() map[string]string
+	// Length is the time after which no further round begins. Calm spells do not count towards it.
 	Length time.Duration
+	// CalmSpell is the least length of the spells without faults. Zero means that there are none.
+	CalmSpell time.Duration
 	// Patience is how long a healthy region may fail to serve a request.
 	Patience time.Duration
 	// KeepGoing lets the run go on after a wrong answer.
@@ -59,22 +65,33 @@ type Exam struct {
 	// Progress is told the totals after each round.
 	Progress func(Totals)
 
-	mutex    sync.Mutex
-	Totals   Totals
-	Findings []Finding
-	archive  []archived
+	mutex      sync.Mutex
+	Totals     Totals
+	Findings   []Finding
+	archive    []archived
+	calmSpells []history.Span
 	// stuck cuts an audit short: waiting for every other group would tell no more.
 	stuck atomic.Bool
 }
 
 // Run goes on until the time is up, ctx ends, or a round has findings.
 func (e *Exam) Run(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, e.Length)
-	var clients sync.WaitGroup
+	var watcher, clients sync.WaitGroup
+	watching, stopWatching := context.WithCancel(context.Background())
+	watcher.Go(func() { e.watchMetrics(watching) })
+	defer watcher.Wait()
+	defer stopWatching()
+	ctx, cancel := context.WithCancel(ctx)
+	end, timer := time.Now().Add(e.Length), time.AfterFunc(e.Length, cancel)
 	clients.Go(func() { e.Load.Run(ctx) })
+	clients.Go(func() { e.Hostile.Run(ctx) })
 	defer clients.Wait()
 	defer cancel()
 	for last := false; !last; {
+		if e.CalmSpell > 0 && e.Totals.Rounds%roundsPerCalm == 0 && timer.Stop() {
+			end = end.Add(e.calmSpell(ctx))
+			timer.Reset(time.Until(end))
+		}
 		healthy, err := e.Weather.Storm(ctx)
 		if err != nil {
 			return err
@@ -84,10 +101,10 @@ func (e *Exam) Run(ctx context.Context) error {
 		}
 		auditor := load.Auditor{Load: e.Load, Regions: healthy, Patience: e.Patience}
 		e.reread(auditor, last)
-		forEach(e.Load.Retire(last), &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
+		forEach(e.retire(last), &e.stuck, func(group *load.Group) { e.examine(auditor, group) })
 		e.Totals.Rounds++
 		e.Progress(e.Totals)
-		if e.stuck.Load() || len(e.Findings) > 0 && !e.KeepGoing {
+		if e.stuck.Load() || e.hasFindings() && !e.KeepGoing {
 			break // Leave the cluster as it is, for whoever looks into it.
 		}
 		if err := e.Weather.Calm(); err != nil {
@@ -95,6 +112,22 @@ func (e *Exam) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// retire returns the groups that are due for an audit. It first reports what
+// needs no audit, which a cluster that has stopped would cut short.
+func (e *Exam) retire(all bool) []*load.Group {
+	groups := e.Load.Retire(all)
+	for _, group := range groups {
+		e.judgeService(group)
+	}
+	for _, trial := range e.Hostile.Retire() {
+		for _, violation := range trial.Violations {
+			e.report(trial.Group, violation)
+		}
+		groups = append(groups, trial.Group)
+	}
+	return groups
 }
 
 func (e *Exam) examine(auditor load.Auditor, group *load.Group) {
@@ -138,10 +171,20 @@ func (e *Exam) reportStuck(group *load.Group, failed *history.Op) {
 
 func (e *Exam) report(group *load.Group, violation *judge.Violation) {
 	if violation != nil {
-		e.mutex.Lock()
-		defer e.mutex.Unlock()
-		e.Findings = append(e.Findings, Finding{violation, group.Name, group.Ops()})
+		e.add(Finding{violation, group.Name, group.Ops()})
 	}
+}
+
+func (e *Exam) add(finding Finding) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.Findings = append(e.Findings, finding)
+}
+
+func (e *Exam) hasFindings() bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.Findings) > 0
 }
 
 func forEach[T any](items []T, stop *atomic.Bool, do func(T)) {

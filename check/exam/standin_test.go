@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
@@ -62,7 +63,9 @@ type transaction struct {
 // bug. It delays and drops answers, so that the correct one is hard to judge too.
 type standIn struct {
 	pb.UnimplementedDatastoreServer
-	bug          bug
+	bug bug
+	// calm is set while no storm is under way, and no answer may be dropped.
+	calm         atomic.Bool
 	mutex        sync.Mutex
 	groups       map[string]*group
 	transactions map[string]*transaction
@@ -74,6 +77,8 @@ var (
 )
 
 func (s *standIn) sometimes(b bug) bool { return s.bug == b && rand.IntN(5) == 0 }
+
+func (s *standIn) drops() bool { return !s.calm.Load() && rand.IntN(30) == 0 }
 
 func (s *standIn) group(key *pb.Key) *group {
 	name := key.Path[0].GetName()
@@ -219,7 +224,7 @@ func (s *standIn) Commit(_ context.Context, request *pb.CommitRequest) (*pb.Comm
 	defer s.mutex.Unlock()
 	g.released = max(g.released, made)
 	switch {
-	case rand.IntN(30) == 0:
+	case s.drops():
 		return nil, errUnavailable
 	case s.sometimes(abortedCommits):
 		return nil, status.Error(codes.Aborted, "not really")
@@ -234,9 +239,9 @@ func (s *standIn) commit(g *group, request *pb.CommitRequest) (*pb.CommitRespons
 	switch {
 	case t.result != nil && s.bug != appliedTwice:
 		return t.result, nil
-	case rand.IntN(30) == 0:
+	case s.drops():
 		return nil, errUnavailable
-	case rand.IntN(30) == 0:
+	case s.drops():
 		return nil, errDidNothing
 	case t.result == nil && (t.finished || s.conflicts(t, g.newest(), request.Mutations)):
 		t.finished = true

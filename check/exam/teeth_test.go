@@ -2,6 +2,7 @@ package exam_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"quorate/check/client"
 	"quorate/check/exam"
+	"quorate/check/hostile"
 	"quorate/check/judge"
 	"quorate/check/load"
 )
@@ -23,6 +25,7 @@ var regions = []string{"a", "b", "c", "d", "e"}
 type rounds struct{ store *standIn }
 
 func (r rounds) Storm(context.Context) ([]string, error) {
+	r.store.calm.Store(false)
 	time.Sleep(700 * time.Millisecond)
 	return regions[:3], nil
 }
@@ -39,29 +42,60 @@ func (r rounds) Calm() error {
 	return nil
 }
 
-// examine runs the whole check, clients included, against the stand-in.
-func examine(t *testing.T, b bug) *exam.Exam {
+// metrics shows a repair only until the first storm, as a node would that is killed then.
+func (s *standIn) metrics() map[string]string {
+	repairs := 0
+	if s.bug == quietRepair && s.calm.Load() {
+		repairs = 1
+	}
+	return map[string]string{"a": fmt.Sprintf(
+		"quorate_groups_diverged_total 0\nquorate_groups_repaired_total %d\nquorate_groups_stopped 0\n", repairs)}
+}
+
+// serve gives a node a server of its own.
+func serve(t *testing.T, region string, r replica) *client.Node {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	store := &standIn{bug: b, groups: map[string]*group{}, transactions: map[string]*transaction{}}
-	server := grpc.NewServer()
-	pb.RegisterDatastoreServer(server, store)
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(10 << 20))
+	pb.RegisterDatastoreServer(server, r)
 	go server.Serve(listener)
-	defer server.Stop()
+	node, err := client.Dial(region, region, listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		node.Close()
+		server.Stop()
+	})
+	return node
+}
+
+// examine runs the whole check, clients included, against the stand-in. With
+// hostile clients of some kinds, it begins with a calm spell.
+func examine(t *testing.T, b bug, kinds ...string) *exam.Exam {
+	store := &standIn{bug: b, groups: map[string]*group{}, transactions: map[string]*transaction{}}
+	shared := &library{groups: map[string]version{}, sessions: map[string]*session{}, locked: map[string]bool{}}
 	var nodes []*client.Node
-	for _, region := range regions {
-		node, err := client.Dial(region, region, listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer node.Close()
-		nodes = append(nodes, node)
+	for i, region := range regions {
+		nodes = append(nodes, serve(t, region, replica{store, shared, i == 0}))
+	}
+	options := load.Options{Run: "test", Seed: uint64(time.Now().UnixNano()), Rate: 1500}
+	if len(kinds) > 0 {
+		options.Rate = 100
+	}
+	others, err := hostile.New(hostile.Options{Options: options, Kinds: kinds, Pause: 40 * time.Millisecond}, nodes)
+	if err != nil {
+		t.Fatal(err)
 	}
 	e := &exam.Exam{
-		Load:    load.New(load.Options{Run: "test", Seed: uint64(time.Now().UnixNano()), Rate: 1500}, nodes),
+		Load: load.New(options, nodes), Hostile: others, Metrics: store.metrics,
 		Weather: rounds{store}, Length: 2 * time.Second, Patience: 30 * time.Second, Progress: func(exam.Totals) {},
+	}
+	if len(kinds) > 0 {
+		store.calm.Store(true)
+		e.CalmSpell, e.Length = time.Second, 100*time.Millisecond
 	}
 	if b == stuck {
 		e.Patience = 100 * time.Millisecond
@@ -73,12 +107,14 @@ func examine(t *testing.T, b bug) *exam.Exam {
 }
 
 func TestACorrectStorePasses(t *testing.T) {
-	e := examine(t, none)
-	for _, finding := range e.Findings {
-		t.Errorf("%s: %s", finding.Group, finding.Violation)
-	}
-	if e.Totals.Committed == 0 || e.Totals.Reads == 0 {
-		t.Errorf("too little was judged: %s", e.Totals)
+	for _, kinds := range [][]string{nil, hostile.Names()} {
+		e := examine(t, none, kinds...)
+		for _, finding := range e.Findings {
+			t.Errorf("%s: %s", finding.Group, finding.Violation)
+		}
+		if e.Totals.Committed == 0 || e.Totals.Reads == 0 || kinds != nil && e.Totals.Probes == 0 {
+			t.Errorf("too little was judged: %s", e.Totals)
+		}
 	}
 }
 
@@ -103,18 +139,52 @@ func TestEveryPlantedBugIsCaughtAndNamed(t *testing.T) {
 		flippedBits:    judge.IntactData,
 		stuck:          judge.Progress,
 	} {
-		t.Run(string(b), func(t *testing.T) {
-			t.Parallel()
-			// A bug shows only if the load happens to meet it. One that the
-			// check cannot see at all survives every try.
-			for range 40 {
-				findings := examine(t, b).Findings
-				if i := slices.IndexFunc(findings, func(f exam.Finding) bool { return f.Promise == promise }); i >= 0 {
-					t.Log(findings[i].Violation)
-					return
-				}
-			}
-			t.Errorf("nothing broke %q", promise)
-		})
+		mustCatch(t, b, promise)
 	}
+}
+
+func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
+	for b, want := range map[bug]struct {
+		promise judge.Promise
+		kind    string
+	}{
+		cursorsRepeat:    {judge.ExactQueries, "cursors"},
+		cursorsByReplica: {judge.SameAnswers, "cursors"},
+		arrivalsUnseen:   {judge.Serializable, "overlap"},
+		leaversUnseen:    {judge.Serializable, "overlap"},
+		offsetsUnseen:    {judge.Serializable, "overlap"},
+		kindsConflict:    {judge.NoFalseConflicts, "overlap"},
+		limitsIgnored:    {judge.NoFalseConflicts, "overlap"},
+		limitsDrop:       {judge.ExactQueries, "aggregations"},
+		sumsByReplica:    {judge.SameAnswers, "aggregations"},
+		readsAbort:       {judge.AbortedIsFinal, "call-orders"},
+		twoGroups:        {judge.Serializable, "call-orders"},
+		readOnlyWrites:   {judge.Serializable, "call-orders"},
+		readsAfterCommit: {judge.CommittedPrefix, "call-orders"},
+		forgeryLocks:     {judge.RetryableErrors, "forged-ids"},
+		refusalApplies:   {judge.AbortedIsFinal, "transforms"},
+		refusalHalfDone:  {judge.AbortedIsFinal, "masks"},
+		vagueRefusals:    {judge.RetryableErrors, "transforms"},
+		deferredMovesOn:  {judge.CommittedPrefix, "large-entities"},
+		dearQueriesStop:  {judge.Isolation, "dear-queries"},
+		quietRepair:      {judge.NoDivergence, "forged-ids"},
+	} {
+		mustCatch(t, b, want.promise, want.kind)
+	}
+}
+
+func mustCatch(t *testing.T, b bug, promise judge.Promise, kinds ...string) {
+	t.Run(string(b), func(t *testing.T) {
+		t.Parallel()
+		// A bug shows only if the load happens to meet it. One that the
+		// check cannot see at all survives every try.
+		for range 40 {
+			findings := examine(t, b, kinds...).Findings
+			if i := slices.IndexFunc(findings, func(f exam.Finding) bool { return f.Promise == promise }); i >= 0 {
+				t.Log(findings[i].Violation)
+				return
+			}
+		}
+		t.Errorf("nothing broke %q", promise)
+	})
 }

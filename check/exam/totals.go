@@ -15,16 +15,18 @@ type Totals struct {
 	// Resent, RolledBack and Disowned count writes that also appear above.
 	Resent, RolledBack, Disowned int
 	FailedReads                  int
+	// Probes counts the hostile clients' reads that were answered, or refused for good.
+	Probes int
 }
 
 // Operations is the number that were held against the model.
 func (t Totals) Operations() int {
-	return t.Reads + t.Snapshots + t.Committed + t.Refused + t.InDoubt
+	return t.Reads + t.Snapshots + t.Committed + t.Refused + t.InDoubt + t.Probes
 }
 
 func (t Totals) String() string {
-	return fmt.Sprintf("%d operations on %d groups: %d current reads, %d snapshot reads, %d commits, %d refused, %d in doubt "+
-		"(%d sent again, %d rolled back, %d told that nothing was written); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots,
+	return fmt.Sprintf("%d operations on %d groups: %d current reads, %d snapshot reads, %d hostile reads, %d commits, %d refused, %d in doubt "+
+		"(%d sent again, %d rolled back, %d told that nothing was written); %d more reads failed", t.Operations(), t.Groups, t.Reads, t.Snapshots, t.Probes,
 		t.Committed, t.Refused, t.InDoubt, t.Resent, t.RolledBack, t.Disowned, t.FailedReads)
 }
 
@@ -35,6 +37,8 @@ func (t *Totals) Add(ops []*history.Op) {
 		switch succeeded := op.Success() != nil; {
 		case op.Kind == history.Write:
 			t.addWrite(op)
+		case op.Kind == history.Probe && (succeeded || !op.Answers[0].Code.Retryable()):
+			t.Probes++
 		case !succeeded:
 			t.FailedReads++
 		case op.Kind == history.Read:
@@ -60,7 +64,7 @@ func (t *Totals) addWrite(op *history.Op) {
 			t.RolledBack++
 		}
 	}
-	if len(op.Answers) > 1 && !op.Answers[0].Rollback && !op.Answers[1].Rollback {
+	if len(op.Answers) > 1 && op.Answers[0].OfCommit() && op.Answers[1].OfCommit() {
 		t.Resent++
 	}
 }

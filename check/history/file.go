@@ -75,7 +75,7 @@ func Load(path string) (File, error) {
 }
 
 func (op *Op) validate() error {
-	if op.Kind != Read && op.Kind != Snapshot && op.Kind != Write {
+	if op.Kind != Read && op.Kind != Snapshot && op.Kind != Write && op.Kind != Probe {
 		return fmt.Errorf("unknown kind %q", op.Kind)
 	}
 	for _, answer := range op.Answers {

@@ -5,6 +5,7 @@
 package history
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -20,6 +21,9 @@ const (
 	Snapshot Kind = "snapshot"
 	// Write is one commit, however many times it was sent.
 	Write Kind = "write"
+	// Probe is a hostile client's call about entities that are not cells. The
+	// client compares what it returned with a model of its own.
+	Probe Kind = "probe"
 )
 
 // Values of a cell that say only whether it exists.
@@ -34,6 +38,18 @@ const Count = "count"
 // Cells maps cells' names to their values.
 type Cells map[string]int64
 
+// Excuse is a reason to refuse a request for good. An ordinary request has none.
+type Excuse string
+
+const (
+	// Expensive marks a valid request that may exceed a limit. A refusal must name the limit.
+	Expensive Excuse = "expensive"
+	// Irregular marks a request with a damaged part, or a call that is out of order.
+	Irregular Excuse = "irregular"
+	// Forged marks a call with a damaged transaction id, which may also claim to be very old.
+	Forged Excuse = "forged"
+)
+
 // Op is one operation on one group. Times are nanoseconds on one monotonic clock.
 type Op struct {
 	Group string `json:"group"`
@@ -41,6 +57,10 @@ type Op struct {
 	// How names the calls that were used. It is for people, not for the judge.
 	How  string `json:"how,omitempty"`
 	Call int64  `json:"call"`
+	// Excuse says why the store may refuse the request with an error that is not retryable.
+	Excuse Excuse `json:"excuse,omitempty"`
+	// Result describes what a probe returned. It is for people, not for the judge.
+	Result string `json:"result,omitempty"`
 	// ID is set in a logged group, where every write also appends its ID to one
 	// list. The store thereby states its own order, and the judge need not search.
 	ID int64 `json:"id,omitempty"`
@@ -60,12 +80,22 @@ type Answer struct {
 	At   int64  `json:"at"`
 	Node string `json:"node,omitempty"`
 	// Rollback marks the reply to a Rollback of the write's transaction.
-	Rollback bool   `json:"rollback,omitempty"`
-	Code     Code   `json:"code"`
-	Message  string `json:"message,omitempty"`
+	Rollback bool `json:"rollback,omitempty"`
+	// Read marks the reply to a read in the write's transaction.
+	Read    bool   `json:"read,omitempty"`
+	Code    Code   `json:"code"`
+	Message string `json:"message,omitempty"`
 	// Sums are the results of the write's increments.
 	Sums Cells `json:"sums,omitempty"`
 }
+
+// OfCommit reports whether an answer in a write's record is the reply to a commit.
+func (a Answer) OfCommit() bool { return !a.Rollback && !a.Read }
+
+var limitWords = regexp.MustCompile(`(?i)limit|budget|at most|more than|over \d|exceed|too (many|much|large|long|big)`)
+
+// NamesLimit reports whether a refusal says that some limit was met.
+func (a Answer) NamesLimit() bool { return limitWords.MatchString(a.Message) }
 
 // Code is a gRPC status, spelt as in gRPC's specification.
 type Code string
@@ -81,6 +111,8 @@ const (
 	DeadlineExceeded   Code = "DEADLINE_EXCEEDED"
 	ResourceExhausted  Code = "RESOURCE_EXHAUSTED"
 	FailedPrecondition Code = "FAILED_PRECONDITION"
+	Unimplemented      Code = "UNIMPLEMENTED"
+	Unknown            Code = "UNKNOWN"
 	// Malformed is the client's word for a successful reply that makes no sense.
 	Malformed Code = "MALFORMED"
 )
@@ -92,7 +124,7 @@ func (c Code) Retryable() bool {
 
 // Success returns the first answer that acknowledged the operation, or nil.
 func (op *Op) Success() *Answer {
-	return op.earliest(func(a *Answer) bool { return !a.Rollback && a.Code == OK })
+	return op.earliest(func(a *Answer) bool { return a.OfCommit() && a.Code == OK })
 }
 
 // Denial returns the first answer that said the write will never commit, or nil.
@@ -101,7 +133,10 @@ func (op *Op) Denial() *Answer {
 		if a.Rollback {
 			return a.Code == OK
 		}
-		return a.Code == Aborted || a.Code == AlreadyExists || a.Code == NotFound || a.Code == InvalidArgument
+		if a.Read {
+			return a.Code == Aborted
+		}
+		return slices.Contains([]Code{Aborted, AlreadyExists, NotFound, InvalidArgument, FailedPrecondition, Unimplemented}, a.Code)
 	})
 }
 
@@ -114,7 +149,10 @@ func (op *Op) InDoubt() bool {
 // commit was told in words that it had no effect. A person would believe that.
 func (op *Op) Disowned() bool {
 	mayApply := func(a Answer) bool {
-		return !a.Rollback && !strings.Contains(a.Message, "This call did nothing") && !strings.Contains(a.Message, "Nothing was written")
+		if op.Excuse == Expensive && a.Code == ResourceExhausted && a.NamesLimit() && !strings.Contains(a.Message, "may still") {
+			return false
+		}
+		return a.OfCommit() && !strings.Contains(a.Message, "This call did nothing") && !strings.Contains(a.Message, "Nothing was written")
 	}
 	return op.InDoubt() && len(op.Answers) > 0 && !slices.ContainsFunc(op.Answers, mayApply)
 }
@@ -136,6 +174,9 @@ func (op *Op) earliest(match func(*Answer) bool) *Answer {
 }
 
 var start = time.Now()
+
+// Span is a stretch of the record's time.
+type Span struct{ From, To int64 }
 
 // Now reads a monotonic clock that was set to the wall clock once, so that a
 // record can be laid beside the nodes' logs and still survives a clock jump.

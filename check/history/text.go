@@ -30,6 +30,9 @@ func (op *Op) String() string {
 	if len(op.Log) > 0 {
 		fmt.Fprintf(&text, " log of %d ending %v", len(op.Log), op.Log[max(0, len(op.Log)-5):])
 	}
+	if op.Result != "" {
+		fmt.Fprintf(&text, " gave %s", op.Result)
+	}
 	text.WriteString(op.Writes.labelled("sets") + op.Adds.labelled("adds"))
 	for _, answer := range op.Answers {
 		fmt.Fprintf(&text, "\n    %s", answer)
@@ -41,6 +44,8 @@ func (a Answer) String() string {
 	verb := ""
 	if a.Rollback {
 		verb = " Rollback"
+	} else if a.Read {
+		verb = " read"
 	}
 	text := fmt.Sprintf("%s %s:%s %s%s %s", Clock(a.At), a.Node, verb, a.Code, a.Sums.labelled("sums"), a.Message)
 	return strings.TrimSpace(text)

@@ -19,7 +19,7 @@ func checkConsistentAnswers(op *history.Op) *Violation {
 		if answer.Code == history.Malformed {
 			return broken(IntactData, answer.Message, op)
 		}
-		if answer.Code == history.OK && !answer.Rollback && !maps.Equal(answer.Sums, success.Sums) {
+		if answer.Code == history.OK && answer.OfCommit() && !maps.Equal(answer.Sums, success.Sums) {
 			return broken(AtMostOnce, "The same commit gave two different results.", op)
 		}
 	}
@@ -50,6 +50,9 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 	if answer.Rollback {
 		return true // Its failure only means "it did commit, or might".
 	}
+	if excused(op.Excuse, answer) {
+		return true
+	}
 	switch answer.Code {
 	case history.AlreadyExists:
 		return requires(op, history.Absent)
@@ -60,6 +63,20 @@ func acceptable(op *history.Op, answer history.Answer, before []history.Answer) 
 		return slices.ContainsFunc(before, func(earlier history.Answer) bool { return explains(earlier, answer) })
 	}
 	return answer.Code == history.OK || answer.Code.Retryable()
+}
+
+// excused reports whether a hostile client's request has earned this refusal.
+func excused(excuse history.Excuse, answer history.Answer) bool {
+	refusals := []history.Code{history.InvalidArgument, history.FailedPrecondition, history.Unimplemented}
+	switch excuse {
+	case history.Expensive:
+		return answer.Code == history.InvalidArgument && answer.NamesLimit()
+	case history.Irregular:
+		return slices.Contains(refusals, answer.Code)
+	case history.Forged:
+		return slices.Contains(refusals, answer.Code) || answer.Code == history.Unknown
+	}
+	return false
 }
 
 // explains reports whether an earlier answer accounts for a commit's INVALID_ARGUMENT. A Rollback

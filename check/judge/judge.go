@@ -16,18 +16,23 @@ type Promise string
 
 // The promises, in the words of docs/guarantees.md.
 const (
-	Durable         Promise = "an acknowledged write is never lost"
-	OneOrder        Promise = "every replica applies the same writes in the same order"
-	Serializable    Promise = "transactions are strictly serializable"
-	CurrentReads    Promise = "a current read reflects every write acknowledged before it"
-	NoGoingBack     Promise = "once a current read has seen a write, every later one does"
-	CommittedPrefix Promise = "a read shows a committed prefix of the log"
-	RetryableErrors Promise = "failures are retryable errors"
-	AbortedIsFinal  Promise = "an aborted or refused transaction never commits"
-	AtMostOnce      Promise = "a commit applies once, however often it is sent"
-	HonestRollback  Promise = "Rollback succeeds only for a transaction that never commits"
-	IntactData      Promise = "what is read is what was written"
-	Progress        Promise = "a healthy majority makes progress"
+	Durable          Promise = "an acknowledged write is never lost"
+	OneOrder         Promise = "every replica applies the same writes in the same order"
+	Serializable     Promise = "transactions are strictly serializable"
+	CurrentReads     Promise = "a current read reflects every write acknowledged before it"
+	NoGoingBack      Promise = "once a current read has seen a write, every later one does"
+	CommittedPrefix  Promise = "a read shows a committed prefix of the log"
+	RetryableErrors  Promise = "failures are retryable errors"
+	AbortedIsFinal   Promise = "an aborted or refused transaction never commits"
+	AtMostOnce       Promise = "a commit applies once, however often it is sent"
+	HonestRollback   Promise = "Rollback succeeds only for a transaction that never commits"
+	IntactData       Promise = "what is read is what was written"
+	Progress         Promise = "a healthy majority makes progress"
+	ExactQueries     Promise = "a query or an aggregation returns exactly what matches"
+	SameAnswers      Promise = "an answer does not depend on the replica that gives it"
+	NoFalseConflicts Promise = "a transaction commits if nothing that it read has changed"
+	Isolation        Promise = "an expensive request delays nobody outside its own group"
+	NoDivergence     Promise = "the replicas never report a difference among themselves"
 	// Undecided is no promise of the store's. A record that cannot be judged fails too.
 	Undecided Promise = "the record can be judged"
 )
@@ -56,10 +61,11 @@ func (v *Violation) String() string {
 // violation or nil. Cells start absent, or unknown if the group was preloaded.
 func Group(ops []*history.Op, preloaded bool) *Violation {
 	var violation *Violation
+	onCells := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return op.Kind == history.Probe })
 	if slices.ContainsFunc(ops, func(op *history.Op) bool { return op.ID != 0 || op.SawLog() }) {
-		violation = replay(ops)
+		violation = replay(onCells)
 	} else {
-		violation = search(ops, preloaded)
+		violation = search(onCells, preloaded)
 	}
 	// A contradiction between answers explains whatever else was found, but a
 	// merely unretryable error must not hide a wrong answer.

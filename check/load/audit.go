@@ -29,7 +29,7 @@ func (au Auditor) Audit(group *Group) *history.Op {
 		op := group.newWrite(a.random, "audit", nil)
 		op.Adds[tally] = 1
 		a.commitOnce(au.Load.nodeIn(writer, a.random), op)
-		group.record(op)
+		group.Record(op)
 		return op
 	})
 	if write.Success() == nil {
@@ -58,7 +58,7 @@ func (au Auditor) read(a action, region string) *history.Op {
 	node := au.Load.nodeIn(region, a.random)
 	return au.persist(func() *history.Op {
 		view := a.view(node, client.Strong)
-		view.Op.How, view.Timeout = "audit", longTimeout
+		view.Op.How, view.Timeout = "audit", LongTimeout
 		if a.finish(view, view.Lookup(a.group.allCells())) {
 			a.group.lastAudit = view.Op
 		}

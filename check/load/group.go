@@ -73,6 +73,14 @@ func newGroup(run string, number int, class *class, regions []string) *Group {
 	return g
 }
 
+// NewLoggedGroup returns a group for clients outside this package, which is audited like any other.
+func NewLoggedGroup(name string) *Group {
+	return &Group{Name: name, class: &class{logged: true}}
+}
+
+// NewEntry returns a write that only appends itself to the group's log.
+func (g *Group) NewEntry(how string) *history.Op { return g.newWrite(nil, how, nil) }
+
 func (g *Group) move(regions []string, random *rand.Rand) {
 	home := pick(random, regions)
 	second := home
@@ -113,7 +121,8 @@ func (g *Group) allCells() []string {
 	return cells
 }
 
-func (g *Group) record(op *history.Op) {
+// Record adds an operation that has ended to the record.
+func (g *Group) Record(op *history.Op) {
 	if op.InDoubt() {
 		g.doubts.Add(1)
 	}

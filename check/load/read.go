@@ -12,7 +12,8 @@ import (
 // arriving at a stuck node; some outlast the store's own time-outs.
 const (
 	shortTimeout = 1500 * time.Millisecond
-	longTimeout  = 7 * time.Second
+	// LongTimeout is longer than any of the store's.
+	LongTimeout = 7 * time.Second
 )
 
 // action is what one client does next, to one group.
@@ -38,7 +39,7 @@ func (a action) chance(probability float64) bool { return a.random.Float64() < p
 
 func (a action) timeout() time.Duration {
 	if a.chance(0.25) {
-		return longTimeout
+		return LongTimeout
 	}
 	return shortTimeout
 }
@@ -64,7 +65,7 @@ func (a action) finish(view *client.View, answer history.Answer) bool {
 	view.Op.Answers = []history.Answer{answer}
 	// Only a log says which prefix a snapshot shows.
 	if view.Op.Kind != history.Snapshot || a.group.class.logged {
-		a.group.record(view.Op)
+		a.group.Record(view.Op)
 	}
 	return answer.Code == history.OK
 }
@@ -80,7 +81,7 @@ func (a action) read() {
 	default:
 		view := a.view(a.node(a.group.class.strangers), client.ReadOnly)
 		if a.readInTransaction(view) {
-			view.Node.Rollback(view.Transaction, shortTimeout)
+			view.Node.Rollback(a.group.Name, view.Transaction, shortTimeout)
 		}
 	}
 }

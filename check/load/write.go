@@ -26,7 +26,7 @@ func (a action) write() {
 		a.commitOnce(node, op)
 	}
 	if op != nil {
-		a.group.record(op)
+		a.group.Record(op)
 		a.readBack(op)
 	}
 }
@@ -48,7 +48,7 @@ func (a action) newWrite(how string, cells []string) *history.Op {
 func (a action) commitOnce(node *client.Node, op *history.Op) {
 	commit := client.NewCommit(op, nil)
 	op.Call = history.Now()
-	op.Answers = append(op.Answers, node.Commit(commit, longTimeout))
+	op.Answers = append(op.Answers, node.Commit(commit, LongTimeout))
 }
 
 // conditionalWrite inserts or updates one item. A refusal is a read of it.
@@ -63,7 +63,7 @@ func (a action) conditionalWrite(node *client.Node) *history.Op {
 	a.commitOnce(node, op)
 	if answer := op.Answers[0]; answer.Code == refusal {
 		answer.Code = history.OK
-		a.group.record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call,
+		a.group.Record(&history.Op{Group: op.Group, Kind: history.Read, How: "refused " + op.How, Call: op.Call,
 			Reads: history.Cells{cell: otherwise}, Answers: []history.Answer{answer}})
 	}
 	return op
@@ -121,7 +121,7 @@ func (s sending) run() {
 // race runs rival while the commit is in flight, or just before it is.
 func (s sending) race(rival func() history.Answer) {
 	answer := make(chan history.Answer)
-	go func() { answer <- s.origin.Commit(s.commit, longTimeout) }()
+	go func() { answer <- s.origin.Commit(s.commit, LongTimeout) }()
 	if s.chance(0.7) {
 		s.sleep(commitTime)
 	}
@@ -136,9 +136,11 @@ func (s sending) someNode() *client.Node {
 	return s.node(1)
 }
 
-func (s sending) resend() history.Answer   { return s.someNode().Commit(s.commit, s.timeout()) }
-func (s sending) rollback() history.Answer { return s.someNode().Rollback(s.transaction, s.timeout()) }
-func (s sending) note(a history.Answer)    { s.op.Answers = append(s.op.Answers, a) }
+func (s sending) resend() history.Answer { return s.someNode().Commit(s.commit, s.timeout()) }
+func (s sending) rollback() history.Answer {
+	return s.someNode().Rollback(s.group.Name, s.transaction, s.timeout())
+}
+func (s sending) note(a history.Answer) { s.op.Answers = append(s.op.Answers, a) }
 
 // readBack reads what was just acknowledged where the group's users are: the
 // moment at which a local read is most likely to be stale.

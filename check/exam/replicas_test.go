@@ -1,0 +1,386 @@
+package exam_test
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"quorate/check/client"
+)
+
+// These bugs show only to the hostile clients, or only beside them.
+const (
+	cursorsRepeat    bug = "a cursor gives the result that it names again"
+	cursorsByReplica bug = "a damaged cursor means something else at one replica"
+	arrivalsUnseen   bug = "an entity that enters a result is no conflict"
+	leaversUnseen    bug = "an entity that leaves a result is no conflict"
+	offsetsUnseen    bug = "a change among the results that an offset skips is no conflict"
+	kindsConflict    bug = "any change to a query's kind is a conflict"
+	limitsIgnored    bug = "a change beyond a query's limit is a conflict"
+	limitsDrop       bug = "with a limit, an aggregation drops entities that lack a property"
+	sumsByReplica    bug = "one replica adds doubles in another order"
+	readsAbort       bug = "a transaction commits after a read was told ABORTED"
+	twoGroups        bug = "a transaction reads one group and commits to another"
+	readOnlyWrites   bug = "a read-only transaction writes"
+	readsAfterCommit bug = "a read after the commit shows the transaction's write"
+	forgeryLocks     bug = "a forged transaction id makes its group refuse others"
+	refusalApplies   bug = "a commit that is refused for a limit is applied"
+	refusalHalfDone  bug = "a commit that is refused for a limit writes some entities"
+	vagueRefusals    bug = "a refusal names no limit"
+	deferredMovesOn  bug = "a read-only transaction's deferred keys come from a later state"
+	dearQueriesStop  bug = "an expensive query makes the other project's calls fail"
+	quietRepair      bug = "a replica differs, and is repaired before any client notices"
+)
+
+// library is the stand-in's store for the hostile project. It knows more of the
+// API than standIn does, and never drops an answer.
+type library struct {
+	mutex sync.Mutex
+	// groups' versions are keyed by entityName, and never changed in place.
+	groups   map[string]version
+	sessions map[string]*session
+	locked   map[string]bool
+	// overwhelmed is set for good by the first expensive query, under dearQueriesStop.
+	overwhelmed atomic.Bool
+}
+
+// session is a transaction of the hostile project.
+type session struct {
+	readOnly, ended bool
+	group           string
+	view            version
+	keys            []string
+	queries         []*pb.Query
+	result          *pb.CommitResponse
+	refusal         error
+}
+
+// replica is one node's face of both stores. The first one is where a replica's bugs show.
+type replica struct {
+	*standIn
+	library *library
+	first   bool
+}
+
+func isHostile(project string) bool { return project == client.Project(client.Hostile) }
+
+func entityName(key *pb.Key) string {
+	return fmt.Sprintf("%s/%s/%09d", key.Path[1].Kind, key.Path[1].GetName(), key.Path[1].GetId())
+}
+
+var (
+	errAborted   = status.Error(codes.Aborted, "conflict")
+	errEnded     = status.Error(codes.InvalidArgument, "the transaction is unknown, or has ended")
+	errTwoGroups = status.Error(codes.Unimplemented, "a transaction has one group")
+)
+
+func (r replica) BeginTransaction(ctx context.Context, request *pb.BeginTransactionRequest) (*pb.BeginTransactionResponse, error) {
+	if !isHostile(request.ProjectId) {
+		return r.standIn.BeginTransaction(ctx, request)
+	}
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	id := rand.Text()
+	r.library.sessions[id] = &session{readOnly: request.TransactionOptions.GetReadOnly() != nil}
+	return &pb.BeginTransactionResponse{Transaction: []byte(id)}, nil
+}
+
+func (r replica) Rollback(ctx context.Context, request *pb.RollbackRequest) (*pb.RollbackResponse, error) {
+	if !isHostile(request.ProjectId) {
+		return r.standIn.Rollback(ctx, request)
+	}
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	s := r.library.sessions[string(request.Transaction)]
+	if s == nil || s.result != nil {
+		return nil, errEnded
+	}
+	s.ended = true
+	return &pb.RollbackResponse{}, nil
+}
+
+// enter returns the state that a read sees, and notes in its transaction what it reads.
+func (r replica) enter(options *pb.ReadOptions, group string, note func(*session)) (version, error) {
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	s, now := r.library.sessions[string(options.GetTransaction())], r.library.groups[group]
+	switch {
+	case options.GetTransaction() == nil, s != nil && s.result != nil && r.bug == readsAfterCommit:
+		return now, nil
+	case s == nil || s.ended:
+		return nil, errEnded
+	case r.bug == readsAbort && r.first:
+		return nil, errAborted
+	case s.group != "" && s.group != group:
+		return nil, errTwoGroups
+	case s.group == "" || s.readOnly && r.bug == deferredMovesOn:
+		s.group, s.view = group, now
+	}
+	note(s)
+	return s.view, nil
+}
+
+func (r replica) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.LookupResponse, error) {
+	if !isHostile(request.ProjectId) {
+		if r.library.overwhelmed.Load() && r.sometimes(dearQueriesStop) {
+			return nil, errUnavailable
+		}
+		return r.standIn.Lookup(ctx, request)
+	}
+	reply, size, views := &pb.LookupResponse{}, 0, map[string]version{}
+	for _, key := range request.Keys {
+		group := key.Path[0].GetName()
+		view, err := r.enter(request.ReadOptions, group, func(s *session) { s.keys = append(s.keys, entityName(key)) })
+		if err != nil {
+			return nil, err
+		}
+		if _, seen := views[group]; !seen {
+			views[group] = view
+		}
+		switch entity := views[group][entityName(key)]; {
+		case size > 2<<20:
+			reply.Deferred = append(reply.Deferred, key)
+		case entity == nil:
+			reply.Missing = append(reply.Missing, &pb.EntityResult{Entity: &pb.Entity{Key: key}})
+		default:
+			reply.Found, size = append(reply.Found, &pb.EntityResult{Entity: entity}), size+proto.Size(entity)
+		}
+	}
+	return reply, nil
+}
+
+func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	if !isHostile(request.ProjectId) {
+		return r.standIn.Commit(ctx, request)
+	}
+	r.library.mutex.Lock()
+	defer r.library.mutex.Unlock()
+	group, s := keyOf(request.Mutations[0]).Path[0].GetName(), &session{}
+	if id := request.GetTransaction(); id != nil {
+		s = r.library.sessions[string(id)]
+	}
+	switch {
+	case s == nil:
+		r.library.locked[group] = r.bug == forgeryLocks
+		return nil, errEnded
+	case r.library.locked[group] && request.GetTransaction() != nil:
+		return nil, status.Error(codes.Unknown, "the transaction is too old")
+	case s.result != nil || s.refusal != nil:
+	case s.ended, s.readOnly && r.bug != readOnlyWrites:
+		s.refusal = errEnded
+	case s.group != "" && s.group != group && r.bug != twoGroups:
+		s.refusal = errTwoGroups
+	case r.conflicts(s, r.library.groups[s.group]):
+		s.refusal = errAborted
+	default:
+		s.result, s.refusal = r.write(request.Mutations)
+	}
+	s.ended = true
+	return s.result, s.refusal
+}
+
+// write refuses what it would be laborious to carry out, as a store may.
+func (r replica) write(mutations []*pb.Mutation) (reply *pb.CommitResponse, refusal error) {
+	laborious := func(m *pb.Mutation) bool {
+		return len(m.PropertyMask.GetPaths()) > 0 || len(m.PropertyTransforms) > 0 && keyOf(m).Path[1].Kind != "Counter"
+	}
+	if slices.ContainsFunc(mutations, laborious) {
+		refusal = status.Error(codes.InvalidArgument, "this commit is over the limit on masks and transforms")
+		switch r.bug {
+		case vagueRefusals:
+			return nil, status.Error(codes.InvalidArgument, "no")
+		case refusalApplies:
+			mutations = mutations[:1]
+		case refusalHalfDone:
+			mutations = []*pb.Mutation{{Operation: mutations[1].Operation}}
+		default:
+			return nil, refusal
+		}
+	}
+	reply, next := &pb.CommitResponse{}, map[string]version{}
+	for _, m := range mutations {
+		group, name, result := keyOf(m).Path[0].GetName(), entityName(keyOf(m)), &pb.MutationResult{}
+		if next[group] == nil {
+			next[group] = version{}
+			maps.Copy(next[group], r.library.groups[group])
+		}
+		entity := m.GetUpsert()
+		for _, transform := range m.PropertyTransforms {
+			value := transformed(next[group][name].GetProperties()[transform.Property], transform)
+			entity = &pb.Entity{Key: entity.Key, Properties: with(entity.Properties, transform.Property, value)}
+			result.TransformResults = append(result.TransformResults, value)
+		}
+		if next[group][name] = entity; entity == nil {
+			delete(next[group], name)
+		}
+		reply.MutationResults = append(reply.MutationResults, result)
+	}
+	if maps.Copy(r.library.groups, next); refusal != nil {
+		return nil, refusal
+	}
+	return reply, nil
+}
+
+func with(properties map[string]*pb.Value, name string, value *pb.Value) map[string]*pb.Value {
+	all := map[string]*pb.Value{name: value}
+	maps.Copy(all, properties)
+	return all
+}
+
+func (r replica) conflicts(s *session, now version) bool {
+	answerChanged := func(query *pb.Query) bool {
+		query = proto.CloneOf(query)
+		switch r.bug {
+		case kindsConflict:
+			query.Filter.GetCompositeFilter().Filters = query.Filter.GetCompositeFilter().Filters[:1]
+			fallthrough
+		case limitsIgnored:
+			query.Limit = nil
+		}
+		before, _ := r.search(s.view, query)
+		after, _ := r.search(now, query)
+		switch r.bug {
+		case arrivalsUnseen:
+			return slices.ContainsFunc(before, func(e *pb.Entity) bool { return now[entityName(e.Key)] != e })
+		case leaversUnseen:
+			return slices.ContainsFunc(after, func(e *pb.Entity) bool { return s.view[entityName(e.Key)] != e })
+		case offsetsUnseen:
+			if query.Offset > 0 {
+				return slices.ContainsFunc(slices.Concat(before, after), func(e *pb.Entity) bool {
+					return s.view[entityName(e.Key)] != now[entityName(e.Key)]
+				})
+			}
+		}
+		return !slices.Equal(before, after)
+	}
+	return slices.ContainsFunc(s.keys, func(name string) bool { return s.view[name] != now[name] }) || slices.ContainsFunc(s.queries, answerChanged)
+}
+
+func (r replica) ask(options *pb.ReadOptions, query *pb.Query) ([]*pb.Entity, error) {
+	filters := query.Filter.GetCompositeFilter().Filters
+	if len(filters) > 10 && r.bug == dearQueriesStop {
+		r.library.overwhelmed.Store(true)
+	}
+	group := filters[0].GetPropertyFilter().Value.GetKeyValue().Path[0].GetName()
+	view, err := r.enter(options, group, func(s *session) { s.queries = append(s.queries, query) })
+	if err != nil {
+		return nil, err
+	}
+	return r.search(view, query)
+}
+
+func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb.RunQueryResponse, error) {
+	if !isHostile(request.ProjectId) {
+		return r.standIn.RunQuery(ctx, request)
+	}
+	rows, err := r.ask(request.ReadOptions, request.GetQuery())
+	batch := &pb.QueryResultBatch{MoreResults: pb.QueryResultBatch_NO_MORE_RESULTS}
+	for _, entity := range rows {
+		batch.EntityResults = append(batch.EntityResults, &pb.EntityResult{Entity: entity, Cursor: []byte(position(entity, request.GetQuery()))})
+	}
+	return &pb.RunQueryResponse{Batch: batch}, err
+}
+
+func (r replica) RunAggregationQuery(_ context.Context, request *pb.RunAggregationQueryRequest) (*pb.RunAggregationQueryResponse, error) {
+	query := request.GetAggregationQuery()
+	rows, err := r.ask(request.ReadOptions, query.GetNestedQuery())
+	if r.bug == sumsByReplica && r.first {
+		slices.Reverse(rows)
+	}
+	if r.bug == limitsDrop && query.GetNestedQuery().Limit != nil {
+		rows = slices.DeleteFunc(rows, func(e *pb.Entity) bool { return e.Properties["credit"] == nil })
+	}
+	values := map[string]*pb.Value{}
+	for _, aggregation := range query.Aggregations {
+		property := cmp.Or(aggregation.GetSum().GetProperty(), aggregation.GetAvg().GetProperty()).GetName()
+		sum, count := 0.0, 0.0
+		for _, row := range rows {
+			if value := row.Properties[property]; value != nil {
+				sum, count = sum+value.GetDoubleValue()+float64(value.GetIntegerValue()), count+1
+			}
+		}
+		if aggregation.GetAvg() != nil {
+			sum /= count
+		}
+		values[aggregation.Alias] = &pb.Value{ValueType: &pb.Value_DoubleValue{DoubleValue: sum}}
+		if aggregation.GetCount() != nil {
+			values[aggregation.Alias] = &pb.Value{ValueType: &pb.Value_IntegerValue{IntegerValue: int64(len(rows))}}
+		}
+	}
+	return &pb.RunAggregationQueryResponse{Batch: &pb.AggregationResultBatch{
+		AggregationResults: []*pb.AggregationResult{{AggregateProperties: values}}}}, err
+}
+
+// position is an entity's cursor, and sorts as the query does. It is empty if the entity lacks the order's property.
+func position(entity *pb.Entity, query *pb.Query) string {
+	id, rank := entity.Key.Path[1].GetId(), int64(0)
+	if len(query.Order) > 0 {
+		name := query.Order[0].Property.Name
+		if rank = entity.Properties[name].GetIntegerValue(); name == "__key__" {
+			rank = id
+		} else if entity.Properties[name] == nil {
+			return ""
+		}
+		if query.Order[0].Direction == pb.PropertyOrder_DESCENDING {
+			rank = 999_999 - rank
+		}
+	}
+	return fmt.Sprintf("%06d %06d", rank, id)
+}
+
+func (r replica) search(view version, query *pb.Query) (rows []*pb.Entity, err error) {
+	start, end := string(query.StartCursor), string(query.EndCursor)
+	if strings.Trim(start+end, "0123456789 ") != "" {
+		return nil, status.Error(codes.InvalidArgument, "the cursor is damaged")
+	}
+	if r.bug == cursorsByReplica && r.first && start != "" && len(start) < len("000000 000000") {
+		start += "9"
+	}
+	positions := map[*pb.Entity]string{}
+	for _, entity := range view {
+		at := position(entity, query)
+		fails := func(filter *pb.Filter) bool { return !passes(entity, filter.GetPropertyFilter()) }
+		if entity.Key.Path[1].Kind == query.Kind[0].Name && at != "" && (at > start || at == start && r.bug == cursorsRepeat) &&
+			(end == "" || at <= end) && !slices.ContainsFunc(query.Filter.GetCompositeFilter().Filters[1:], fails) {
+			rows, positions[entity] = append(rows, entity), at
+		}
+	}
+	slices.SortFunc(rows, func(a, b *pb.Entity) int { return cmp.Compare(positions[a], positions[b]) })
+	if rows = rows[min(len(rows), int(query.Offset)):]; query.Limit != nil {
+		rows = rows[:min(len(rows), int(query.Limit.Value))]
+	}
+	return rows, nil
+}
+
+func passes(entity *pb.Entity, filter *pb.PropertyFilter) bool {
+	elements := func(value *pb.Value) []*pb.Value {
+		if value == nil || value.GetArrayValue() != nil {
+			return value.GetArrayValue().GetValues()
+		}
+		return []*pb.Value{value}
+	}
+	return slices.ContainsFunc(elements(entity.Properties[filter.Property.Name]), func(value *pb.Value) bool {
+		n, bound := value.GetIntegerValue(), filter.Value.GetIntegerValue()
+		switch filter.Op {
+		case pb.PropertyFilter_LESS_THAN_OR_EQUAL:
+			return n <= bound
+		case pb.PropertyFilter_GREATER_THAN:
+			return n > bound
+		case pb.PropertyFilter_GREATER_THAN_OR_EQUAL:
+			return n >= bound
+		}
+		listed := slices.ContainsFunc(elements(filter.Value), func(v *pb.Value) bool { return v.GetIntegerValue() == n })
+		return listed != (filter.Op == pb.PropertyFilter_NOT_IN)
+	})
+}

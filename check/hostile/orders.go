@@ -1,0 +1,197 @@
+package hostile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+
+	"quorate/check/client"
+	"quorate/check/history"
+	"quorate/check/judge"
+)
+
+// call is one step of a transaction.
+type call string
+
+const (
+	read      call = "read"
+	readOther call = "read of another group"
+	rival     call = "a rival's write"
+	rollback  call = "rollback"
+	commit    call = "commit"
+)
+
+// scripts are orders of calls that deserve more than their share of chance.
+var scripts = [][]call{
+	{readOther, rollback, commit},
+	{readOther, commit, commit},
+	{readOther, commit, rollback},
+	{read, rival, commit, commit, read},
+	{read, rival, read, rollback, commit},
+	{commit, read, rollback, commit},
+	{commit, readOther, rollback},
+}
+
+// callOrders makes a transaction's calls in any order, at any nodes, and
+// sometimes all at once. It goes on whatever it is told. All answers go into the
+// record of the transaction's write, where the ordinary judge holds them against the log.
+func callOrders(t *Trial) {
+	for id := range int64(3) {
+		calls := pick(t, scripts...)
+		if t.chance(0.5) {
+			calls = []call{commit}
+			for range 1 + t.random.IntN(4) {
+				calls = slices.Insert(calls, t.random.IntN(len(calls)+1), pick(t, read, read, readOther, rival, rollback, commit))
+			}
+		}
+		t.misuse(id+1, calls)
+	}
+}
+
+// misuse is one transaction, and what its client has seen of it.
+type misuse struct {
+	*Trial
+	transaction []byte
+	// key is the entity that the transaction reads and writes, and that its rival writes.
+	key     *pb.Key
+	write   *history.Op
+	request *client.Commit
+
+	mutex sync.Mutex
+	// reads and otherReads were answered, and rivals acknowledged.
+	reads, otherReads, rivals []*history.Op
+	// firstCommit is when a commit was first sent.
+	firstCommit int64
+}
+
+func (t *Trial) misuse(id int64, calls []call) {
+	mode := pick(t, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadOnly)
+	home := t.begin(t.anyNode(), mode).excused(history.Irregular)
+	m := &misuse{Trial: t, transaction: home.transaction, key: t.key(noteKind, id)}
+	how := string(mode) + " begun at " + home.node.Name + ": " + strings.Join(each(calls, func(c call) string { return string(c) }), ", ")
+	concurrent := t.chance(0.3)
+	if concurrent {
+		how += ", all at once"
+	}
+	m.write, m.request = t.newCommit(home, how, m.signed("transaction"))
+
+	// Like a client behind a load balancer that fails over, it mostly commits at home and does the rest at one other node.
+	away := t.anyNode()
+	nodes := each(calls, func(c call) *client.Node {
+		if c == commit {
+			return pick(t, home.node, home.node, away, t.anyNode())
+		}
+		return pick(t, home.node, away, away, away, t.anyNode())
+	})
+	if concurrent {
+		delays := each(calls, func(call) time.Duration {
+			return time.Duration(t.random.Int64N(2)*t.random.Int64N(150)) * time.Millisecond
+		})
+		together(len(calls), func(i int) {
+			time.Sleep(delays[i])
+			m.make(calls[i], nodes[i])
+		})
+	} else {
+		for i := range calls {
+			m.make(calls[i], nodes[i])
+		}
+	}
+	m.judge(mode)
+}
+
+// signed writes the name of its writer into the entity.
+func (m *misuse) signed(writer string) *pb.Mutation {
+	return upsert(&pb.Entity{Key: m.key, Properties: properties{"writer": {ValueType: &pb.Value_StringValue{StringValue: writer}}}})
+}
+
+func (m *misuse) make(what call, node *client.Node) {
+	c := caller{node: node, transaction: m.transaction, excuse: history.Irregular}
+	var answer history.Answer
+	switch what {
+	case commit:
+		m.mutex.Lock()
+		if m.firstCommit == 0 {
+			m.firstCommit = history.Now()
+		}
+		m.mutex.Unlock()
+		answer = node.Commit(m.request, c.timeout())
+	case rollback:
+		answer = node.Rollback(m.Group.Name, m.transaction, c.timeout())
+	case rival:
+		op, request := m.newCommit(caller{}, "the rival", m.signed("rival"))
+		op.Answers = []history.Answer{node.Commit(request, c.timeout())}
+		m.keep(&m.rivals, op)
+		return
+	case readOther:
+		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
+		m.keep(&m.otherReads, op)
+		answer, answer.Read = op.Answers[0], true
+	case read:
+		op, reply := m.lookup(c, nil, m.key)
+		for _, result := range reply.GetFound() {
+			op.Result = "the write of the " + result.GetEntity().GetProperties()["writer"].GetStringValue()
+		}
+		m.keep(&m.reads, op)
+		answer, answer.Read = op.Answers[0], true
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.write.Answers = append(m.write.Answers, answer)
+}
+
+func (m *misuse) keep(list *[]*history.Op, op *history.Op) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if succeeded(op) {
+		*list = append(*list, op)
+	}
+}
+
+// judge checks what the log cannot show: what the transaction's reads returned, and that they counted.
+func (m *misuse) judge(mode client.Mode) {
+	committed := succeeded(m.write)
+	counts := func(read *history.Op) bool { return committed && read.Success().At < m.firstCommit }
+	if committed && mode == client.ReadOnly {
+		m.object(judge.Serializable, "A read-only transaction wrote.", m.write)
+	}
+	for _, read := range m.otherReads {
+		if counts(read) {
+			m.object(judge.Serializable, "A transaction read one group and committed to another, so nothing checked its read.", read, m.write)
+		}
+	}
+	for _, read := range m.reads {
+		if read.Result != m.reads[0].Result || strings.HasSuffix(read.Result, "transaction") {
+			m.object(judge.CommittedPrefix, "A transaction's reads must all show one state, from before its own write.", m.reads[0], read, m.write)
+		}
+		for _, rival := range m.rivals {
+			if counts(read) && rival.Success().At < m.firstCommit && !strings.HasSuffix(read.Result, "rival") {
+				m.object(judge.Serializable, "The transaction committed, although a rival had written what it had found missing.", read, rival, m.write)
+			}
+		}
+	}
+}
+
+// forgedIDs reads and commits with damaged transaction ids. Whatever such a commit
+// is told must be true, and it must not keep later transactions from committing.
+func forgedIDs(t *Trial) {
+	for range 6 {
+		c := t.begin(t.anyNode(), client.ReadWrite).excused(history.Forged)
+		sound := c.transaction
+		// Damage can give the id of somebody else's transaction, which that client would then find
+		// misused. This one only flips, drops or adds bytes, and so relies on ids being hard to guess.
+		if c.transaction = t.damage(sound, []byte{0xff}); t.chance(0.5) {
+			c.node = t.anyNode()
+		}
+		t.need(len(c.transaction) > 0)
+		if t.chance(0.5) {
+			t.lookup(c, nil, t.key(noteKind, 1))
+		}
+		op, request := t.newCommit(c, fmt.Sprintf("with the id %x, damaged from %x", c.transaction, sound))
+		op.Answers = []history.Answer{c.node.Commit(request, c.timeout())}
+	}
+	t.write("", "after the forged ones")
+}
