@@ -39,7 +39,7 @@ fn run((key, value, read, body): Input) {
     rows.0.insert(key.to_vec(), Bytes::copy_from_slice(value));
     if let Ok(read) = postcard::from_bytes::<Read>(read) {
         let _ =
-            (read.footprint(), read.is_small(), read.deferred(), quorate_entity::read(&rows, applied, &read));
+            (read.footprint(), read.size(), read.deferred(), quorate_entity::read(&rows, applied, &read));
     }
     let txn =
         Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, Observed::default(), Vec::new()) };

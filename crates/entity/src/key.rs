@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use prost::Message;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
 
 use crate::error::{refuse, require};
 use crate::pb::key::path_element::IdType;
@@ -26,6 +26,11 @@ impl<'a> Scope<'a> {
         check_dimension("project", project, ":~")?;
         check_dimension("database", database, "")?;
         Ok(Scope { project, database })
+    }
+
+    /// Stands for the project wherever a node shares its time among projects.
+    pub fn tenant(self) -> Tenant {
+        tenant_of(self.project.as_bytes())
     }
 
     /// Checks a key for AllocateIds (`complete` false) or ReserveIds, and fills in its partition.
@@ -85,6 +90,13 @@ impl<'a> Scope<'a> {
         }
         Ok(())
     }
+}
+
+/// The tenant of the project with this name. Nobody can choose a name that is counted as another's.
+pub fn tenant_of(project: &[u8]) -> Tenant {
+    let mut number = [0; 8];
+    number.copy_from_slice(&blake3::hash(project).as_bytes()[..8]);
+    Tenant(u64::from_le_bytes(number))
 }
 
 fn check_dimension(what: &str, id: &str, also: &str) -> Result<(), Invalid> {

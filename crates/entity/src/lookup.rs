@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::head::{Head, UNWRITTEN};
 use crate::mask::{Mask, masked};
+use crate::meter::{Meter, cost};
 use crate::observed::Observed;
 use crate::read::FULL_REPLY;
 use crate::stored::{self, Stored};
@@ -18,14 +19,19 @@ const DEFERRED: u32 = 3;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sought {
-    pub row: Vec<u8>,
+    pub row: Bytes,
     /// An encoded `Key`, to name it if it is missing or deferred.
     key: Bytes,
 }
 
 impl Sought {
     pub fn new(key: &pb::Key) -> Sought {
-        Sought { row: layout::entity_row(key), key: key.encode_to_vec().into() }
+        Sought { row: layout::entity_row(key).into(), key: key.encode_to_vec().into() }
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.row.len() + self.key.len()
     }
 
     pub fn defer(&self, response: &mut Vec<u8>) {
@@ -33,23 +39,35 @@ impl Sought {
     }
 }
 
-/// Returns an encoded `LookupResponse`.
+/// Returns an encoded `LookupResponse`, or else about how many bytes it would have, if that is more than `room`.
 pub fn lookup<R: Rows>(
     rows: &R,
     keys: &[Sought],
     mask: Option<&Mask>,
+    room: usize,
+    meter: &Meter,
     mut observed: Option<&mut Observed>,
-) -> Result<Vec<u8>, R::Error> {
+) -> Result<Result<Vec<u8>, usize>, R::Error> {
     let mut response = Vec::new();
     let mut snapshot = None;
-    for sought in keys {
-        if response.len() >= FULL_REPLY {
+    for (done, sought) in keys.iter().enumerate() {
+        if response.len() > room {
+            // The guess is generous, so that a lookup does not have to try many times.
+            return Ok(Err((2 * response.len() * keys.len() / done).min(2 * FULL_REPLY).max(response.len())));
+        }
+        if meter.spend(cost::GET + sought.size()).is_break() {
+            break;
+        }
+        if response.len() >= FULL_REPLY || meter.spent() >= Meter::BATCH_WORK {
             sought.defer(&mut response);
             continue;
         }
         let row = rows.get(&sought.row)?;
+        if meter.spend(row.as_ref().map_or(0, Bytes::len)).is_break() {
+            break;
+        }
         if let Some(row) = &row {
-            wire::put_bytes(&mut response, FOUND, &[&masked(mask, row, &crate::Meter::allowing(u64::MAX))?]);
+            wire::put_bytes(&mut response, FOUND, &[&masked(mask, row, meter)?]);
         } else {
             let version = match snapshot {
                 Some(version) => version,
@@ -64,5 +82,5 @@ pub fn lookup<R: Rows>(
             observed.saw_entity(&sought.row, row.as_deref().map(Stored::parse).transpose()?);
         }
     }
-    Ok(response)
+    Ok(if response.len() > room { Err(response.len()) } else { Ok(response) })
 }

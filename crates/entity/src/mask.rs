@@ -119,15 +119,27 @@ pub struct Mask(Arc<[PropertyPath]>);
 
 impl Mask {
     const MOST_PATHS: usize = 1000;
+    /// A lookup sends its mask to the node of each of its groups.
+    const MOST_BYTES: usize = 64 << 10;
 
     pub fn parse(mask: Option<pb::PropertyMask>) -> Result<Option<Mask>, Invalid> {
         let Some(pb::PropertyMask { paths }) = mask else { return Ok(None) };
         require!(paths.len() <= Self::MOST_PATHS, "a property mask has more than {} paths", Self::MOST_PATHS);
+        require!(
+            paths.iter().map(String::len).sum::<usize>() <= Self::MOST_BYTES,
+            "the paths of a property mask have more than {} KiB: use fewer or shorter ones",
+            Self::MOST_BYTES >> 10
+        );
         let paths = paths.iter().filter(|path| *path != KEY_PROPERTY).map(|path| PropertyPath::parse(path));
         let mut paths = paths.collect::<Result<Vec<_>, _>>()?;
         paths.sort_unstable_by(|a, b| a.names().cmp(b.names()));
         paths.dedup_by(|later, earlier| earlier.covers(later));
         Ok(Some(Mask(paths.into())))
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.0.iter().flat_map(PropertyPath::names).map(|name| 32 + name.len()).sum()
     }
 
     /// Makes `to` agree with `from` in the masked properties, which may delete some.

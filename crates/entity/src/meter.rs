@@ -10,7 +10,9 @@ use std::ops::ControlFlow;
 pub(crate) mod cost {
     /// Starting a scan.
     pub const SEEK: usize = 2048;
-    /// Fetching one row, or stepping to it in a scan.
+    /// Fetching one row by its key.
+    pub const GET: usize = 2048;
+    /// Stepping to the next row of a scan.
     pub const ROW: usize = 512;
     /// Stepping over one property or array element of an encoded entity.
     pub const FIELD: usize = 32;
@@ -20,6 +22,8 @@ pub(crate) mod cost {
     pub const CONDITION: usize = 48;
     /// Offering one position to the selection of the first results.
     pub const CANDIDATE: usize = 256;
+    /// Handing one result to whoever asked for it.
+    pub const RESULT: usize = 128;
 }
 
 /// The owner of a meter is consulted once in this much work.
@@ -41,14 +45,12 @@ pub enum Signal {
 pub enum Stopped {
     /// It needs more work than its meter allows.
     Work,
-    /// It needs more memory than any read may use.
-    Memory,
     /// The meter's owner sent [`Signal::Abandon`].
     Abandoned,
 }
 
 /// The work that one read has done, and may do. Once a meter has stopped, it stays stopped: every loop
-/// of the read ends early, and [`read`](crate::read) discards what they found.
+/// of the read ends early, and [`read_metered`](crate::read_metered) discards what they found.
 pub struct Meter<'a> {
     most: u64,
     spent: Cell<u64>,
@@ -108,14 +110,19 @@ impl<'a> Meter<'a> {
     }
 
     /// Stops the read. The first reason is the one that is kept.
-    pub(crate) fn stop(&self, why: Stopped) -> ControlFlow<()> {
+    fn stop(&self, why: Stopped) -> ControlFlow<()> {
         self.stopped.set(self.stopped().or(Some(why)));
         self.checked_until.set(0);
         ControlFlow::Break(())
     }
 
-    /// Whether a read that can return a partial answer should do so, counting its work from `since`.
-    pub(crate) fn wants_pause(&self, since: u64) -> bool {
-        self.hurried.get() || self.spent() - since >= Meter::BATCH_WORK
+    /// Counts work that has been done. The next call of [`Meter::spend`] breaks if it was too much.
+    pub(crate) fn note(&self, units: usize) {
+        let _ = self.spend(units);
+    }
+
+    /// Whether a read that can return a partial answer should do so.
+    pub(crate) fn wants_pause(&self) -> bool {
+        self.hurried.get() || self.spent() >= Meter::BATCH_WORK
     }
 }

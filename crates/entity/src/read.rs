@@ -1,15 +1,17 @@
 //! A read, from the request to the encoded response.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::{Footprint, GroupId, Slot};
+use quorate_protocol::{Footprint, GroupId, Slot, Tenant};
 use serde::{Deserialize, Serialize};
 
 use crate::error::require;
 use crate::head::Head;
 use crate::lookup::{Sought, lookup};
 use crate::mask::Mask;
+use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Listing, Query, Searcher};
 use crate::{Index, Invalid, Observed, Rows, Scope, group_of, layout, pb};
@@ -23,11 +25,15 @@ const MOST_KEYS: usize = 1000;
 /// A validated lookup, query or aggregation within one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
-    request: Request,
+    /// Shared, since a read is handed from thread to thread and can be large.
+    request: Arc<Request>,
+    tenant: Tenant,
     observing: bool,
+    /// The most bytes that a lookup's reply may have.
+    room: Option<usize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 enum Request {
     Lookup(Vec<Sought>, Option<Mask>),
     Listing(Box<Listing>),
@@ -50,7 +56,7 @@ impl Read {
         }
         Ok(groups
             .into_iter()
-            .map(|(group, keys)| Read::of(group, Request::Lookup(keys, mask.clone())))
+            .map(|(group, keys)| Read::of(scope, group, Request::Lookup(keys, mask.clone())))
             .collect())
     }
 
@@ -61,7 +67,7 @@ impl Read {
         mask: Option<pb::PropertyMask>,
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, listing) = Listing::parse(scope, partition, query, Mask::parse(mask)?)?;
-        Ok(Read::of(group, Request::Listing(Box::new(listing))))
+        Ok(Read::of(scope, group, Request::Listing(Box::new(listing))))
     }
 
     pub fn aggregation(
@@ -70,11 +76,22 @@ impl Read {
         query: pb::AggregationQuery,
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, aggregation) = Aggregation::parse(scope, partition, query)?;
-        Ok(Read::of(group, Request::Aggregation(Box::new(aggregation))))
+        Ok(Read::of(scope, group, Request::Aggregation(Box::new(aggregation))))
     }
 
-    fn of(group: GroupId, request: Request) -> (GroupId, Read) {
-        (group, Read { request, observing: false })
+    fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
+        (group, Read { request: request.into(), tenant: scope.tenant(), observing: false, room: None })
+    }
+
+    /// The project that asks.
+    pub fn tenant(&self) -> Tenant {
+        self.tenant
+    }
+
+    /// Makes a lookup answer with [`Reply::needs_room`] instead of a body of more than `bytes`.
+    #[must_use]
+    pub fn within(self, bytes: usize) -> Read {
+        Read { room: Some(bytes), ..self }
     }
 
     /// Asks for [`Reply::observed`], as a read-write transaction needs.
@@ -88,7 +105,7 @@ impl Read {
             Some(kind) => Footprint::of([layout::footprint(&layout::kind_prefix(kind))]),
             None => Footprint::Everything,
         };
-        match &self.request {
+        match &*self.request {
             Request::Lookup(keys, _) => {
                 Footprint::of(keys.iter().map(|sought| layout::footprint(&sought.row)))
             }
@@ -97,65 +114,106 @@ impl Read {
         }
     }
 
-    /// It asks for a handful of entities. A query that has no index may still scan many to find them.
-    pub fn is_small(&self) -> bool {
-        const HANDFUL: usize = 100;
-        match &self.request {
-            Request::Lookup(keys, _) => keys.len() <= HANDFUL,
-            Request::Listing(listing) => listing.needs() <= HANDFUL,
-            Request::Aggregation(aggregation) => aggregation.over.needs() <= HANDFUL,
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        match &*self.request {
+            Request::Lookup(keys, mask) => {
+                keys.iter().map(Sought::size).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
+            }
+            Request::Listing(listing) => listing.size(),
+            Request::Aggregation(aggregation) => aggregation.over.size(),
         }
     }
 
     /// For a lookup, an encoded `LookupResponse` that defers all of its keys.
     pub fn deferred(&self) -> Bytes {
         let mut response = Vec::new();
-        if let Request::Lookup(keys, _) = &self.request {
+        if let Request::Lookup(keys, _) = &*self.request {
             keys.iter().for_each(|sought| sought.defer(&mut response));
         }
         response.into()
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// The answer to a [`Read`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reply {
     /// An encoded `LookupResponse`, `RunQueryResponse` or `RunAggregationQueryResponse` of at most
     /// about 3 MiB, with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
     pub body: Bytes,
     /// Empty unless asked for.
     pub observed: Observed,
+    /// The body is empty, because it would have about this many bytes: more than [`Read::within`] allowed.
+    pub needs_room: Option<usize>,
+    /// The work that the read took, as its [`Meter`] counted it.
+    pub work: u64,
     /// The scan was long, and this index would have served it: pass it to [`upkeep`](crate::upkeep).
     #[serde(skip)]
     pub wanted: Option<Index>,
 }
 
-/// Answers from `rows`, which show the log up to `applied`.
+/// A read that its [`Meter`] stopped.
+#[derive(Debug)]
+pub struct Unanswered {
+    /// Why the meter stopped.
+    pub why: Stopped,
+    /// As in [`Reply::wanted`].
+    pub wanted: Option<Index>,
+}
+
+/// Answers from `rows`, which show the log up to `applied`, however much work that takes. For tests and tools.
 pub fn read<R: Rows>(rows: &R, applied: Slot, read: &Read) -> Result<Reply, R::Error> {
+    answer(rows, applied, read, &Meter::allowing(u64::MAX))
+}
+
+/// Answers from `rows`, which show the log up to `applied`, unless `meter` stops first.
+pub fn read_metered<R: Rows>(
+    rows: &R,
+    applied: Slot,
+    read: &Read,
+    meter: &Meter,
+) -> Result<Result<Reply, Unanswered>, R::Error> {
+    let reply = answer(rows, applied, read, meter)?;
+    Ok(match meter.stopped() {
+        None => Ok(reply),
+        Some(why) => Err(Unanswered { why, wanted: reply.wanted }),
+    })
+}
+
+/// The reply is incomplete if `meter` has stopped.
+fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
     let mut observed = read.observing.then(|| Observed::at(applied));
-    let (body, wanted) = match &read.request {
-        Request::Lookup(keys, mask) => (lookup(rows, keys, mask.as_ref(), observed.as_mut())?, None),
+    let reply = match &*read.request {
+        Request::Lookup(keys, mask) => {
+            let room = read.room.unwrap_or(usize::MAX);
+            match lookup(rows, keys, mask.as_ref(), room, meter, observed.as_mut())? {
+                Ok(body) => Reply { body: body.into(), ..Reply::default() },
+                Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
+            }
+        }
         Request::Listing(listing) => {
-            search(rows, &mut observed, listing, |searcher, version| listing.run(searcher, version))?
+            search(rows, meter, &mut observed, listing, |searcher, version| listing.run(searcher, version))?
         }
         Request::Aggregation(aggregation) => {
-            search(rows, &mut observed, &aggregation.over, |searcher, _| aggregation.run(searcher))?
+            search(rows, meter, &mut observed, &aggregation.over, |searcher, _| aggregation.run(searcher))?
         }
     };
-    Ok(Reply { body: body.into(), observed: observed.unwrap_or_default(), wanted })
+    Ok(Reply { observed: observed.unwrap_or_default(), work: meter.spent(), ..reply })
 }
 
 /// `run` returns the response, and the edge at which it stopped early, if it did.
 fn search<R: Rows>(
     rows: &R,
+    meter: &Meter,
     observed: &mut Option<Observed>,
     listing: &Listing,
     run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Vec<u8>, Option<Edge>), R::Error>,
-) -> Result<(Vec<u8>, Option<Index>), R::Error> {
+) -> Result<Reply, R::Error> {
     let head = Head::load(rows)?.unwrap_or_else(|| Head::new(Vec::new()));
-    let mut searcher = Searcher::new(rows, &head.indexes);
+    let mut searcher = Searcher::new(rows, &head.indexes, meter);
     let (body, stopped) = run(&mut searcher, head.version)?;
-    if let Some(observed) = observed {
+    if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
         observed.saw_query(&mut searcher, listing.query.read_up_to(stopped))?;
     }
-    Ok((body, searcher.wanted))
+    Ok(Reply { body: body.into(), wanted: searcher.wanted, ..Reply::default() })
 }

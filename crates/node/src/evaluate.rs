@@ -40,7 +40,7 @@ impl Node {
                 Ok((read_within(&budget.into(), &view, &read)?, view.reaching(Reach::Memory)))
             }
         };
-        if budget.into_inner() > 0 && read.is_small() {
+        if budget.into_inner() > 0 {
             match self.porters.run(from_disk(SHORT)).await {
                 Err(Error::WouldBlock) => {}
                 result => return self.conclude(group, result),

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Seats;
 
+/// Stands for a project wherever a node shares its time or memory among projects. The default is the cluster itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tenant(pub u64);
+
 /// A transaction keeps one id through every resend.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TxnId(pub [u8; 16]);

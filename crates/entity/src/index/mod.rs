@@ -14,6 +14,8 @@ pub use upkeep::upkeep;
 
 /// How many indexes a group may get by asking, beyond those that are declared.
 const MOST_AUTOMATIC: usize = 8;
+/// The longest definition of such an index. Every write to the group rewrites the head that holds it.
+const MOST_AUTOMATIC_BYTES: usize = 256;
 
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -63,6 +65,8 @@ pub enum State {
 
 /// Whether asking for `index` would lead to anything.
 pub fn has_room_for(held: &[Held], index: &Index) -> bool {
-    held.iter().all(|held| held.index != *index)
+    let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
+    index.kind.len() + columns.sum::<usize>() <= MOST_AUTOMATIC_BYTES
+        && held.iter().all(|held| held.index != *index)
         && held.iter().filter(|held| !held.declared).count() < MOST_AUTOMATIC
 }

@@ -1,14 +1,16 @@
 //! Count, sum and average over a query's results.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+use xsum::{Xsum, XsumSmall};
 
 use super::filter::property_name;
 use super::{KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
+use crate::indexed::each_indexed;
 use crate::ordered::Edge;
 use crate::pb::aggregation_query::{QueryType, aggregation::Operator};
 use crate::pb::query_result_batch::MoreResultsType;
@@ -16,7 +18,7 @@ use crate::pb::value::ValueType;
 use crate::rows::go_on;
 use crate::stored::Stored;
 use crate::value::{check_property_name, plain};
-use crate::{Corrupt, Invalid, Rows, Scope, pb};
+use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
 
 const MOST_MEASURES: usize = 5;
 
@@ -44,17 +46,22 @@ impl Aggregation {
             refuse!("an aggregation has no query")
         };
         let measures = Measure::parse_all(request.aggregations)?;
-        // Datastore sums from the property's index, so that is the order in which a bare limit counts.
+        // Datastore sums a property from its index, so a query that asks for no order is cut in that one.
+        // Entities that lack the property then drop out, which any other aggregation would notice.
         let is_cut = query.limit.is_some() || query.offset != 0;
-        let is_placed =
-            !(query.order.is_empty() && query.start_cursor.is_empty() && query.end_cursor.is_empty());
-        if is_cut && !is_placed && !query.kind.is_empty() {
-            let summed = measures.values().filter_map(Measure::property);
-            query.projection.extend(
-                summed.map(|name| pb::Projection {
-                    property: Some(pb::PropertyReference { name: name.into() }),
-                }),
-            );
+        let is_placed = !(query.order.is_empty()
+            && query.distinct_on.is_empty()
+            && query.start_cursor.is_empty()
+            && query.end_cursor.is_empty());
+        let properties: BTreeSet<_> = measures.values().map(Measure::property).collect();
+        if is_cut
+            && !is_placed
+            && !query.kind.is_empty()
+            && let [Some(name)] = Vec::from_iter(properties)[..]
+        {
+            query
+                .projection
+                .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
         let (group, mut over) = Listing::parse(scope, partition, query, None)?;
         // It is over entities: the arrays of a projection could multiply without bound.
@@ -72,9 +79,9 @@ impl Aggregation {
         let Listing { query, offset, limit, .. } = &self.over;
         let needs = self.over.needs();
         let order = if *offset == 0 && limit.is_none() { Order::Any } else { Order::Kept };
-        let mut totals = vec![Total::default(); self.measures.len()];
+        let mut totals = Vec::from_iter(self.measures.keys().map(|_| Total::default()));
         let mut stopped = (needs == 0).then(|| query.start.clone());
-        let mut seen = 0;
+        let (mut seen, meter) = (0, searcher.meter);
         if needs > 0 {
             searcher.each(query, order, needs, &mut |hit| {
                 seen += 1;
@@ -83,7 +90,7 @@ impl Aggregation {
                     self.measures
                         .values()
                         .zip(&mut totals)
-                        .try_for_each(|(measure, total)| total.add(measure, entity))?;
+                        .try_for_each(|(measure, total)| total.add(measure, entity, meter))?;
                 }
                 stopped = (seen == needs).then(|| Edge::past(hit.identity));
                 Ok(go_on(stopped.is_none()))
@@ -154,23 +161,24 @@ impl Measure {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+/// One aggregation so far. Its sums are exact, so they do not depend on the order of the results.
+#[derive(Default)]
 struct Total {
     count: usize,
     integers: i128,
-    doubles: Option<f64>,
+    doubles: Option<XsumSmall>,
 }
 
 impl Total {
-    fn add(&mut self, measure: &Measure, entity: Stored) -> Result<(), Corrupt> {
+    fn add(&mut self, measure: &Measure, entity: Stored, meter: &Meter) -> Result<(), Corrupt> {
         let Some(property) = measure.property() else {
             self.count += 1;
             return Ok(());
         };
-        entity.each_indexed(property, &mut |value| {
+        each_indexed(entity.entity, &[property], meter, &mut |_, value| {
             match value.value_type {
                 Some(ValueType::IntegerValue(integer)) => self.integers += i128::from(integer),
-                Some(ValueType::DoubleValue(double)) => *self.doubles.get_or_insert(0.0) += double,
+                Some(ValueType::DoubleValue(double)) => self.doubles.get_or_insert_default().add(double),
                 _ => return,
             }
             self.count += 1;
@@ -178,15 +186,28 @@ impl Total {
     }
 
     fn result(self, measure: &Measure) -> ValueType {
-        let sum = self.integers as f64 + self.doubles.unwrap_or(0.0);
-        match (measure, i64::try_from(self.integers), self.doubles) {
+        let count = self.count;
+        match (measure, i64::try_from(self.integers), &self.doubles) {
             (Measure::Count { up_to }, ..) => {
-                ValueType::IntegerValue(self.count.min(up_to.unwrap_or(usize::MAX)) as i64)
+                ValueType::IntegerValue(count.min(up_to.unwrap_or(usize::MAX)) as i64)
             }
             (Measure::Sum(_), Ok(whole), None) => ValueType::IntegerValue(whole),
-            (Measure::Sum(_), ..) => ValueType::DoubleValue(sum),
-            (Measure::Average(_), ..) if self.count == 0 => ValueType::NullValue(0),
-            (Measure::Average(_), ..) => ValueType::DoubleValue(sum / self.count as f64),
+            (Measure::Sum(_), ..) => ValueType::DoubleValue(self.rounded()),
+            (Measure::Average(_), ..) if count == 0 => ValueType::NullValue(0),
+            (Measure::Average(_), ..) => ValueType::DoubleValue(self.rounded() / count as f64),
         }
+    }
+
+    /// The double that is nearest to the sum of the integers and the doubles.
+    fn rounded(self) -> f64 {
+        let (mut sum, mut rest) = (self.doubles.unwrap_or_default(), self.integers);
+        // Each step takes the 53 leading bits of what is left, so three take all of them.
+        for _ in 0..3 {
+            let part = rest as f64;
+            sum.add(part);
+            rest -= part as i128;
+        }
+        // Which of several NaNs a sum keeps would depend on their order.
+        Some(sum.sum()).filter(|sum| !sum.is_nan()).unwrap_or(f64::NAN)
     }
 }

@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::matcher::Position;
+use crate::meter::cost;
 
 const MOST_RESULTS: usize = 16_384;
 const MOST_BYTES: usize = 16 << 20;
+/// What a candidate takes beside the bytes that it holds.
+const CANDIDATE_BYTES: usize = 192;
 /// A larger entity is read again if it makes it to the end.
 const MOST_COPIED_BYTES: usize = 2048;
 
@@ -25,7 +28,7 @@ pub struct Candidate {
 
 impl Candidate {
     fn size(&self) -> usize {
-        2 * self.position.len() + self.key.len() + self.copy.as_ref().map_or(0, Vec::len)
+        CANDIDATE_BYTES + 2 * self.position.len() + self.key.len() + self.copy.as_ref().map_or(0, Vec::len)
     }
 }
 
@@ -44,19 +47,22 @@ impl Best {
         self.is_full() && self.results.last_key_value().is_some_and(|(_, last)| position > &last.position[..])
     }
 
-    /// `key` is that of the entity's row, in two parts.
-    pub fn offer(&mut self, position: &Position, key: [&[u8]; 2], entity: &[u8]) {
+    /// `key` is that of the entity's row, in two parts. Returns the work that the offer took.
+    pub fn offer(&mut self, position: &Position, key: [&[u8]; 2], entity: &[u8]) -> usize {
+        let search = cost::CANDIDATE + 2 * position.bytes.len();
         let identity = &position.bytes[..position.identity];
         if self.results.get(identity).is_some_and(|rival| rival.position <= position.bytes) {
-            return;
+            return search;
         }
         let copy = (entity.len() <= MOST_COPIED_BYTES).then(|| entity.to_vec());
         let candidate = Candidate { position: position.bytes.clone(), key: key.concat(), copy };
-        self.bytes += candidate.size();
+        let size = candidate.size();
+        self.bytes += size;
         self.bytes -= self.results.insert(identity.to_vec(), candidate).map_or(0, |rival| rival.size());
         while self.results.len() > self.capacity || (self.bytes > MOST_BYTES && self.results.len() > 1) {
             self.bytes -= self.results.pop_last().map_or(0, |(_, last)| last.size());
             self.capacity = self.results.len();
         }
+        2 * search + size / 2
     }
 }

@@ -12,8 +12,8 @@ use crate::{Invalid, Scope, layout, ordered, pb, value};
 const MOST_CLAUSES: usize = 30;
 const MOST_CONDITIONS: usize = 100;
 const MOST_NOT_IN: usize = 10;
-/// Each clause has its own copy of a value, so this counts what they multiply out to.
-const MOST_OPERAND_BYTES: usize = 8 << 20;
+/// Each clause has its own copy of a name and a value, so this counts what they multiply out to.
+const MOST_FILTER_BYTES: usize = 2 << 20;
 
 /// One comparison. `test` is `None` for an ancestor.
 #[derive(Clone)]
@@ -44,9 +44,13 @@ pub(super) fn parse(scope: Scope, filter: Option<pb::Filter>) -> Result<(pb::Key
         for term in terms {
             if let Some(test) = term.test {
                 let value = term.operand(ancestor)?;
-                bytes += value.len();
-                require!(bytes <= MOST_OPERAND_BYTES, "the values in a query's filters are too long");
-                clause.push(Condition { property: term.property.to_owned(), test, value });
+                bytes += term.property.len() + value.len();
+                require!(
+                    bytes <= MOST_FILTER_BYTES,
+                    "the names and values in a query's filters multiply out to more than {} MiB: use fewer or shorter ones",
+                    MOST_FILTER_BYTES >> 20
+                );
+                clause.push(Condition { property: term.property.to_owned(), test, value: value.into() });
             }
         }
         // Some clients list their filters in a different order each time, and cursors must not mind.

@@ -7,15 +7,17 @@ use serde::{Deserialize, Serialize};
 
 use super::cursor::Seal;
 use super::search::Hit;
-use super::{KEY_PROPERTY, Order, Query, Searcher};
+use super::{Query, Searcher};
+use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
+use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::pb::entity_result::ResultType;
 use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::read::FULL_REPLY;
 use crate::rows::go_on;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, layout, pb, wire};
+use crate::{Corrupt, Rows, pb, wire};
 
 /// What one batch returns and skips at most. Clients ask for the rest by themselves.
 const MOST_RETURNED: usize = 1000;
@@ -66,6 +68,15 @@ impl Shape {
 }
 
 impl Listing {
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.query.size()
+            + match &self.shape {
+                Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
+                Shape::Projected(names) => names.iter().map(String::len).sum(),
+            }
+    }
+
     /// How many results it skips and returns at most.
     pub fn needs(&self) -> usize {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
@@ -85,23 +96,24 @@ impl Listing {
         let mut batch = Vec::with_capacity(most.min(32) * 512);
         let mut cursor = Vec::new();
         let mut edge = self.query.start.clone();
-        let mut seen = 0;
+        let (mut seen, mut paused, meter) = (0, None, searcher.meter);
         if most > 0 {
-            searcher.each(&self.query, Order::Kept, most, &mut |hit| {
+            paused = searcher.batch(&self.query, most, &mut |hit| {
                 seen += 1;
                 hit.identity.clone_into(&mut edge.at);
                 edge.past = true;
                 if seen > self.offset {
                     cursor.clear();
                     wire::put_bytes(&mut cursor, stored::CURSOR, &[&self.seal.header(true), hit.identity]);
-                    wire::put_bytes(&mut batch, RESULTS, &[&self.result(&hit)?, &cursor]);
+                    wire::put_bytes(&mut batch, RESULTS, &[&self.result(&hit, meter)?, &cursor]);
                 } else if seen == self.offset {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&self.seal.header(true), hit.identity]);
                 }
                 Ok(go_on(seen < most && batch.len() < FULL_REPLY))
             })?;
         }
-        let stopped = seen == most || batch.len() >= FULL_REPLY;
+        let stopped = seen == most || batch.len() >= FULL_REPLY || paused.is_some();
+        let edge = paused.unwrap_or(edge);
         let more = match stopped {
             true if seen == self.needs() => More::MoreResultsAfterLimit,
             true => More::NotFinished,
@@ -109,7 +121,7 @@ impl Listing {
             false => More::NoMoreResults,
         };
         let end_cursor = [&self.seal.header(edge.past)[..], &edge.at];
-        if (1..self.offset).contains(&seen) {
+        if seen < self.offset && (seen > 0 || more == More::NotFinished) {
             wire::put_bytes(&mut batch, SKIPPED_CURSOR, &end_cursor);
         }
         wire::put_bytes(&mut batch, END_CURSOR, &end_cursor);
@@ -123,40 +135,44 @@ impl Listing {
     }
 
     /// An encoded `EntityResult`, without its cursor.
-    fn result<'a>(&self, hit: &Hit<'a>) -> Result<Cow<'a, [u8]>, Corrupt> {
+    fn result<'a>(&self, hit: &Hit<'a>, meter: &Meter) -> Result<Cow<'a, [u8]>, Corrupt> {
         let entity = match &self.shape {
-            Shape::Whole(mask) => return masked(mask.as_ref(), hit.row, &crate::Meter::allowing(u64::MAX)),
+            Shape::Whole(mask) => return masked(mask.as_ref(), hit.row, meter),
             Shape::Projected(names) if names.is_empty() => stored::key_only(Stored::parse(hit.row)?.key()?),
-            Shape::Projected(names) => self.project(names, hit)?.encode_to_vec(),
+            Shape::Projected(names) => self.project(names, hit, meter)?.encode_to_vec(),
         };
         let mut result = Vec::new();
         wire::put_bytes(&mut result, stored::ENTITY, &[&entity]);
         Ok(Cow::Owned(result))
     }
 
-    /// Finds, column by column, the entity's value that the position was made of.
-    fn project(&self, names: &[String], hit: &Hit) -> Result<pb::Entity, Corrupt> {
+    /// Finds the entity's values that the position was made of. Some are missing if `meter` stops.
+    fn project(&self, names: &[String], hit: &Hit, meter: &Meter) -> Result<pb::Entity, Corrupt> {
         const DAMAGED: Corrupt = Corrupt("a projected entity");
         let stored = Stored::parse(hit.row)?;
         let key = pb::Key::decode(stored.key()?).map_err(|_| DAMAGED)?;
-        let path_length = layout::path(&key).len();
-        let mut entity = pb::Entity { key: Some(key), ..Default::default() };
-        let mut rest = hit.position;
-        for sort in self.query.columns.iter().map(|column| &column.sort) {
-            let mut length = (sort.property == KEY_PROPERTY).then_some(path_length);
-            stored.each_indexed(&sort.property, &mut |value| {
-                let mut directed = Vec::new();
-                let encoded = value.value_type.as_ref().and_then(ordered::value).unwrap_or_default();
-                ordered::directed(&mut directed, &encoded, sort.descending);
-                if length.is_none() && rest.starts_with(&directed) {
-                    length = Some(directed.len());
-                    if names.contains(&sort.property) {
-                        entity.properties.insert(sort.property.clone(), value.clone());
-                    }
-                }
-            })?;
-            rest = length.and_then(|length| rest.get(length..)).ok_or(DAMAGED)?;
+        let for_names: usize = names.iter().map(|name| cost::VALUE + 8 * name.len()).sum();
+        meter.note(16 * stored.key()?.len() + for_names);
+        let mut sought = Vec::with_capacity(names.len());
+        for (column, directed) in self.query.columns.iter().zip(self.query.split(hit.position).0) {
+            if names.contains(&column.sort.property) {
+                let mut encoded = Vec::new();
+                ordered::directed(&mut encoded, directed, column.sort.descending);
+                sought.push((column.sort.property.as_str(), encoded));
+            }
         }
-        Ok(entity)
+        sought.sort_unstable();
+        let names: Vec<&str> = sought.iter().map(|(name, _)| *name).collect();
+        let mut entity = pb::Entity { key: Some(key), ..Default::default() };
+        each_indexed(stored.entity, &names, meter, &mut |place, value| {
+            let (name, encoded) = &sought[place];
+            if value.value_type.as_ref().and_then(ordered::value).as_ref() == Some(encoded)
+                && !entity.properties.contains_key(*name)
+            {
+                entity.properties.insert(name.to_string(), value.clone());
+            }
+        })?;
+        let is_whole = entity.properties.len() == sought.len() || meter.stopped().is_some();
+        is_whole.then_some(entity).ok_or(DAMAGED)
     }
 }

@@ -119,7 +119,7 @@ impl<'q> Matcher<'q> {
                 meter.spend(position.bytes.len())?;
                 first = first.into_iter().chain([position]).min();
             } else if let Some(choices) = self.choices(clause) {
-                meter.spend(choices.iter().map(|values| 8 * values.len()).sum())?;
+                meter.spend(choices.iter().map(|values| 16 * values.len()).sum())?;
                 let _ = self.combine(&choices, 0, &mut Position::default(), meter, offer);
             }
         }
@@ -139,7 +139,8 @@ impl<'q> Matcher<'q> {
                 cost::CONDITION * conditions.len() + (2 + probes as usize) * compared.sum::<usize>(),
             )?;
             let mut equalities = conditions.iter().filter(|condition| condition.test == Test::Equal);
-            if !equalities.all(|condition| values.binary_search(&condition.value).is_ok())
+            if !equalities
+                .all(|condition| values.binary_search_by(|value| value[..].cmp(&condition.value)).is_ok())
                 || admitted(values, conditions).next().is_none()
             {
                 return ControlFlow::Continue(false);
@@ -153,7 +154,7 @@ impl<'q> Matcher<'q> {
         &'a self,
         clause: &'a [Rule],
         column: usize,
-    ) -> impl DoubleEndedIterator<Item = &'a Vec<u8>> {
+    ) -> impl DoubleEndedIterator<Item = &'a [u8]> {
         let property = self.columns[column];
         let rule = clause.binary_search_by_key(&property, |rule| rule.property);
         admitted(&self.values[property], rule.map_or(&[], |place| clause[place].conditions))
@@ -170,7 +171,7 @@ impl<'q> Matcher<'q> {
     }
 
     /// For each column, the values that it can take, in its order. `None` if one can take none.
-    fn choices<'a>(&'a self, clause: &'a [Rule]) -> Option<Vec<Vec<&'a Vec<u8>>>> {
+    fn choices<'a>(&'a self, clause: &'a [Rule]) -> Option<Vec<Vec<&'a [u8]>>> {
         // Only a column that has no value fails, and it is found before any long list is made.
         (0..self.columns.len()).try_for_each(|place| self.sorted_by(clause, place).next().map(drop))?;
         let choices = self.query.columns.iter().enumerate().map(|(place, column)| {
@@ -187,7 +188,7 @@ impl<'q> Matcher<'q> {
     /// There can be billions of combinations, so those outside the window are never made.
     fn combine(
         &self,
-        choices: &[Vec<&Vec<u8>>],
+        choices: &[Vec<&[u8]>],
         place: usize,
         position: &mut Position,
         meter: &Meter,
@@ -226,7 +227,7 @@ impl<'q> Matcher<'q> {
 fn admitted<'a>(
     values: &'a [Vec<u8>],
     conditions: &'a [Condition],
-) -> impl DoubleEndedIterator<Item = &'a Vec<u8>> {
+) -> impl DoubleEndedIterator<Item = &'a [u8]> {
     let (equal, unequal) = conditions.split_at(conditions.partition_point(|on| on.test == Test::Equal));
     let (excluded, bounds) = unequal.split_at(unequal.partition_point(|on| on.test == Test::NotEqual));
     let (equal, mut range) = match (equal, unequal) {
@@ -239,6 +240,9 @@ fn admitted<'a>(
             _ => &range[range.partition_point(|value| !bound.admits(value))..],
         };
     }
-    let in_range = range.iter().filter(|value| excluded.binary_search_by(|on| on.value.cmp(value)).is_err());
-    equal.iter().map(|condition| &condition.value).chain(in_range)
+    let in_range = range
+        .iter()
+        .map(Vec::as_slice)
+        .filter(|value| excluded.binary_search_by(|on| on.value[..].cmp(value)).is_err());
+    equal.iter().map(|condition| &condition.value[..]).chain(in_range)
 }

@@ -15,6 +15,7 @@ mod plan;
 mod search;
 
 pub use aggregation::Aggregation;
+use bytes::Bytes;
 pub use listing::Listing;
 pub use search::{Order, Searcher};
 use serde::{Deserialize, Serialize};
@@ -49,7 +50,7 @@ type Clause = Vec<Condition>;
 struct Condition {
     property: String,
     test: Test,
-    value: Vec<u8>,
+    value: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,7 +72,7 @@ struct Column {
 
 impl Condition {
     fn admits(&self, value: &[u8]) -> bool {
-        let order = value.cmp(&self.value);
+        let order = value.cmp(&self.value[..]);
         match self.test {
             Test::Equal => order.is_eq(),
             Test::NotEqual => order.is_ne(),
@@ -101,6 +102,16 @@ impl Query {
         let mut query = Query { distinct: 0, ..self.clone() };
         query.end = stopped.unwrap_or(query.end);
         query
+    }
+
+    /// About how many bytes it holds. Planning it, or preparing to match it, takes a few units of work for each.
+    pub fn size(&self) -> usize {
+        let conditions = self.clauses.iter().flatten().map(|on| 64 + on.property.len() + on.value.len());
+        let columns = self.columns.iter().map(|column| 32 + column.sort.property.len());
+        conditions.chain(columns).sum::<usize>()
+            + self.lineage.len()
+            + self.start.at.len()
+            + self.end.at.len()
     }
 
     fn is_spread(&self) -> bool {

@@ -4,9 +4,14 @@ use std::ops::{ControlFlow, Range};
 
 use super::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality};
 use crate::index::{Held, Sort, State};
+use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::rows::try_scan;
 use crate::{Index, Rows, layout};
+
+/// A plan's memory beyond this is counted as work, at a price that keeps it under 8 MiB.
+const FREE_PLAN_BYTES: usize = 64 << 10;
+const WORK_PER_PLAN_BYTE: usize = (Meter::MOST_WORK >> 23) as usize;
 
 /// One scan.
 pub struct Source {
@@ -32,13 +37,19 @@ pub enum Over {
 }
 
 impl Query {
-    pub(super) fn plan<R: Rows>(&self, rows: &R, indexes: &[Held]) -> Result<Vec<Source>, R::Error> {
-        let Some(kind) = &self.kind else {
-            return Ok(kinds(rows)?
-                .iter()
-                .map(|kind| self.over_entities(kind, self.only_clause()))
-                .collect());
-        };
+    /// The scans that together meet every result. Some are missing if `meter` stops.
+    pub(super) fn plan<R: Rows>(
+        &self,
+        rows: &R,
+        indexes: &[Held],
+        meter: &Meter,
+    ) -> Result<Vec<Source>, R::Error> {
+        let edges = self.lineage.len() + self.start.at.len() + self.end.at.len();
+        let for_each_clause = 2 * edges + cost::CONDITION * indexes.len();
+        if meter.spend(4 * self.size() + self.clauses.len() * for_each_clause).is_break() {
+            return Ok(Vec::new());
+        }
+        let Some(kind) = &self.kind else { return self.plan_every_kind(rows, meter) };
         let kind = layout::kind_prefix(kind);
         let each_clause = self.clauses.iter().map(|clause| {
             if conditions_on(clause, KEY_PROPERTY).any(|condition| condition.test == Test::Equal) {
@@ -53,6 +64,29 @@ impl Query {
         Ok(each_clause
             .collect::<Option<_>>()
             .unwrap_or_else(|| vec![self.over_entities(&kind, self.only_clause())]))
+    }
+
+    /// One scan for each kind that the group has. The kinds are found by hopping from one to the next.
+    fn plan_every_kind<R: Rows>(&self, rows: &R, meter: &Meter) -> Result<Vec<Source>, R::Error> {
+        let (mut sources, mut bytes) = (Vec::new(), 0);
+        let mut rest = Span::all(&[layout::ENTITY]).range;
+        while meter.spend(cost::SEEK + 2 * self.size()).is_continue() {
+            let mut next = None;
+            try_scan(rows, &rest, false, |row, entity| {
+                meter.note(cost::ROW + row.len() + entity.len());
+                next = Some(layout::split_entity_row(row)?.0.to_vec());
+                Ok(ControlFlow::Break(()))
+            })?;
+            let Some(kind) = next else { break };
+            // A kind's prefix ends in a zero, so with a one instead it lies past all of its rows.
+            rest.start = [&kind[..kind.len() - 1], &[ordered::END + 1]].concat();
+            let source = self.over_entities(&kind, self.only_clause());
+            let size = size_of::<Source>() + source.range.start.len() + source.range.end.len();
+            bytes += size;
+            meter.note(if bytes > FREE_PLAN_BYTES { size * WORK_PER_PLAN_BYTE } else { 0 });
+            sources.push(source);
+        }
+        Ok(sources)
     }
 
     fn only_clause(&self) -> Option<&[Condition]> {
@@ -153,23 +187,6 @@ impl Query {
 
 fn equality<'a>(clause: &'a [Condition], property: &'a str) -> Option<&'a Condition> {
     conditions_on(clause, property).find(|condition| condition.test == Test::Equal)
-}
-
-/// The prefix of each kind that the group has, found by hopping from one to the next.
-fn kinds<R: Rows>(rows: &R) -> Result<Vec<Vec<u8>>, R::Error> {
-    let mut kinds: Vec<Vec<u8>> = Vec::new();
-    let mut rest = Span::all(&[layout::ENTITY]).range;
-    loop {
-        let mut next = None;
-        try_scan(rows, &rest, false, |row, _| {
-            next = Some(layout::split_entity_row(row)?.0.to_vec());
-            Ok(ControlFlow::Break(()))
-        })?;
-        let Some(kind) = next else { return Ok(kinds) };
-        // A kind's prefix ends in a zero, so with a one instead it lies past all of its rows.
-        rest.start = [&kind[..kind.len() - 1], &[ordered::END + 1]].concat();
-        kinds.push(kind);
-    }
 }
 
 /// A range of the rows under one prefix.

@@ -10,6 +10,7 @@ use super::best::Best;
 use super::matcher::Matcher;
 use super::plan::{Over, Source};
 use crate::index::{self, Held};
+use crate::meter::{Meter, cost};
 use crate::ordered::Edge;
 use crate::rows::{go_on, try_scan};
 use crate::stored::Stored;
@@ -35,9 +36,18 @@ pub enum Order {
     Any,
 }
 
-/// Runs queries over one group's rows.
+/// Whether a search may end early, for its caller to go on with another.
+#[derive(Clone, Copy, PartialEq)]
+enum Pause {
+    Never,
+    WhenLong,
+}
+
+/// Runs queries over one group's rows. If its meter stops, a search ends early and has missed results.
 pub struct Searcher<'a, R> {
     pub rows: &'a R,
+    /// Counts the work of its searches, and of what is done with their results.
+    pub meter: &'a Meter<'a>,
     indexes: &'a [Held],
     examined: usize,
     /// An index that would have spared a long scan.
@@ -56,8 +66,8 @@ struct Met<'a> {
 }
 
 impl<'a, R: Rows> Searcher<'a, R> {
-    pub fn new(rows: &'a R, indexes: &'a [Held]) -> Self {
-        Searcher { rows, indexes, examined: 0, wanted: None }
+    pub fn new(rows: &'a R, indexes: &'a [Held], meter: &'a Meter<'a>) -> Self {
+        Searcher { rows, meter, indexes, examined: 0, wanted: None }
     }
 
     /// Shows each result to `take` until it breaks, which it is expected to do within `needs`.
@@ -68,48 +78,84 @@ impl<'a, R: Rows> Searcher<'a, R> {
         needs: usize,
         take: &mut Take,
     ) -> Result<(), R::Error> {
-        let mut taken = 0;
+        self.search(query, order, needs, Pause::Never, take).map(drop)
+    }
+
+    /// Like [`Searcher::each`] in the query's order, but pauses after a batch's worth of work, if its plan
+    /// allows that. It then returns an edge beyond the query's start. It has shown all results before that edge.
+    pub fn batch(&mut self, query: &Query, needs: usize, take: &mut Take) -> Result<Option<Edge>, R::Error> {
+        self.search(query, Order::Kept, needs, Pause::WhenLong, take)
+    }
+
+    fn search(
+        &mut self,
+        query: &Query,
+        order: Order,
+        needs: usize,
+        pause: Pause,
+        take: &mut Take,
+    ) -> Result<Option<Edge>, R::Error> {
+        let (mut taken, meter) = (0, self.meter);
         let take: &mut Take = &mut |hit| {
             taken += 1;
+            if meter.spend(cost::RESULT + hit.position.len()).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
             take(hit)
         };
         self.examined = 0;
-        let sources = query.plan(self.rows, self.indexes)?;
-        match &sources[..] {
+        let sources = query.plan(self.rows, self.indexes, meter)?;
+        let paused = match &sources[..] {
+            [] => None,
             // One result to a round makes the scan hop over all that are not distinct.
             _ if query.distinct > 0 && sources.iter().all(|source| source.ordered) => {
-                self.select(query, sources, 1, take)?
+                self.select(query, sources, 1, pause, take)?
             }
             [one] if query.distinct == 0 && !query.is_spread() && (one.ordered || order == Order::Any) => {
-                self.stream(query, one, take)?;
+                self.stream(query, one, pause, take)?
             }
-            _ => self.select(query, sources, needs, take)?,
-        }
+            _ => self.select(query, sources, needs, pause, take)?,
+        };
         if self.examined >= LONG_SCAN + 4 * taken && self.wanted.is_none() {
             self.wanted = query.ideal_indexes().find(|ideal| index::has_room_for(self.indexes, ideal));
         }
-        Ok(())
+        Ok(paused)
     }
 
     /// For a query in which each entity has one position at most.
-    fn stream(&mut self, query: &Query, source: &Source, take: &mut Take) -> Result<(), R::Error> {
-        let mut matcher = None;
+    fn stream(
+        &mut self,
+        query: &Query,
+        source: &Source,
+        pause: Pause,
+        take: &mut Take,
+    ) -> Result<Option<Edge>, R::Error> {
+        let (mut matcher, mut paused, meter) = (None, None, self.meter);
         self.scan(source, |met| {
             let mut found = |position: &[u8]| take(Hit { position, identity: position, row: met.row });
-            if let Some(position) = met.at.filter(|_| met.certain) {
-                return found(position);
-            }
             let mut flow = Ok(ControlFlow::Continue(()));
-            let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
-            matcher.positions(met.path, Stored::parse(met.row)?, &mut |position| {
-                // An entity with an array is met several times, and counts at its own position only.
-                if met.at.is_none_or(|at| at == position.bytes) {
-                    flow = found(&position.bytes);
-                }
-                ControlFlow::Break(())
-            })?;
-            flow
-        })
+            if let Some(position) = met.at.filter(|_| met.certain) {
+                flow = found(position);
+            } else {
+                let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
+                matcher.metered_positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
+                    // An entity with an array is met several times, and counts at its own position only.
+                    if met.at.is_none_or(|at| at == position.bytes) {
+                        flow = found(&position.bytes);
+                    }
+                    ControlFlow::Break(())
+                })?;
+            }
+            if flow?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            if pause == Pause::WhenLong && meter.wants_pause() {
+                let window = query.start.under(&[])..query.end.under(&[]);
+                paused = met.at.filter(|at| window.contains(&at.to_vec())).map(Edge::past);
+            }
+            Ok(go_on(paused.is_none()))
+        })?;
+        Ok(paused)
     }
 
     /// Finds the first results, hands them over, and starts again behind them if more are wanted.
@@ -118,40 +164,51 @@ impl<'a, R: Rows> Searcher<'a, R> {
         query: &Query,
         mut sources: Vec<Source>,
         needs: usize,
+        pause: Pause,
         take: &mut Take,
-    ) -> Result<(), R::Error> {
+    ) -> Result<Option<Edge>, R::Error> {
         let mut rest = Cow::Borrowed(query);
         loop {
             let best = self.best(&rest, &sources, needs)?;
+            if self.meter.stopped().is_some() {
+                return Ok(None);
+            }
+            // The next batch has to repeat the selection, so its work is no reason to pause.
+            let selected = self.meter.spent();
             for (identity, candidate) in &best.results {
                 let row = match &candidate.copy {
                     Some(copy) => &copy[..],
-                    None => &entity(self.rows, &candidate.key)?,
+                    None => &self.entity(&candidate.key)?,
                 };
                 if take(Hit { position: &candidate.position, identity, row })?.is_break() {
-                    return Ok(());
+                    return Ok(None);
+                }
+                if pause == Pause::WhenLong && self.meter.spent() - selected >= Meter::BATCH_WORK {
+                    return Ok(Some(Edge::past(identity)));
                 }
             }
-            match best.results.last_key_value() {
-                Some((last, _)) if best.is_full() => rest.to_mut().start = Edge::past(last),
-                _ => return Ok(()),
+            let Some((last, _)) = best.results.last_key_value().filter(|_| best.is_full()) else {
+                return Ok(None);
+            };
+            if pause == Pause::WhenLong && self.meter.wants_pause() {
+                return Ok(Some(Edge::past(last)));
             }
-            sources = rest.plan(self.rows, self.indexes)?;
+            rest.to_mut().start = Edge::past(last);
+            sources = rest.plan(self.rows, self.indexes, self.meter)?;
         }
     }
 
     fn best(&mut self, query: &Query, sources: &[Source], needs: usize) -> Result<Best, R::Error> {
         let mut best = Best::new(needs);
-        let mut matcher = Matcher::new(query);
+        let (mut matcher, meter) = (Matcher::new(query), self.meter);
         for source in sources {
             self.scan(source, |met| {
                 if met.at.is_some_and(|at| best.excludes(at)) {
                     return Ok(ControlFlow::Break(()));
                 }
-                matcher.positions(met.path, Stored::parse(met.row)?, &mut |position| {
+                matcher.metered_positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
                     go_on(!best.excludes(&position.bytes))?;
-                    best.offer(position, [met.kind, met.path], met.row);
-                    ControlFlow::Continue(())
+                    meter.spend(best.offer(position, [met.kind, met.path], met.row))
                 })?;
                 Ok(ControlFlow::Continue(()))
             })?;
@@ -165,8 +222,14 @@ impl<'a, R: Rows> Searcher<'a, R> {
         mut meet: impl FnMut(Met) -> Result<ControlFlow<()>, Corrupt>,
     ) -> Result<(), R::Error> {
         const DAMAGED: Corrupt = Corrupt("an index row");
+        if self.meter.spend(cost::SEEK).is_break() {
+            return Ok(());
+        }
         let reverse = matches!(source.over, Over::Entities { reverse: true });
         try_scan(self.rows, &source.range, reverse, |key, value| {
+            if self.meter.spend(cost::ROW + key.len() + value.len()).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
             self.examined += 1;
             let suffix = key.get(source.prefix..).ok_or(DAMAGED)?;
             match &source.over {
@@ -187,17 +250,19 @@ impl<'a, R: Rows> Searcher<'a, R> {
                     let path = &inverted_if(*key_descending, path);
                     let row = match covered {
                         Some(copy) => copy,
-                        None => &entity(self.rows, &[kind, &path[..]].concat())?,
+                        None => &self.entity(&[kind, &path[..]].concat())?,
                     };
                     Ok(meet(Met { kind, path, row, at: Some(suffix), certain: source.exact && only })?)
                 }
             }
         })
     }
-}
 
-fn entity<R: Rows>(rows: &R, key: &[u8]) -> Result<Bytes, R::Error> {
-    Ok(rows.get(key)?.ok_or(Corrupt("an index, which lists a missing entity,"))?)
+    fn entity(&self, key: &[u8]) -> Result<Bytes, R::Error> {
+        let row = self.rows.get(key)?.ok_or(Corrupt("an index, which lists a missing entity,"))?;
+        self.meter.note(cost::GET + key.len() + row.len());
+        Ok(row)
+    }
 }
 
 fn inverted_if(inverted: bool, bytes: &[u8]) -> Cow<'_, [u8]> {

@@ -78,7 +78,8 @@ impl<R: Rows> Group<'_, R> {
     }
 
     fn decide(&mut self, work: &Work) -> Result<Outcome, R::Error> {
-        let mut searcher = Searcher::new(&self.rows, &self.head.indexes);
+        let meter = crate::Meter::allowing(u64::MAX);
+        let mut searcher = Searcher::new(&self.rows, &self.head.indexes, &meter);
         let overlap = work.observed.overlap(&mut searcher, self.head.written)?;
         self.wanted = self.wanted.take().or(searcher.wanted);
         if let Some(why) = overlap {

@@ -9,7 +9,7 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Observed, Outcome, describe, pb};
 
-use crate::build::{aggregation, delete, int, mutation, projection};
+use crate::build::{aggregation, delete, int, mutation};
 use crate::replica::{Replica, listing, txn};
 use crate::{generate, naive};
 
@@ -107,11 +107,7 @@ impl World {
     }
 
     fn check_aggregation(&self, query: &pb::Query) {
-        let mut meant = query.clone();
-        if query.order.is_empty() && !query.kind.is_empty() && (query.limit.is_some() || query.offset > 0) {
-            meant.projection.extend(projection(&["a"]));
-        }
-        let all = naive::evaluate(self.entities.values(), &meant, true);
+        let all = naive::evaluate(self.entities.values(), query, true);
         let found = window(query, &all);
         let values: Vec<_> = found.iter().flat_map(|(entity, _)| naive::values(entity, "a")).collect();
         let whole = |value: &ValueType| {
