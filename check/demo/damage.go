@@ -3,6 +3,7 @@ package demo
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -38,6 +39,7 @@ func (s *Storms) damage() bool {
 			return // The damaged folder is the evidence.
 		}
 		s.inject("wipe", m.Name)
+		s.changedDisk(m)
 		s.inject("start", m.Name)
 	})
 	return true
@@ -90,20 +92,24 @@ func damageFile(folder string, random *rand.Rand) (string, error) {
 	})
 }
 
-// chooseFile favours large files half of the time, as chance would. Otherwise every file is
-// equally likely, because the small ones say what the large ones mean.
+// chooseFile favours large files half of the time, as chance would. Otherwise every kind of
+// file is equally likely, because the few small ones say what the many large ones mean.
 func chooseFile(files []file, random *rand.Rand) file {
-	victim := pick(random, files)
-	if random.IntN(2) == 0 {
-		var total int64
-		for _, f := range files {
-			if total += f.Size(); random.Int64N(total) < f.Size() {
-				victim = f
-			}
+	victim, total, kinds := files[0], int64(0), map[string][]file{}
+	for _, f := range files {
+		if total += f.Size(); random.Int64N(total) < f.Size() {
+			victim = f
 		}
+		kind := digits.ReplaceAllString(f.path, "")
+		kinds[kind] = append(kinds[kind], f)
 	}
-	return victim
+	if random.IntN(2) == 0 {
+		return victim
+	}
+	return pick(random, kinds[pick(random, slices.Sorted(maps.Keys(kinds)))])
 }
+
+var digits = regexp.MustCompile(`[0-9]+`)
 
 // file is a regular file and its path.
 type file struct {

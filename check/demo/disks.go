@@ -78,13 +78,18 @@ func (s *Storms) loseDisk(m *member, older bool) harm {
 		} else {
 			s.inject("wipe", m.Name)
 		}
-		if s.demo.machines != nil {
-			s.fail(s.demo.machines.settle(m.Node))
-		}
+		s.changedDisk(m)
 		if rebooted {
 			s.clearMemory(m)
 		}
 		s.startAfter(m, lasts)
+	}
+}
+
+// changedDisk forgets which of a stopped node's writes were unsynced, since its files are now other ones.
+func (s *Storms) changedDisk(m *member) {
+	if s.demo.machines != nil {
+		s.fail(s.demo.machines.settle(m.Node))
 	}
 }
 

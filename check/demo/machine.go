@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 )
 
@@ -83,8 +84,7 @@ type unsyncedWrite struct {
 
 // unsynced returns the unsynced writes to one of a node's files, oldest first.
 func (m *machines) unsynced(node Node, file fs.FileInfo) ([]unsyncedWrite, error) {
-	inode := strconv.FormatUint(file.Sys().(*syscall.Stat_t).Ino, 10)
-	list, err := os.ReadFile(filepath.Join(m.dir, node.Name, inode))
+	list, err := os.ReadFile(filepath.Join(m.dir, node.Name, inode(file)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -116,8 +116,43 @@ func (m *machines) losePower(node Node, random *rand.Rand) (torn []string, err e
 			return torn, err
 		}
 	}
-	return torn, m.settle(node)
+	if random.IntN(2) == 0 {
+		for _, file := range m.unsyncedNames(node, files) {
+			torn = append(torn, file.Name()+" (lost whole)")
+			err = errors.Join(err, os.Remove(file.path))
+		}
+	}
+	return torn, errors.Join(err, m.settle(node))
 }
+
+// unsyncedNames returns the files that were made after their folder was last synced. It returns
+// none if a synced name has since been renamed or deleted, because that cannot be undone here, and
+// file systems keep such changes in order.
+func (m *machines) unsyncedNames(node Node, files []file) (unsynced []file) {
+	folders := map[string][]file{}
+	for _, f := range files {
+		folders[filepath.Dir(f.path)] = append(folders[filepath.Dir(f.path)], f)
+	}
+	for path, files := range folders {
+		folder, err := os.Stat(path)
+		if err != nil {
+			continue
+		}
+		list, err := os.ReadFile(filepath.Join(m.dir, node.Name, inode(folder)+".names"))
+		if err != nil {
+			continue // Nothing is known about this folder.
+		}
+		synced := slices.Collect(strings.Lines(string(list)))
+		made := slices.DeleteFunc(slices.Clone(files), func(f file) bool { return slices.Contains(synced, inode(f)+" "+f.Name()+"\n") })
+		if len(files)-len(made) < len(synced) {
+			return nil
+		}
+		unsynced = append(unsynced, made...)
+	}
+	return unsynced
+}
+
+func inode(file fs.FileInfo) string { return strconv.FormatUint(file.Sys().(*syscall.Stat_t).Ino, 10) }
 
 // tear returns what a power cut may leave of a file. Each block holds either its new or its
 // synced contents, in which bytes beyond the synced length are zero. The length is anything

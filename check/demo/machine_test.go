@@ -78,6 +78,16 @@ func TestAPowerCutTearsOnlyWhatWasNotSynced(t *testing.T) {
 	}
 }
 
+func TestAPowerCutMayLoseOnlyFilesThatTheirFolderWasNotSyncedWith(t *testing.T) {
+	b := newBench(t)
+	b.python("os.fsync(os.open('.', os.O_RDONLY)); os.fsync(os.open('later', os.O_CREAT))")
+	files, err := filesIn(b.node.Data)
+	b.must(err)
+	if unsynced := b.unsyncedNames(b.node, files); len(unsynced) != 1 || unsynced[0].Name() != "later" {
+		t.Errorf("these count as unsynced: %v", unsynced)
+	}
+}
+
 func TestAFullDiskTakesPartOfAWriteAndThenNothing(t *testing.T) {
 	b := newBench(t)
 	b.must(b.set(b.node, bytesLeft, 7))

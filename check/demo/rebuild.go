@@ -57,7 +57,7 @@ func (s *Storms) lastCopy(region string) {
 	s.fail(s.takeNewCopy(forgetful[0]))
 	s.splitOff(others[2:])
 	time.Sleep(3 * time.Second)
-	s.episode(keeper, rebuildAfter+8*time.Second, s.crash)
+	s.episode(keeper, rebuildAfter+14*time.Second, s.crash)
 	s.episode(forgetful[0], 0, s.loseDisk(forgetful[0], true))
 	s.episode(forgetful[1], 0, s.loseDisk(forgetful[1], false))
 	time.Sleep(500 * time.Millisecond)
@@ -69,11 +69,15 @@ func (s *Storms) lastCopy(region string) {
 func (s *Storms) oneOfSeveralHolders(region string) *member {
 	if holders, _ := s.roles(region); len(holders) == 1 {
 		s.moveShards(region)
+		s.hurry()
 		s.fail(s.Calm())
 	}
 	holders, _ := s.roles(region)
 	return holders[0]
 }
+
+// hurry finishes the moves under way, where they are only the preparation for a fault or the end of one.
+func (s *Storms) hurry() { s.fail(s.cluster("rebalance", "--at-once", "256")) }
 
 // activeNodes asks the cluster which nodes are meant to hold shards.
 func (s *Storms) activeNodes() map[string]bool {
@@ -105,6 +109,7 @@ func (s *Storms) noticeRebuilds() {
 			if s.random.IntN(2) == 0 {
 				s.addAgain(m)
 			}
+			s.hurry()
 		}
 	}
 }

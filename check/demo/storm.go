@@ -173,6 +173,17 @@ func (s *Storms) Calm() error {
 
 func (s *Storms) awaitReady() error {
 	deadline := time.Now().Add(recoveryLimit)
+	nodes, err := s.demo.Nodes()
+	if err != nil {
+		return err
+	}
+	// The demo restarts no node, and the others may be waiting for one that has ended.
+	for _, m := range s.members {
+		if !m.replaced && slices.ContainsFunc(nodes, func(n Node) bool { return n.Name == m.Name && n.Pid == 0 }) {
+			log := m.log()
+			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s has ended, and its log ends with:\n%s", m.Name, log[max(0, len(log)-1000):])
+		}
+	}
 	for _, m := range s.members {
 		if m.replaced {
 			continue

@@ -1,9 +1,10 @@
 // A library that the check preloads into every node, to stand for the node's machine.
 //
-// It can fill the disk, hold syncs back and set the wall clock, and it notes which writes have not
-// been synced, so that a power cut can undo those and no others. It knows nothing about the store's
+// It can fill the disk, hold syncs back and set the wall clock, and it notes which writes and new
+// files have not been synced, so that a power cut can undo those and no others. It knows nothing about the store's
 // files. It sees only calls that go through the C library. ../machine.go is the other half.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -148,10 +149,34 @@ ssize_t writev(int descriptor, const struct iovec *parts, int count) {
     return total;
 }
 
+// Lists the entries of a folder that has just been synced, as lines of an inode number and a name.
+static void note_synced_names(int descriptor) {
+    static pthread_mutex_t one_at_a_time = PTHREAD_MUTEX_INITIALIZER;
+    char self[32], draft[PATH_MAX + 32], list[PATH_MAX + 32];
+    struct stat status;
+    if (!controls || fstat(descriptor, &status) || !S_ISDIR(status.st_mode)) return;
+    snprintf(self, sizeof self, "/proc/self/fd/%d", descriptor);
+    snprintf(draft, sizeof draft, "%s/draft", machine);
+    snprintf(list, sizeof list, "%s/%ju.names", machine, (uintmax_t)status.st_ino);
+    pthread_mutex_lock(&one_at_a_time);
+    DIR *folder = opendir(self);
+    FILE *names = fopen(draft, "we");
+    for (struct dirent *entry; folder && names && (entry = readdir(folder));) {
+        if (entry->d_type != DT_DIR) fprintf(names, "%ju %s\n", (uintmax_t)entry->d_ino, entry->d_name);
+    }
+    if (!names || fclose(names) || !folder || rename(draft, list)) unlink(list);
+    if (folder) closedir(folder);
+    pthread_mutex_unlock(&one_at_a_time);
+}
+
 // A write that races with the sync counts as synced too, which a real disk is free to make true.
 static int sync_file(int descriptor, int (*real_sync)(int)) {
     struct data_file file;
-    if (!is_data_file(descriptor, &file)) return real_sync(descriptor);
+    if (!is_data_file(descriptor, &file)) {
+        if (real_sync(descriptor)) return -1;
+        note_synced_names(descriptor);
+        return 0;
+    }
     while (controls->hold_syncs_from && written_since_sync >= controls->hold_syncs_from) usleep(1000);
     written_since_sync = 0;
     if (real_sync(descriptor)) return -1;
