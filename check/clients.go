@@ -1,8 +1,6 @@
 package main
 
 import (
-	"io"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
@@ -76,7 +74,7 @@ func (c *clients) metrics() map[string]string {
 	var asking sync.WaitGroup
 	for _, node := range *c.nodes.Load() {
 		asking.Go(func() {
-			if page, err := get(node, "/metrics"); err == nil {
+			if page, err := node.Get("/metrics"); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				pages[node.Name] = page
@@ -85,14 +83,4 @@ func (c *clients) metrics() map[string]string {
 	}
 	asking.Wait()
 	return pages
-}
-
-func get(node demo.Node, path string) (string, error) {
-	reply, err := (&http.Client{Timeout: 2 * time.Second}).Get("http://" + node.Endpoint + path)
-	if err != nil {
-		return "", err
-	}
-	defer reply.Body.Close()
-	body, err := io.ReadAll(reply.Body)
-	return string(body), err
 }

@@ -94,6 +94,9 @@ func (e *Exam) Run(ctx context.Context) error {
 		}
 		healthy, err := e.Weather.Storm(ctx)
 		if err != nil {
+			cancel()
+			clients.Wait()
+			e.retire(true) // What the clients saw may say why the cluster did not recover.
 			return err
 		}
 		if last = ctx.Err() != nil; last {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +24,7 @@ const (
 	cursorsByReplica bug = "a damaged cursor means something else at one replica"
 	arrivalsUnseen   bug = "an entity that enters a result is no conflict"
 	leaversUnseen    bug = "an entity that leaves a result is no conflict"
+	oldQueriesPass   bug = "a query that is over 1,024 changes old is not checked"
 	offsetsUnseen    bug = "a change among the results that an offset skips is no conflict"
 	kindsConflict    bug = "any change to a query's kind is a conflict"
 	limitsIgnored    bug = "a change beyond a query's limit is a conflict"
@@ -239,6 +239,9 @@ func with(properties map[string]*pb.Value, name string, value *pb.Value) map[str
 }
 
 func (r replica) conflicts(s *session, now version) bool {
+	if r.bug == oldQueriesPass && len(now)-len(s.view) > 1024 {
+		return false
+	}
 	answerChanged := func(query *pb.Query) bool {
 		query = proto.CloneOf(query)
 		switch r.bug {
@@ -320,67 +323,4 @@ func (r replica) RunAggregationQuery(_ context.Context, request *pb.RunAggregati
 	}
 	return &pb.RunAggregationQueryResponse{Batch: &pb.AggregationResultBatch{
 		AggregationResults: []*pb.AggregationResult{{AggregateProperties: values}}}}, err
-}
-
-// position is an entity's cursor, and sorts as the query does. It is empty if the entity lacks the order's property.
-func position(entity *pb.Entity, query *pb.Query) string {
-	id, rank := entity.Key.Path[1].GetId(), int64(0)
-	if len(query.Order) > 0 {
-		name := query.Order[0].Property.Name
-		if rank = entity.Properties[name].GetIntegerValue(); name == "__key__" {
-			rank = id
-		} else if entity.Properties[name] == nil {
-			return ""
-		}
-		if query.Order[0].Direction == pb.PropertyOrder_DESCENDING {
-			rank = 999_999 - rank
-		}
-	}
-	return fmt.Sprintf("%06d %06d", rank, id)
-}
-
-func (r replica) search(view version, query *pb.Query) (rows []*pb.Entity, err error) {
-	start, end := string(query.StartCursor), string(query.EndCursor)
-	if strings.Trim(start+end, "0123456789 ") != "" {
-		return nil, status.Error(codes.InvalidArgument, "the cursor is damaged")
-	}
-	if r.bug == cursorsByReplica && r.first && start != "" && len(start) < len("000000 000000") {
-		start += "9"
-	}
-	positions := map[*pb.Entity]string{}
-	for _, entity := range view {
-		at := position(entity, query)
-		fails := func(filter *pb.Filter) bool { return !passes(entity, filter.GetPropertyFilter()) }
-		if entity.Key.Path[1].Kind == query.Kind[0].Name && at != "" && (at > start || at == start && r.bug == cursorsRepeat) &&
-			(end == "" || at <= end) && !slices.ContainsFunc(query.Filter.GetCompositeFilter().Filters[1:], fails) {
-			rows, positions[entity] = append(rows, entity), at
-		}
-	}
-	slices.SortFunc(rows, func(a, b *pb.Entity) int { return cmp.Compare(positions[a], positions[b]) })
-	if rows = rows[min(len(rows), int(query.Offset)):]; query.Limit != nil {
-		rows = rows[:min(len(rows), int(query.Limit.Value))]
-	}
-	return rows, nil
-}
-
-func passes(entity *pb.Entity, filter *pb.PropertyFilter) bool {
-	elements := func(value *pb.Value) []*pb.Value {
-		if value == nil || value.GetArrayValue() != nil {
-			return value.GetArrayValue().GetValues()
-		}
-		return []*pb.Value{value}
-	}
-	return slices.ContainsFunc(elements(entity.Properties[filter.Property.Name]), func(value *pb.Value) bool {
-		n, bound := value.GetIntegerValue(), filter.Value.GetIntegerValue()
-		switch filter.Op {
-		case pb.PropertyFilter_LESS_THAN_OR_EQUAL:
-			return n <= bound
-		case pb.PropertyFilter_GREATER_THAN:
-			return n > bound
-		case pb.PropertyFilter_GREATER_THAN_OR_EQUAL:
-			return n >= bound
-		}
-		listed := slices.ContainsFunc(elements(filter.Value), func(v *pb.Value) bool { return v.GetIntegerValue() == n })
-		return listed != (filter.Op == pb.PropertyFilter_NOT_IN)
-	})
 }

@@ -152,6 +152,7 @@ func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
 		cursorsByReplica: {judge.SameAnswers, "cursors"},
 		arrivalsUnseen:   {judge.Serializable, "overlap"},
 		leaversUnseen:    {judge.Serializable, "overlap"},
+		oldQueriesPass:   {judge.Serializable, "overlap"},
 		offsetsUnseen:    {judge.Serializable, "overlap"},
 		kindsConflict:    {judge.NoFalseConflicts, "overlap"},
 		limitsIgnored:    {judge.NoFalseConflicts, "overlap"},

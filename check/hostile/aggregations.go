@@ -65,7 +65,7 @@ func (m measure) over(notes []note) (value, tolerance float64) {
 	}
 	count := 0.0
 	for _, n := range notes {
-		if term := map[string]float64{"credit": float64(n.credit), "debit": float64(n.debit), "amount": n.amount}[m.property]; term != 0 {
+		if term := map[string]float64{"credit": float64(n.credit), "debit": float64(n.debit), "revision": float64(n.revision), "amount": n.amount}[m.property]; term != 0 {
 			value, tolerance, count = value+term, tolerance+math.Abs(term)*1e-12, count+1
 		}
 	}

@@ -175,11 +175,17 @@ func (c *Clients) Retire() []*Trial {
 	return finished
 }
 
-// TriedAll reports whether a trial of every kind has ended.
-func (c *Clients) TriedAll() bool {
+// Untried returns the kinds of which no trial has run to its end. An expensive
+// trial only has to have ended, because the store may refuse its first step.
+func (c *Clients) Untried() (names []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !slices.ContainsFunc(c.kinds, func(k kind) bool { return c.tallies[k.name].ended == 0 })
+	for _, k := range c.kinds {
+		if count := c.tallies[k.name]; count.ended == 0 || k.clients > 0 && count.ended == count.cutShort {
+			names = append(names, k.name)
+		}
+	}
+	return names
 }
 
 // String says, for each kind, how many trials ran to their end out of how many.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 	"google.golang.org/protobuf/proto"
@@ -106,7 +107,7 @@ type condition struct {
 
 func (t *Trial) newCondition() condition {
 	folder, day, tag := t.random.Int64N(folders), 1+t.random.Int64N(days/4), t.random.Int64N(tags)
-	other := (folder + 5) % folders
+	other, id := (folder+5)%folders, 1+t.random.Int64N(2*noteCount)
 	return pick(t,
 		condition{fmt.Sprint("folder = ", folder), where("folder", pb.PropertyFilter_EQUAL, integer(folder)),
 			func(n note) bool { return n.folder == folder }},
@@ -118,13 +119,24 @@ func (t *Trial) newCondition() condition {
 			func(n note) bool { return n.day <= day }},
 		condition{fmt.Sprint("day > ", days-2-day), where("day", pb.PropertyFilter_GREATER_THAN, integer(days-2-day)),
 			func(n note) bool { return n.day > days-2-day }},
+		condition{fmt.Sprintf("folder = %d or day = %d", folder, day), combine(pb.CompositeFilter_OR,
+			where("folder", pb.PropertyFilter_EQUAL, integer(folder)), where("day", pb.PropertyFilter_EQUAL, integer(day))),
+			func(n note) bool { return n.folder == folder || n.day == day }},
+		condition{"folder not in 1 to 10", where("folder", pb.PropertyFilter_NOT_IN, array(integers(1, 10))),
+			func(n note) bool { return n.folder < 1 || n.folder > 10 }},
+		condition{"debit <= 300", where("debit", pb.PropertyFilter_LESS_THAN_OR_EQUAL, integer(300)),
+			func(n note) bool { return n.debit != 0 && n.debit <= 300 }},
+		condition{fmt.Sprintf("%d < id <= %d", id-1, id+60), combine(pb.CompositeFilter_AND,
+			where(keyProperty, pb.PropertyFilter_GREATER_THAN_OR_EQUAL, keyValue(t.key(noteKind, id))),
+			where(keyProperty, pb.PropertyFilter_LESS_THAN_OR_EQUAL, keyValue(t.key(noteKind, id+60)))),
+			func(n note) bool { return n.id >= id && n.id <= id+60 }},
 	)
 }
 
 // search is a query over notes. A limit of zero means none.
 type search struct {
 	condition
-	// order is the key, the day, or empty where the order of the results does not matter.
+	// order is the key, the day, the credit, the tags, or empty where the order of the results does not matter.
 	order         string
 	descending    bool
 	offset, limit int
@@ -133,7 +145,16 @@ type search struct {
 }
 
 func (t *Trial) newSearch() search {
-	return search{condition: t.newCondition(), order: pick(t, keyProperty, "day"), descending: t.chance(0.6)}
+	s := search{condition: t.newCondition(), order: pick(t, keyProperty, keyProperty, "day", "day", "credit", "tags"), descending: t.chance(0.6)}
+	if s.order == "tags" && strings.HasPrefix(s.text, "tags") {
+		s.order = "day" // Which of an array's values sorts it would depend on the filter.
+	}
+	return s
+}
+
+// includes reports whether the note passes the filter, and has the property that the search sorts by.
+func (s search) includes(n note) bool {
+	return n.id != 0 && s.admits(n) && (s.order != "credit" || n.credit != 0)
 }
 
 func (s search) String() string {
@@ -170,19 +191,29 @@ func (t *Trial) queryOf(s search) *pb.Query {
 
 // compare orders two notes as the search does. Ties go by ascending key.
 func (s search) compare(a, b note) int {
-	order := cmp.Compare(a.id, b.id)
-	if s.order == "day" {
-		order = cmp.Compare(a.day, b.day)
-	}
+	return cmp.Or(cmp.Compare(s.rank(a), s.rank(b)), cmp.Compare(a.id, b.id))
+}
+
+// rank is what the search sorts a note by. Of an array, that is the value which comes first.
+func (s search) rank(n note) int64 {
+	sign := int64(1)
 	if s.descending {
-		order = -order
+		sign = -1
 	}
-	return cmp.Or(order, cmp.Compare(a.id, b.id))
+	switch s.order {
+	case "day":
+		return sign * n.day
+	case "credit":
+		return sign * n.credit
+	case "tags":
+		return min(sign*n.tags[0], sign*n.tags[1])
+	}
+	return sign * n.id
 }
 
 // matches returns, in order, all notes that pass the filter.
 func (s search) matches(notes map[int64]note) []note {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Values(notes), s.compare), func(n note) bool { return !s.admits(n) })
+	return slices.DeleteFunc(slices.SortedFunc(maps.Values(notes), s.compare), func(n note) bool { return !s.includes(n) })
 }
 
 // window applies the offset and the limit.

@@ -193,5 +193,5 @@ func forgedIDs(t *Trial) {
 		op, request := t.newCommit(c, fmt.Sprintf("with the id %x, damaged from %x", c.transaction, sound))
 		op.Answers = []history.Answer{c.node.Commit(request, c.timeout())}
 	}
-	t.write("", "after the forged ones")
+	t.commit(t.begin(t.anyNode(), client.ReadWrite), "after the forged ones")
 }

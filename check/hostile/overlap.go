@@ -1,17 +1,19 @@
 package hostile
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
 
 	"quorate/check/client"
 	"quorate/check/history"
 	"quorate/check/judge"
 )
 
-// mostChanges keeps a transaction's queries less than 1,024 changes old. Each
-// commit also changes the group's log, and a trial makes few enough to leave room for that.
-const mostChanges = 1000
+// remembered is how many changes old a transaction's queries must be, before it may be aborted for their age alone.
+const remembered = 1024
 
 // overlap changes notes between a transaction's query and its commit. The commit must
 // be refused if the query's answer has changed, and must succeed if every
@@ -28,57 +30,73 @@ func overlap(t *Trial) {
 // reading is a search as one transaction ran it.
 type reading struct {
 	search
-	// after is the note that the start cursor names, if there is one.
-	after note
-	// counted says that the transaction only counted the results.
-	counted bool
+	// after and upTo are the notes that the cursors name, if there are any.
+	after, upTo note
+	// aggregate is what the transaction computed from the results, if it did not fetch them.
+	aggregate *measure
 }
 
-// rest returns the matches that lie beyond the start cursor.
+// rest returns the matches that lie between the cursors.
 func (r reading) rest(notes map[int64]note) []note {
-	return slices.DeleteFunc(r.matches(notes), func(n note) bool { return r.after.id != 0 && r.compare(n, r.after) <= 0 })
+	return slices.DeleteFunc(r.matches(notes), func(n note) bool {
+		return r.after.id != 0 && r.compare(n, r.after) <= 0 || r.upTo.id != 0 && r.compare(n, r.upTo) > 0
+	})
 }
 
 // answer returns what the transaction would be shown of these notes.
 func (r reading) answer(notes map[int64]note) []note {
-	return each(r.window(r.rest(notes)), func(n note) note {
-		switch {
-		case r.counted:
-			return note{}
-		case r.keysOnly:
-			return note{id: n.id}
-		}
-		return n
-	})
+	results := r.window(r.rest(notes))
+	switch {
+	case r.aggregate != nil:
+		value, _ := r.aggregate.over(results)
+		return []note{{amount: value}}
+	case r.keysOnly:
+		return each(results, func(n note) note { return note{id: n.id} })
+	}
+	return results
 }
 
 // reach returns a test of whether a note lies in the range that the search went through. That
-// includes one match beyond the limit, because a reply says whether there are more results.
+// includes one match beyond its end, because a reply says whether there are more results.
 func (r reading) reach(notes map[int64]note) func(note) bool {
-	rest, last := r.rest(notes), note{}
-	if r.limit > 0 && r.offset+r.limit < len(rest) {
-		last = rest[r.offset+r.limit]
+	last, upTo := note{}, r.upTo
+	r.upTo = note{}
+	for i, n := range r.rest(notes) {
+		if r.limit > 0 && i == r.offset+r.limit || upTo.id != 0 && r.compare(n, upTo) > 0 {
+			last = n
+			break
+		}
 	}
 	return func(n note) bool {
-		return n.id != 0 && r.admits(n) && (r.after.id == 0 || r.compare(n, r.after) >= 0) && (last.id == 0 || r.compare(n, last) <= 0)
+		return r.includes(n) && (r.after.id == 0 || r.compare(n, r.after) >= 0) && (last.id == 0 || r.compare(n, last) <= 0)
 	}
 }
 
 func (t *Trial) overlapOnce(node *client.Node, s search) {
-	r := reading{search: s, counted: t.chance(0.15)}
-	if all := s.matches(t.notes); !r.counted && len(all) > 3 && t.chance(0.3) {
+	r := reading{search: s, aggregate: pick(t, nil, nil, nil, nil, nil, nil, &measure{"count", ""}, &measure{"sum", "revision"})}
+	if all := s.matches(t.notes); r.aggregate == nil && len(all) > 9 && t.chance(0.4) {
 		_, batch := t.expect(caller{node: node}, s, all)
 		t.need(batch != nil)
-		r.after, r.start = all[2], batch.EntityResults[2].Cursor
+		if t.chance(0.7) {
+			r.after, r.start = all[2], batch.EntityResults[2].Cursor
+		}
+		if t.chance(0.5) {
+			r.upTo, r.end = all[8], batch.EntityResults[8].Cursor
+		}
 	}
-	r.limit, r.offset, r.keysOnly = pick(t, 0, 1, 3, 8), pick(t, 0, 0, 2), !r.counted && t.chance(0.2)
+	r.limit, r.offset, r.keysOnly = pick(t, 0, 1, 3, 8), pick(t, 0, 0, 2), r.aggregate == nil && t.chance(0.2)
 
 	c := t.begin(node, client.ReadWrite)
 	var read *history.Op
-	if r.counted {
+	if r.aggregate != nil {
 		var values properties
-		read, values = t.aggregate(c, r.search, []measure{{"count", ""}})
-		t.need(values != nil && values["count"].GetIntegerValue() == int64(len(r.answer(t.notes))))
+		read, values = t.aggregate(c, r.search, []measure{*r.aggregate})
+		want := r.answer(t.notes)[0].amount
+		right := number(values[r.aggregate.alias()]) == want
+		if succeeded(read) && !right && !t.mayLag(c) {
+			t.object(judge.ExactQueries, fmt.Sprintf("The aggregation should give %v.", want), read)
+		}
+		t.need(right)
 	} else {
 		op, batch := t.expect(c, r.search, r.window(r.rest(t.notes)))
 		t.need(batch != nil)
@@ -87,14 +105,20 @@ func (t *Trial) overlapOnce(node *client.Node, s search) {
 
 	before, reaches := maps.Clone(t.notes), r.reach(t.notes)
 	evidence, overlaps := []*history.Op{read}, t.chance(0.5)
-	commits, size := 1+t.random.IntN(3), pick(t, 1, 1, 3, 10, 10, 40, 40, mostChanges/3)
-	overlapping := t.random.IntN(commits)
+	commits, size := 1+t.random.IntN(3), pick(t, 1, 1, 3, 10, 10, 40, 40, 300)
+	overlapping, age := t.random.IntN(commits), 0
 	for i := range commits {
 		changes := t.drawChanges(size, func(old, next note) bool { return !reaches(old) && !reaches(next) })
 		if overlaps && i == overlapping {
 			maps.Copy(changes, t.drawChanges(1, func(old, next note) bool { return reaches(old) || reaches(next) }))
 		}
 		evidence = append(evidence, t.change(changes))
+		age += len(changes) + 1 // Each commit also changes the group's log.
+	}
+	// Changes of another kind make the query as old as is allowed, or older, or bury it under many bytes.
+	if filler := t.drawFiller(remembered - 2 - age); len(filler) > 0 {
+		evidence = append(evidence, t.write("", fmt.Sprintf("writes %d entities of another kind", len(filler)), each(filler, upsert)...))
+		age += len(filler) + 1
 	}
 	if t.chance(0.2) {
 		c.node = t.anyNode()
@@ -105,10 +129,25 @@ func (t *Trial) overlapOnce(node *client.Node, s search) {
 	case changed && succeeded(commit):
 		why := "The transaction committed, although its query would by then have given notes " + brief(each(r.window(r.rest(t.notes)), noteID)) + " with their latest contents."
 		t.object(judge.Serializable, why, evidence...)
-	case !overlaps && commit.Answers[0].Code == history.Aborted && t.calm() && !t.mayLag(c):
+	case !overlaps && age < remembered && commit.Answers[0].Code == history.Aborted && t.calm() && !t.mayLag(c):
 		// A fault may abort any transaction, and so may an optimistic read of an earlier state.
-		t.object(judge.NoFalseConflicts, "No fault was active, and no change lay in the range of the transaction's query.", evidence...)
+		t.object(judge.NoFalseConflicts, fmt.Sprintf("No fault was active, and none of the %d changes lay in the range of the transaction's query.", age), evidence...)
 	}
+}
+
+// drawFiller mostly returns nothing, and otherwise a few large entities, or room small ones, or more.
+func (t *Trial) drawFiller(room int) []*pb.Entity {
+	values := properties{"revision": integer(t.revisions)}
+	switch t.random.IntN(12) {
+	case 0:
+		values["padding"] = padding(300_000, 0)
+		return t.documents(documentKind, 4, values)
+	case 1:
+		return t.documents(documentKind, room, values)
+	case 2:
+		return t.documents(documentKind, room+pick(t, 1, 2, 3, 1500), values)
+	}
+	return nil
 }
 
 // drawChanges draws up to count inserts, updates and deletes that are wanted.

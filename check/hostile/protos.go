@@ -93,6 +93,12 @@ func where(property string, op pb.PropertyFilter_Operator, value *pb.Value) *pb.
 		Property: &pb.PropertyReference{Name: property}, Op: op, Value: value}}}
 }
 
+func combine(op pb.CompositeFilter_Operator, filters ...*pb.Filter) *pb.Filter {
+	return &pb.Filter{FilterType: &pb.Filter_CompositeFilter{CompositeFilter: &pb.CompositeFilter{Op: op, Filters: filters}}}
+}
+
+func keyValue(key *pb.Key) *pb.Value { return &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: key}} }
+
 func orderBy(property string, descending bool) *pb.PropertyOrder {
 	order := &pb.PropertyOrder{Property: &pb.PropertyReference{Name: property}, Direction: pb.PropertyOrder_ASCENDING}
 	if descending {
@@ -103,10 +109,10 @@ func orderBy(property string, descending bool) *pb.PropertyOrder {
 
 // query asks for the entities of one kind in the trial's group that pass all the filters.
 func (t *Trial) query(kind string, filters ...*pb.Filter) *pb.Query {
-	root := &pb.Value{ValueType: &pb.Value_KeyValue{KeyValue: client.GroupKey(t.Group.Name)}}
+	root := keyValue(client.GroupKey(t.Group.Name))
 	all := append([]*pb.Filter{where(keyProperty, pb.PropertyFilter_HAS_ANCESTOR, root)}, filters...)
 	return &pb.Query{
 		Kind:   []*pb.KindExpression{{Name: kind}},
-		Filter: &pb.Filter{FilterType: &pb.Filter_CompositeFilter{CompositeFilter: &pb.CompositeFilter{Op: pb.CompositeFilter_AND, Filters: all}}},
+		Filter: combine(pb.CompositeFilter_AND, all...),
 	}
 }
