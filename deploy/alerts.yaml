@@ -97,3 +97,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Syncs at {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99."
+      - alert: QuorateStoreIsKept
+        expr: quorate_kept_stores > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found its store damaged, and keeps it until it has recovered. Check the disk, and that it has room for both."

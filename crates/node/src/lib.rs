@@ -39,6 +39,7 @@ pub use admission::Permit;
 pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
 pub use crew::Crew;
+pub use disk::restore_store;
 pub use net::cert::issue_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};

@@ -146,6 +146,7 @@ impl Node {
         tokio::spawn(self.clone().keep_seats());
         tokio::spawn(self.links.clone().maintain());
         tokio::spawn(self.clone().gossip());
+        tokio::spawn(self.clone().delete_kept_stores_when_recovered());
         let [shortest, longest] = [self.config.shortest_beat_us, self.config.longest_beat_us]
             .map(|micros| Duration::from_micros(micros as u64));
         tokio::spawn(self.crew.beat.clone().follow_load(shortest, longest));

@@ -52,6 +52,7 @@ enum Command {
     Status(operator::status::Args),
     Verify(operator::verify::Args),
     Vouch(operator::vouch::Args),
+    RestoreStore(operator::restore_store::Args),
     Token(token::Args),
     Completions(completions::Args),
 }
@@ -73,6 +74,7 @@ fn main() -> ExitCode {
         Command::Status(args) => operator::status::run(&args),
         Command::Verify(args) => operator::verify::run(&args),
         Command::Vouch(args) => operator::vouch::run(args),
+        Command::RestoreStore(args) => operator::restore_store::run(&args),
         Command::Token(args) => token::run(args),
         Command::Completions(args) => completions::run(&args),
     };

@@ -17,6 +17,7 @@ use crate::space::Space;
 use crate::transfer::Transfers;
 use crate::{Result, tuning, write};
 
+const SHREDDER: &str = "store-shred";
 const ROUND: Duration = Duration::from_secs(1);
 /// Sizing looks at every table, so for each this many bytes of them it skips one more round.
 const BYTES_PER_ROUND: u64 = 32 << 30;
@@ -57,10 +58,11 @@ impl Background {
         let mut background =
             Background { engine: parts.engine.clone(), stop: Arc::default(), threads: Vec::new() };
         background.repeat("store-tidy", parts, tidy())?;
+        background.repeat("store-flush", parts, checkpoint)?;
         background.repeat("store-log", parts, write_log)?;
         background.repeat("store-index", parts, index)?;
         background.repeat("store-reclaim", parts, reclaim)?;
-        background.repeat("store-shred", parts, shred)?;
+        background.repeat(SHREDDER, parts, shred)?;
         Ok(background)
     }
 
@@ -74,6 +76,10 @@ impl Background {
         let (parts, stop) = (parts.clone(), self.stop.clone());
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
             loop {
+                // After a failed write nothing more is written, but a full disk still needs its space back.
+                if name != SHREDDER && parts.engine.check_writable().is_err() {
+                    return;
+                }
                 let rest = task(&parts).unwrap_or_else(|error| {
                     tracing::warn!(%error, task = name, "background work failed, and will be tried again");
                     10 * ROUND
@@ -119,11 +125,17 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
         round += 1;
         let left = cache_bytes.saturating_sub(engine.fronts.bytes() as usize);
         blocks.clone().set_capacity(left.max(tuning::LEAST_BLOCK_BYTES));
-        engine.flush_beyond(space.wal_bytes())?;
         transfers.age(engine)?;
         log.tape.trim_to(space.log_bytes())?;
         Ok(ROUND)
     }
+}
+
+/// Keeps the write-ahead log short.
+fn checkpoint(parts: &Parts) -> Result<Duration> {
+    let most = parts.space.lock().wal_bytes().min(tuning::most_wal_bytes(parts.cache_bytes));
+    parts.engine.checkpoint_beyond(most)?;
+    Ok(ROUND / 4)
 }
 
 fn shred(parts: &Parts) -> Result<Duration> {

@@ -1,12 +1,12 @@
 //! The `state/` database, with the few operations that everything else is made of.
 
+use std::fs::File;
 use std::ops::{ControlFlow, Range};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use quorate_protocol::{GroupId, Head};
-use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch};
+use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, Snapshot, WriteBatch, WriteOptions};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -14,6 +14,8 @@ use crate::cache::Fronts;
 use crate::folder::Folder;
 use crate::front::Front;
 use crate::layout::{self, Family};
+use crate::tuning::Tuning;
+use crate::wal::Wal;
 use crate::{Error, Result};
 
 const MOST_ROWS_FROM_MEMORY: usize = 1000;
@@ -49,15 +51,42 @@ pub(crate) struct Engine {
     pub shards: u16,
     pub folder: Folder,
     pub fronts: Fronts,
-    /// Damage, or a failed sync: after one, the kernel may drop the pages and let the next succeed.
+    wal: Wal,
+    without_rocksdbs_log: WriteOptions,
+    /// Damage, or a failed write. After either, nothing more is written: when a sync has failed, the
+    /// kernel may drop the pages and let the next one succeed.
     fatal: OnceLock<Error>,
-    /// Bytes committed since the last [`Engine::flush_beyond`] that flushed.
-    unflushed: AtomicU64,
+    /// The lock on the data folder. It comes last, so that it is released after the files are closed.
+    _lock: Option<File>,
 }
 
 impl Engine {
-    pub fn new(db: DB, folder: Folder, shards: u16, fronts: Fronts) -> Engine {
-        Engine { db, shards, folder, fronts, fatal: OnceLock::new(), unflushed: 0.into() }
+    /// Takes over a database that holds all commits before `next`: makes them durable in its tables,
+    /// and replaces its write-ahead log with a new one.
+    pub fn start(db: DB, folder: &Folder, tuning: &Tuning, shards: u16, next: u64) -> Result<Engine> {
+        // This change of log counts as a commit, so the new log begins later than any segment of the old.
+        let wal = Wal::begin(&folder.state(), next + 1)?;
+        let mut without_rocksdbs_log = WriteOptions::default();
+        without_rocksdbs_log.disable_wal(true);
+        db.put_opt(layout::POSITION, layout::encode(&wal.position()), &without_rocksdbs_log)?;
+        let (folder, fronts) = (folder.clone(), Fronts::new(tuning.front_bytes));
+        let engine = Engine {
+            db,
+            shards,
+            folder,
+            fronts,
+            wal,
+            without_rocksdbs_log,
+            fatal: OnceLock::new(),
+            _lock: None,
+        };
+        engine.checkpoint()?;
+        Ok(engine)
+    }
+
+    /// Keeps the data folder's lock for as long as the database is open.
+    pub fn holding(self, lock: File) -> Engine {
+        Engine { _lock: Some(lock), ..self }
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {
@@ -66,19 +95,44 @@ impl Engine {
 
     /// Every failure passes through here, so that damage is remembered whoever finds it.
     pub fn failed(&self, error: impl Into<Error>) -> Error {
-        let error = error.into();
-        if let Error::Damaged(why) = &error
-            && self.fatal.set(error.clone()).is_ok()
-        {
-            self.folder.condemn(why);
+        match self.folder.diagnose(error.into()) {
+            damage @ Error::Damaged(_) => self.stop(damage),
+            other => other,
         }
-        error
+    }
+
+    /// Ends all writing, RocksDB's own included. Returns the first error, of which later ones are only effects.
+    fn stop(&self, error: Error) -> Error {
+        if self.fatal.set(error.clone()).is_ok() {
+            self.db.cancel_all_background_work(false);
+            if let Error::Damaged(why) = &error {
+                self.folder.condemn(why);
+            }
+        }
+        self.fatal.get().cloned().unwrap_or(error)
+    }
+
+    /// Fails once a write has failed, or a read has found damage.
+    pub fn check_writable(&self) -> Result<()> {
+        self.fatal.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Every write passes through here, so that the first to fail is the last.
+    fn write(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+        self.check_writable()?;
+        write().map_err(|error| self.stop(self.folder.diagnose(error)))
     }
 
     /// Atomic and visible, but not yet durable.
-    pub fn commit(&self, batch: WriteBatch) -> Result<()> {
-        self.unflushed.fetch_add(batch.size_in_bytes() as u64, Relaxed);
-        self.db.write(batch).map_err(|error| self.failed(error))
+    pub fn commit(&self, mut batch: WriteBatch) -> Result<()> {
+        self.write(|| {
+            self.wal.append(|position, log| {
+                let mut buffer = [0; 32];
+                batch.put(layout::POSITION, postcard::to_slice(&position, &mut buffer)?);
+                log(batch.data());
+                Ok(self.db.write_opt(batch, &self.without_rocksdbs_log)?)
+            })
+        })
     }
 
     /// [`Engine::commit`], with a group's new front. The caller holds the group's lock.
@@ -103,22 +157,22 @@ impl Engine {
 
     /// Makes all earlier commits durable. Later ones do not wait for it.
     pub fn sync(&self) -> Result<()> {
-        if let Err(error) = self.db.flush_wal(true) {
-            let _ = self.fatal.set(self.failed(error));
-        }
-        self.fatal.get().cloned().map_or(Ok(()), Err)
+        self.write(|| self.wal.sync())
     }
 
-    /// Starts to write the buffers into tables, which frees the WAL, if it may hold more than `bytes`.
-    pub fn flush_beyond(&self, bytes: u64) -> Result<()> {
-        if self.unflushed.load(Relaxed) <= bytes {
-            return Ok(());
-        }
-        self.unflushed.store(0, Relaxed);
-        let mut options = FlushOptions::default();
-        options.set_wait(false);
-        let families = Family::ALL.map(|family| self.family(family));
-        self.db.flush_cfs_opt(&families, &options).map_err(|error| self.failed(error))
+    /// Writes all earlier commits into tables, waits for that, and deletes them from the write-ahead log.
+    pub fn checkpoint(&self) -> Result<()> {
+        self.write(|| {
+            let segment = self.wal.rotate()?;
+            let families = Family::ALL.map(|family| self.family(family));
+            self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+            self.wal.discard_before(segment)
+        })
+    }
+
+    /// [`Engine::checkpoint`], if more than `bytes` have been committed since the last one.
+    pub fn checkpoint_beyond(&self, bytes: u64) -> Result<()> {
+        if self.wal.newest_bytes() > bytes { self.checkpoint() } else { Ok(()) }
     }
 
     pub fn put(&self, batch: &mut WriteBatch, family: Family, key: &[u8], value: &impl Serialize) {

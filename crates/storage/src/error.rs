@@ -27,13 +27,33 @@ pub enum Error {
     Refused(String),
 }
 
+impl Error {
+    /// Whether a write failed for want of room, which passes by itself once room is made.
+    pub fn is_full_disk(&self) -> bool {
+        let signs = ["No space left", "quota exceeded", "File too large"];
+        matches!(self, Error::Io(why) if signs.iter().any(|sign| why.contains(sign)))
+    }
+
+    /// What went wrong, without the advice.
+    pub fn cause(&self) -> &str {
+        match self {
+            Error::WouldBlock => "the data is not in memory",
+            Error::Damaged(why)
+            | Error::Io(why)
+            | Error::Incompatible(why)
+            | Error::Unreadable(why)
+            | Error::Refused(why) => why,
+        }
+    }
+}
+
 impl From<rocksdb::Error> for Error {
     fn from(error: rocksdb::Error) -> Error {
         let kind = error.kind();
         let text = error.into_string();
         match kind {
             ErrorKind::Incomplete => Error::WouldBlock,
-            ErrorKind::Corruption => Error::Damaged(text),
+            ErrorKind::Corruption | ErrorKind::NotFound => Error::Damaged(text),
             ErrorKind::IOError if text.contains("No such file or directory") => Error::Damaged(text),
             _ => Error::Io(text),
         }

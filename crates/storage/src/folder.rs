@@ -1,16 +1,30 @@
-//! The data folder, and what becomes of a damaged one.
+//! The data folder, and what becomes of a damaged store in it.
 
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
 
 use crate::{Error, Result};
 
 const STATE: &str = "state";
 const LOG: &str = "log";
-const SET_ASIDE: &str = "damaged";
+/// Damaged stores are kept as `damaged`, `damaged.2` and so on.
+const KEPT: &str = "damaged";
+/// Holds stores that are being built or deleted. Nothing in it matters after a crash.
+const SCRATCH: &str = "scratch";
 /// Damage that one read ran into may go unseen by the next start, so it is written down.
-const VERDICT: &str = "DAMAGED";
+pub(crate) const VERDICT: &str = "DAMAGED";
+/// How long a disk is given to get over a failed read, before the read is tried again.
+const SECOND_CHANCE: Duration = Duration::from_millis(200);
+/// A process that has been killed may hold its lock for a moment longer.
+const LONGEST_EXIT: Duration = Duration::from_secs(1);
+/// Freeing many files at once would hold up the syncs of votes. See `shredder.rs`.
+const PAUSE_BETWEEN_FILES: Duration = Duration::from_millis(20);
+/// How Linux reports bytes that a disk or a file system cannot give back.
+const UNREADABLE: [Errno; 5] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::NODATA, Errno::ILSEQ];
 
 #[derive(Clone, Debug)]
 pub(crate) struct Folder(pub PathBuf);
@@ -24,27 +38,61 @@ impl Folder {
         self.0.join(LOG)
     }
 
-    /// Creates the folder if need be, and refuses one that is known to be damaged.
-    pub fn prepare(&self) -> Result<()> {
-        let state = self.state();
-        fs::create_dir_all(&state)?;
-        for folder in state.ancestors().take(3).filter(|folder| folder.is_dir()) {
-            fs::File::open(folder)?.sync_all()?;
+    /// Creates the folder if need be, and keeps other processes out until the result is dropped.
+    pub fn lock(&self) -> Result<File> {
+        fs::create_dir_all(&self.0)?;
+        let folder = File::open(&self.0)?;
+        let began = Instant::now();
+        loop {
+            match folder.try_lock() {
+                Ok(()) => return Ok(folder),
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+                Err(TryLockError::WouldBlock) if began.elapsed() < LONGEST_EXIT => {
+                    std::thread::sleep(LONGEST_EXIT / 100)
+                }
+                Err(TryLockError::WouldBlock) => {
+                    let why = format!("another process is using {}; stop that one first", self.0.display());
+                    return Err(Error::Incompatible(why));
+                }
+            }
         }
-        if let Ok(why) = fs::read_to_string(state.join(VERDICT)) {
-            return Err(Error::Damaged(why));
-        }
-        // RocksDB would take this for a new database, and delete the tables.
-        if !state.join("CURRENT").exists() && holds_data(&state)? {
-            return Err(Error::Damaged(format!("{} has data, but no CURRENT file", state.display())));
-        }
-        Ok(())
     }
 
-    /// Files come and go meanwhile, so one that cannot be measured is left out.
-    pub fn bytes(&self) -> u64 {
-        let files = [self.state(), self.log()].into_iter().flat_map(fs::read_dir).flatten().flatten();
-        files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    /// Whether there is a store. One is never seen half made, so any file at all means that there is.
+    pub fn has_store(&self) -> Result<bool> {
+        match fs::read_dir(self.state()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            files => Ok(files?.next().is_some()),
+        }
+    }
+
+    /// A data folder inside this one, in which to build a store.
+    pub fn scratch(&self, name: &str) -> Result<Folder> {
+        let folder = Folder(self.0.join(SCRATCH).join(name));
+        fs::create_dir_all(folder.state())?;
+        Ok(folder)
+    }
+
+    pub fn clear_scratch(&self) -> Result<()> {
+        Ok(remove_if_present(&self.0.join(SCRATCH))?)
+    }
+
+    /// Moves a finished store, which must be closed, into this folder, which must have none.
+    pub fn adopt(&self, built: &Folder) -> Result<()> {
+        fs::rename(built.state(), self.state())?;
+        for folder in self.0.ancestors().take(2).filter(|folder| folder.is_dir()) {
+            sync_folder(folder)?;
+        }
+        self.clear_scratch()
+    }
+
+    /// Refuses a store that is known to be damaged.
+    pub fn check_verdict(&self) -> Result<()> {
+        let verdict = self.state().join(VERDICT);
+        if verdict.exists() {
+            return Err(Error::Damaged(fs::read_to_string(verdict).unwrap_or_default()));
+        }
+        Ok(())
     }
 
     pub fn condemn(&self, why: &str) {
@@ -52,15 +100,55 @@ impl Folder {
             tracing::warn!(%error, "could not mark the store as damaged");
         }
     }
+
+    /// Turns a failure of the disk into damage, if it names one of the store's files and that file cannot
+    /// be read at a second attempt either. Restarting would not help then.
+    pub fn diagnose(&self, error: Error) -> Error {
+        let Error::Io(why) = &error else { return error };
+        let files = fs::read_dir(self.state()).into_iter().flatten().flatten();
+        let named = files.filter(|file| why.contains(&format!("/{}:", file.file_name().display())));
+        for file in named.filter(|_| !error.is_full_disk()) {
+            std::thread::sleep(SECOND_CHANCE);
+            let read = File::open(file.path()).and_then(|mut file| read_through(&mut file));
+            if read
+                .is_err_and(|again| Errno::from_io_error(&again).is_some_and(|it| UNREADABLE.contains(&it)))
+            {
+                return Error::Damaged(format!("a file could not be read, twice: {why}"));
+            }
+        }
+        error
+    }
+
+    /// Files come and go meanwhile, so one that cannot be measured is left out.
+    pub fn bytes(&self) -> u64 {
+        bytes_in(&self.state()) + bytes_in(&self.log())
+    }
+
+    /// [`set_aside`], for a caller that holds the lock.
+    pub fn set_aside(&self) -> Result<PathBuf> {
+        let target = match kept_by_number(&self.0).last() {
+            None => self.0.join(KEPT),
+            Some((last, _)) => self.0.join(format!("{KEPT}.{}", last + 1)),
+        };
+        remove_if_present(&self.log())?;
+        fs::rename(self.state(), &target)?;
+        sync_folder(&self.0)?;
+        Ok(target)
+    }
 }
 
-fn holds_data(folder: &Path) -> io::Result<bool> {
-    for file in fs::read_dir(folder)? {
-        if file?.path().extension().is_some_and(|kind| kind == "sst" || kind == "blob" || kind == "log") {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// Makes the creation, renaming and deletion of a folder's files durable.
+pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+fn read_through(file: &mut File) -> io::Result<u64> {
+    io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut io::sink())
+}
+
+fn bytes_in(folder: &Path) -> u64 {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten();
+    files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
 }
 
 fn remove_if_present(folder: &Path) -> io::Result<()> {
@@ -71,12 +159,53 @@ fn remove_if_present(folder: &Path) -> io::Result<()> {
 }
 
 /// Moves a damaged store, which must be closed, out of the way, so that the folder opens as an empty
-/// one. Only the latest such store is kept. Returns where it went.
+/// one. It never takes the place of one that was set aside before. Returns where it went.
 pub fn set_aside(dir: &Path) -> Result<PathBuf> {
     let folder = Folder(dir.to_owned());
-    let target = dir.join(SET_ASIDE);
-    remove_if_present(&target)?;
-    remove_if_present(&folder.log())?;
-    fs::rename(folder.state(), &target)?;
-    Ok(target)
+    let _lock = folder.lock()?;
+    folder.set_aside()
+}
+
+/// A store that was set aside, and has not been deleted yet.
+#[derive(Clone, Debug)]
+pub struct KeptStore {
+    /// The folder that holds its files.
+    pub path: PathBuf,
+    /// What those files take.
+    pub bytes: u64,
+}
+
+/// The stores that have been set aside in a data folder, oldest first. It looks at each file, so it may block.
+pub fn kept_stores(dir: &Path) -> Vec<KeptStore> {
+    kept_by_number(dir).into_iter().map(|(_, path)| KeptStore { bytes: bytes_in(&path), path }).collect()
+}
+
+fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
+    let number = |name: &str| match name.strip_prefix(KEPT)? {
+        "" => Some(1),
+        suffix => suffix.strip_prefix('.')?.parse::<u32>().ok().map(u64::from),
+    };
+    let files = fs::read_dir(dir).into_iter().flatten().flatten();
+    let mut kept: Vec<_> =
+        files.filter_map(|file| Some((number(file.file_name().to_str()?)?, file.path()))).collect();
+    kept.sort();
+    kept
+}
+
+/// Deletes every store that has been set aside in a data folder, slowly. The caller must have the
+/// folder's store open, and must know that none of them can hold the last copy of anything.
+pub fn delete_kept_stores(dir: &Path) -> Result<()> {
+    let folder = Folder(dir.to_owned());
+    for (_, kept) in kept_by_number(dir) {
+        // Renamed first, so that a crash leaves no half of a store that looks as if it could be restored.
+        let doomed = folder.scratch("deleted")?.0.join(KEPT);
+        fs::rename(kept, &doomed)?;
+        // If it was a link to a store elsewhere, only the link is ours to delete.
+        for file in fs::read_dir(&doomed).into_iter().flatten().flatten().filter(|_| !doomed.is_symlink()) {
+            let _ = fs::remove_file(file.path());
+            std::thread::sleep(PAUSE_BETWEEN_FILES);
+        }
+        folder.clear_scratch()?;
+    }
+    Ok(())
 }

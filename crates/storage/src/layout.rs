@@ -8,6 +8,7 @@
 //! | `fronts` | group                      | [`State`] and some rows: see `front.rs`  |
 //! | `rows`   | group, generation, row key | a row that is not in the front           |
 //! | `meta`   | `format`                   | [`Format`]                               |
+//! | `meta`   | `position`                 | `Position`: see `wal/mod.rs`             |
 //! | `meta`   | `stamp`                    | `Stamp`                                  |
 //! | `meta`   | `catalog`                  | `Catalog`: the declared indexes          |
 //! | `meta`   | `sweep`                    | which of those are built                 |
@@ -23,19 +24,20 @@ use serde::{Deserialize, Serialize};
 use crate::log::Trail;
 use crate::{Error, Result};
 
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 
 pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
 
 pub const FORMAT: &[u8] = b"format";
+pub const POSITION: &[u8] = b"position";
 pub const STAMP: &[u8] = b"stamp";
 pub const CATALOG: &[u8] = b"catalog";
 pub const SWEEP: &[u8] = b"sweep";
 pub const SEAT: &[u8] = b"seat/";
 pub const STAGED: &[u8] = b"staged/";
-const LOCAL: &[u8] = b"local/";
+pub const LOCAL: &[u8] = b"local/";
 
 pub const PLEDGE_TAG: u8 = 0;
 pub const HEAD_TAG: u8 = 1;

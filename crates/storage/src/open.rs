@@ -1,36 +1,32 @@
-//! Opening `state/`: checking its format, and clearing what a crash left behind.
+//! Opening `state/`: creating it, checking it, replaying its log, and clearing what a crash left behind.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 
 use quorate_protocol::{GroupId, Saved, SeatRecord, Shard, Slot};
 use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 
-use crate::cache::Fronts;
 use crate::engine::{Engine, Reach};
 use crate::folder::Folder;
 use crate::layout::{self, Family, Format, GROUP_LEN};
 use crate::tuning::Tuning;
+use crate::wal::{self, Position};
 use crate::{Error, Result, transfer};
 
-/// Everything in the result is durable: RocksDB writes what it replays into synced tables.
+/// Everything in the result is durable, because what is replayed is written into tables.
 pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Saved)> {
-    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
-        tracing::warn!(%error, "could not raise the limit on open files");
+    let lock = folder.lock()?;
+    folder.clear_scratch()?;
+    if !folder.has_store()? {
+        // It is built elsewhere, so that a store which lacks anything is always a damaged one.
+        let built = folder.scratch("new")?;
+        drop(create(&built, tuning, shards)?);
+        folder.adopt(&built)?;
     }
-    folder.prepare()?;
-    refuse_other_families(folder, shards)?;
-    let families =
-        Family::ALL.map(|family| ColumnFamilyDescriptor::new(family.name(), tuning.family(family)));
-    let db = DB::open_cf_descriptors(&tuning.state()?, folder.state(), families)?;
-    let engine = Engine::new(db, folder.clone(), shards, Fronts::new(tuning.front_bytes));
+    let engine = reopen(folder, tuning, shards).map_err(|error| folder.diagnose(error))?.holding(lock);
 
     let mut tidy = WriteBatch::default();
-    match engine.latest(Reach::Disk).record(Family::Meta, layout::FORMAT)? {
-        Some(format) => check_format(format, shards)?,
-        None => {
-            engine.put(&mut tidy, Family::Meta, layout::FORMAT, &Format { version: layout::VERSION, shards })
-        }
-    }
     transfer::discard_all_staged(&engine, &mut tidy)?;
     let saved = Saved {
         stamp: engine.latest(Reach::Disk).record(Family::Meta, layout::STAMP)?.unwrap_or_default(),
@@ -43,16 +39,61 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
     Ok((engine, saved))
 }
 
-/// Opening a folder adds the families that it lacks, after which the version that wrote it could not.
-fn refuse_other_families(folder: &Folder, shards: u16) -> Result<()> {
-    let options = rocksdb::Options::default();
-    if DB::list_cf(&options, folder.state()).is_ok_and(|found| found != Family::ALL.map(Family::name))
-        && let Ok(db) = DB::open_for_read_only(&options, folder.state(), false)
-        && let Some(format) = db.get(layout::FORMAT)?
-    {
-        check_format(postcard::from_bytes(&format)?, shards)?;
+/// Makes an empty store.
+pub fn create(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<Engine> {
+    let mut options = tuning.state()?;
+    options.create_if_missing(true);
+    options.create_missing_column_families(true);
+    let db = DB::open_cf_descriptors(&options, folder.state(), families(tuning, true))?;
+    let mut batch = WriteBatch::default();
+    batch.put(layout::FORMAT, layout::encode(&Format { version: layout::VERSION, shards }));
+    db.write_without_wal(batch)?;
+    Engine::start(db, folder, tuning, shards, 0)
+}
+
+fn reopen(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<Engine> {
+    folder.check_verdict()?;
+    let state = folder.state();
+    let checkpoint = inspect(&state, tuning, shards)?;
+    let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, true))?;
+    let read =
+        |path: &Path| fs::read(path).map_err(|error| Error::Io(format!("{}: {error}", path.display())));
+    let apply = |commit: &[u8]| Ok(db.write_without_wal(WriteBatch::from_data(commit))?);
+    let replayed = wal::replay(&state, checkpoint, read, apply)?;
+    replayed.gap.map_or(Ok(()), Err)?;
+    Engine::start(db, folder, tuning, shards, replayed.next)
+}
+
+/// Finds the checkpoint without changing a file. Opening for writing deletes the tables that RocksDB's
+/// manifest does not name, and if the manifest is what is damaged, those are the ones worth keeping.
+fn inspect(state: &Path, tuning: &Tuning, shards: u16) -> Result<Position> {
+    let mut options = tuning.state()?;
+    options.set_max_open_files(64);
+    let checkpoint = read_checkpoint(&DB::open_for_read_only(&options, state, false)?, shards)?;
+    let found = DB::list_cf(&options, state)?;
+    if found != Family::ALL.map(Family::name) {
+        return Err(Error::Damaged(format!("it has only the column families {found:?}")));
     }
-    Ok(())
+    wal::check_beginning(state, checkpoint)?;
+    Ok(checkpoint)
+}
+
+/// The position up to which the tables hold all commits. Also refuses a store that is not one for us.
+pub fn read_checkpoint(db: &DB, shards: u16) -> Result<Position> {
+    let missing = |what| Error::Damaged(format!("its tables do not hold {what}"));
+    let format = db.get(layout::FORMAT)?.ok_or_else(|| missing("its format"))?;
+    check_format(postcard::from_bytes(&format)?, shards)?;
+    let position = db.get(layout::POSITION)?.ok_or_else(|| missing("a position in the write-ahead log"))?;
+    Ok(postcard::from_bytes(&position)?)
+}
+
+/// The column families, with their settings.
+pub fn families(tuning: &Tuning, compacted: bool) -> [ColumnFamilyDescriptor; Family::ALL.len()] {
+    Family::ALL.map(|family| {
+        let mut options = tuning.family(family);
+        options.set_disable_auto_compactions(!compacted);
+        ColumnFamilyDescriptor::new(family.name(), options)
+    })
 }
 
 fn check_format(found: Format, shards: u16) -> Result<()> {

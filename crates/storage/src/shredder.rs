@@ -8,18 +8,34 @@ use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
+
+use crate::wal::Segment;
 
 const PIECE_BYTES: u64 = 2 << 20;
 /// Older files are deleted seldom, and at once.
 const MOST_WATCHED: usize = 256;
 
+/// Orders files by how soon they are likely to be deleted.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// By RocksDB's number, which rises.
+    Table(u64),
+    Segment(Segment),
+}
+
+impl Rank {
+    fn of(path: &Path) -> Option<Rank> {
+        let table = || Some(Rank::Table(path.file_stem()?.to_str()?.parse().ok()?));
+        Segment::at(path).map(Rank::Segment).or_else(table)
+    }
+}
+
 pub struct Shredder {
     folder: PathBuf,
     listed: Option<SystemTime>,
-    /// By RocksDB's number, which rises.
-    watched: BTreeMap<u64, File>,
+    watched: BTreeMap<Rank, File>,
     deleted: VecDeque<(File, u64)>,
 }
 
@@ -64,8 +80,8 @@ impl Shredder {
             let length = file.metadata()?.len();
             self.deleted.push_back((file, length));
         }
-        let numbered = |path: PathBuf| Some((path.file_stem()?.to_str()?.parse().ok()?, path));
-        let files: BTreeMap<u64, PathBuf> =
+        let numbered = |path: PathBuf| Some((Rank::of(&path)?, path));
+        let files: BTreeMap<Rank, PathBuf> =
             fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
         let mut before = std::mem::take(&mut self.watched);
         for (number, path) in files.into_iter().rev().take(MOST_WATCHED) {

@@ -48,7 +48,7 @@ impl Store {
     }
 
     /// Writes the batches atomically, and makes them and all that was visible before them durable.
-    /// Once a sync has failed, or any read has found damage, this always fails.
+    /// Once any write has failed, or any read has found damage, this always fails.
     pub fn write(&self, batches: &[Batch]) -> Result<()> {
         let Parts { engine, transfers, forgotten, .. } = &*self.parts;
         for shard in write::commit(engine, batches)? {

@@ -25,7 +25,7 @@ pub(crate) struct Tuning {
     pub cache: Cache,
     /// How much of the cache groups' fronts may take from the blocks.
     pub front_bytes: usize,
-    /// The size of the rows' write buffer. The others, and the WAL's limit, are in proportion.
+    /// The size of the rows' write buffer. When any family's is full, all are flushed.
     buffer: usize,
 }
 
@@ -41,17 +41,16 @@ impl Tuning {
 
     pub fn state(&self) -> Result<rocksdb::Options> {
         let mut options = database()?;
-        options.create_missing_column_families(true);
-        // The default mode silently drops everything after a flipped byte.
-        options.set_wal_recovery_mode(DBRecoveryMode::TolerateCorruptedTailRecords);
-        options.set_track_and_verify_wals_in_manifest(true);
-        // Applied rows ride along with the next synced batch, instead of costing a system call each.
-        options.set_manual_wal_flush(true);
-        // Bounds the time that a restart takes.
-        options.set_max_total_wal_size(4 * self.buffer as u64);
+        // With this, the tables always hold a prefix of the commits. `wal/mod.rs` relies on that.
+        options.set_atomic_flush(true);
+        // RocksDB's own log stays empty, so nothing that is found in it can matter.
+        options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
+        // RocksDB takes a torn append to its manifest for damage. With no room to grow, the manifest is
+        // written anew for each change, and comes into use by a rename only once it has been synced.
+        options.set_max_manifest_file_size(1);
         options.set_max_background_jobs(cores().clamp(3, 6) as i32);
-        // Notices a WAL that lost its tail while a later one survived, which would not be a prefix.
-        Ok(options.get_options_from_string("track_and_verify_wals=true")?)
+        Ok(options
+            .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?)
     }
 
     pub fn family(&self, family: Family) -> rocksdb::Options {
@@ -65,10 +64,10 @@ impl Tuning {
         options.set_target_file_size_base(self.buffer as u64);
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
         match family {
-            Family::Meta => options.set_write_buffer_size(self.buffer / 8),
-            Family::Votes => options.set_write_buffer_size(self.buffer / 4),
+            Family::Meta => options.set_write_buffer_size(self.buffer / 2),
+            Family::Votes => options.set_write_buffer_size(self.buffer),
             Family::Groups => {
-                options.set_write_buffer_size(self.buffer / 4);
+                options.set_write_buffer_size(self.buffer / 2);
                 // Ids are random and values tiny, so there is little to gain, and scans would pay.
                 options.set_compression_type(DBCompressionType::None);
                 filter(&mut options, &mut table);
@@ -121,6 +120,11 @@ fn buffer(cache_bytes: usize) -> usize {
     (cache_bytes / 8).clamp(2 * MIB, 64 * MIB)
 }
 
+/// The most that the write-ahead log should hold, which bounds the time that a restart takes.
+pub fn most_wal_bytes(cache_bytes: usize) -> u64 {
+    4 * buffer(cache_bytes) as u64
+}
+
 /// The settings that follow the data, each with its family and its name.
 pub fn changing(space: &Space, cache_bytes: usize) -> Vec<(Family, &'static str, String)> {
     // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
@@ -156,7 +160,9 @@ fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
 
 fn database() -> Result<rocksdb::Options> {
     let mut options = rocksdb::Options::default();
-    options.create_if_missing(true);
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
     // All tables stay open: a cache-only read of a closed one would find an empty value, not fail.
     options.set_max_open_files(-1);
     // Tables trickle out, or else a vote's fsync would queue behind a whole one.

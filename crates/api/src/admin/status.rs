@@ -220,6 +220,12 @@ pub async fn vouch(State(node): State<Arc<Node>>, Json(name): Json<String>) -> R
             format!("this is {}, not {name}. Nothing changed. Ask that node itself", node.config().name);
         return Err(bad_request(why));
     }
+    if tokio::task::block_in_place(|| node.is_restored()) {
+        return Err(bad_request(format!(
+            "{name} runs on a damaged store that was put back, so its disk is known to be incomplete. \
+             Nothing changed. Bring its peers back, and it will recover from them"
+        )));
+    }
     tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
     Ok(Json(node.vouch()))
 }

@@ -21,6 +21,10 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     let mut page = Page(String::new());
     let report = node.report();
     page.node(&node);
+    let asked = node.clone();
+    let kept = tokio::task::spawn_blocking(move || asked.kept_stores()).await.unwrap_or_default();
+    page.one("kept_stores", "Damaged stores that are kept until this node has recovered.", kept.len());
+    page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
     page.seats(&report);
     page.work(&report);
     page.links(&node, &report);

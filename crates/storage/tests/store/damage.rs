@@ -17,6 +17,7 @@ fn filled() -> (TempDir, Vec<Checksum>) {
     for user in 1..=USERS {
         disk.apply(user, delivery(user, 1, 10));
         disk.apply(user, delivery(user, 2, 3000));
+        disk.write(1, Vec::new());
         if user == USERS / 2 {
             disk = disk.reopen();
         }
