@@ -6,6 +6,7 @@ mod bad_input;
 mod bench;
 mod client;
 mod demo;
+mod disks;
 mod leases;
 mod load;
 mod majority;

@@ -38,19 +38,19 @@ async fn under_load() -> (Rig, Load) {
     (rig, load)
 }
 
-async fn ends_whole(rig: &Rig, load: Load) {
+pub async fn ends_whole(rig: &Rig, load: Load) {
     rig.mend().await;
     eventually("verify passes", async || rig.verifies()).await;
     load.finish(rig).await;
 }
 
-async fn to_nodes(rig: &Rig, regions: &[Region], fault: fn(String) -> Fault) {
+pub async fn to_nodes(rig: &Rig, regions: &[Region], fault: fn(String) -> Fault) {
     for &region in regions {
         rig.inject(fault(rig.name(region))).await;
     }
 }
 
-async fn kill(rig: &Rig, region: Region) {
+pub async fn kill(rig: &Rig, region: Region) {
     to_nodes(rig, &[region], |node| Fault::Kill { node }).await;
 }
 
@@ -79,7 +79,12 @@ async fn comes_back_and_waits(rig: &Rig, load: &Load) {
     load.no_writes().await;
 }
 
-fn run(program: &str, flags: &str, paths: &[&Path]) {
+/// A damaged store is deleted once its node has recovered, so only the node's log tells for certain.
+pub fn was_found_damaged(rig: &Rig, region: Region) -> bool {
+    fs::read_to_string(&rig.node(region).log).unwrap().contains("the store is damaged. It is kept")
+}
+
+pub fn run(program: &str, flags: &str, paths: &[&Path]) {
     let status = block_in_place(|| Command::new(program).args(flags.split(' ')).args(paths).status());
     assert!(status.unwrap().success(), "{program} {flags} {paths:?} failed");
 }
@@ -180,7 +185,7 @@ async fn bytes_are_flipped_in_a_log_and_in_tables() {
         to_nodes(&rig, &[region], |node| Fault::Start { node }).await;
         eventually("the damage is found", async || {
             rig.verifies();
-            data.join("damaged").exists()
+            was_found_damaged(&rig, region)
         })
         .await;
         rig.mend().await;
@@ -197,7 +202,7 @@ async fn outlasts_a_full_disk(rig: &Rig, mut load: Load, make_room: impl FnOnce(
     load.no_writes().await;
     make_room();
     load.progress_in(&AMERICA).await;
-    assert!(!rig.node(UsEast).data.join("damaged").exists(), "a full disk was taken for a damaged one");
+    assert!(!was_found_damaged(rig, UsEast), "a full disk was taken for a damaged one");
     ends_whole(rig, load).await;
 }
 

@@ -47,11 +47,11 @@ impl Segment {
     pub fn at(path: &Path) -> Option<Segment> {
         let name = path.file_name()?.to_str()?;
         let (first, salt) = name.strip_prefix("wal-")?.strip_suffix(".log")?.split_once('-')?;
-        Some(Segment { first: first.parse().ok()?, salt: u64::from_str_radix(salt, 16).ok()? })
+        Some(Segment { first: first.parse().ok()?, salt: salt.parse().ok()? })
     }
 
     fn path(self, folder: &Path) -> PathBuf {
-        folder.join(format!("wal-{:012}-{:016x}.log", self.first, self.salt))
+        folder.join(format!("wal-{:012}-{:020}.log", self.first, self.salt))
     }
 
     /// Oldest first.

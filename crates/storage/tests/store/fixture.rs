@@ -24,8 +24,16 @@ impl Fixture {
     }
 
     pub fn open(dir: TempDir) -> Fixture {
-        let (store, saved) = Store::open(dir.path(), &OPTIONS).unwrap();
+        Fixture::open_with(dir, &OPTIONS)
+    }
+
+    pub fn open_with(dir: TempDir, options: &Options) -> Fixture {
+        let (store, saved) = Store::open(dir.path(), options).unwrap();
         Fixture { store, saved, dir }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.dir.path()
     }
 
     pub fn close(self) -> TempDir {

@@ -2,8 +2,11 @@
 
 mod damage;
 mod fixture;
+mod gaps;
 mod groups;
+mod history;
 mod indexes;
+mod kept;
 mod log;
 mod moments;
 mod transfer;

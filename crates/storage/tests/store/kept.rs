@@ -1,0 +1,131 @@
+//! A damaged store is kept, and can be put back.
+
+use std::fs;
+use std::path::Path;
+
+use quorate_protocol::{Disk, NodeId, Record, Seat, SeatRecord, Shard, Slot, Standing};
+use quorate_storage::{Error, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside};
+use tempfile::TempDir;
+
+use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
+use crate::history::{Contents, History, contents, folder_with, read_files};
+
+const OLD: Standing = Standing::Recovering { blank: false };
+
+fn seat(shard: Shard, standing: Standing) -> Record {
+    let founding = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 0 }));
+    Record::Seat(shard, SeatRecord { standing, ..founding })
+}
+
+/// A store in good standing in every shard, with its rows in tables and its last few steps only in the log.
+fn in_good_standing() -> (TempDir, Contents) {
+    let disk = Fixture::open(folder_with(&History::of(1, 12).files()));
+    disk.write(13, (0..OPTIONS.shards).map(|shard| seat(Shard(shard), Standing::Good)).collect());
+    let disk = disk.reopen();
+    let held = contents(&disk.store).unwrap();
+    (14..20).for_each(|seq| disk.write(seq, Vec::new()));
+    (disk.close(), held)
+}
+
+fn flip_the_middle(file: &Path) {
+    let mut bytes = fs::read(file).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(file, bytes).unwrap();
+}
+
+/// Also checks that the kept store is left as it was, and that every seat must recover.
+fn put_back(dir: TempDir, kept: &Path) -> (Fixture, Restored) {
+    let before = read_files(kept);
+    let restored = restore(dir.path(), kept, &OPTIONS).unwrap();
+    assert!(read_files(kept) == before);
+    let disk = Fixture::open(dir);
+    assert_eq!(Vec::from_iter(disk.saved.seats.iter().map(|(_, seat)| seat.standing)), [OLD; 4]);
+    (disk, restored)
+}
+
+#[test]
+fn a_second_damaged_store_does_not_take_the_place_of_the_first() {
+    let (dir, _) = in_good_standing();
+    let first = set_aside(dir.path()).unwrap();
+    let before = read_files(&first);
+    let dir = Fixture::open(dir).close();
+    let second = set_aside(dir.path()).unwrap();
+    assert!(read_files(&first) == before);
+    assert_eq!(Vec::from_iter(kept_stores(dir.path()).into_iter().map(|kept| kept.path)), [first, second]);
+
+    delete_kept_stores(dir.path()).unwrap();
+    assert!(read_files(dir.path()).is_empty());
+}
+
+#[test]
+fn finding_a_store_damaged_deletes_none_of_its_tables() {
+    let history = History::of(2, 8);
+    let manifest =
+        history.files().into_keys().find(|path| path.to_string_lossy().contains("MANIFEST")).unwrap();
+    for length in (0..history.files()[&manifest].len()).step_by(13) {
+        let mut cut = history.files();
+        cut.get_mut(&manifest).unwrap().truncate(length);
+        let dir = folder_with(&cut);
+        assert!(
+            Store::open(dir.path(), &OPTIONS).is_ok() || read_files(dir.path()) == cut,
+            "cut to {length}"
+        );
+    }
+}
+
+#[test]
+fn a_bad_block_costs_a_restored_store_only_the_group_that_it_is_in() {
+    let (dir, held) = in_good_standing();
+    flip_the_middle(&files(dir.path(), "blob")[0]);
+    let kept = set_aside(dir.path()).unwrap();
+    let (disk, restored) = put_back(dir, &kept);
+    let found = contents(&disk.store).unwrap();
+    let lost: Vec<_> = found.iter().zip(&held).filter(|(found, held)| found != held).collect();
+    assert_eq!((lost.len(), restored.losses.len()), (1, 1), "{restored:?}");
+    assert_eq!(lost[0].0.1, Default::default());
+}
+
+#[test]
+fn a_hole_in_the_log_costs_a_restored_store_only_what_came_after_it() {
+    let (dir, held) = in_good_standing();
+    flip_the_middle(&files(dir.path(), "log")[0]);
+    assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
+    let kept = set_aside(dir.path()).unwrap();
+    let (disk, restored) = put_back(dir, &kept);
+    assert!(contents(&disk.store).unwrap() == held);
+    assert_eq!(restored.losses.len(), 1, "{restored:?}");
+}
+
+#[test]
+fn a_restore_keeps_the_shards_that_the_replacement_has_recovered() {
+    let (dir, held) = in_good_standing();
+    let kept = set_aside(dir.path()).unwrap();
+    let shard_of = |user| group(user).shard(OPTIONS.shards);
+    let other = (2..).find(|&user| shard_of(user) != shard_of(1)).unwrap();
+    let replacement = Fixture::open(dir);
+    let blank = Standing::Recovering { blank: true };
+    replacement.write(1, vec![seat(shard_of(1), Standing::Good), seat(shard_of(other), blank)]);
+    (1..=9).for_each(|message| replacement.apply(1, delivery(1, message, 10)));
+
+    let (disk, restored) = put_back(replacement.close(), &kept);
+    assert_eq!(disk.store.load(group(1)).unwrap().head.applied, Slot(9));
+    assert_eq!(disk.checksum(other), held[other as usize - 1].0);
+    assert!(restored.displaced.unwrap().exists());
+}
+
+#[test]
+fn a_restore_that_fails_changes_nothing() {
+    let (dir, _) = in_good_standing();
+    let kept = set_aside(dir.path()).unwrap();
+    let disk = Fixture::open(dir);
+    assert!(matches!(restore(disk.path(), &kept, &OPTIONS), Err(Error::Incompatible(_))), "it is in use");
+    let dir = disk.close();
+    for table in fs::read_dir(&kept).unwrap().map(|file| file.unwrap().path()) {
+        fs::write(table, "garbage").unwrap();
+    }
+    let before = read_files(dir.path());
+    assert!(restore(dir.path(), &kept, &OPTIONS).is_err());
+    assert!(restore(dir.path(), &dir.path().join("nowhere"), &OPTIONS).is_err());
+    assert!(read_files(dir.path()) == before);
+}
