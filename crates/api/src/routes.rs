@@ -8,21 +8,21 @@ use axum::routing::get;
 use http::StatusCode;
 use quorate_node::Node;
 
-use crate::access::Keeper;
+use crate::access::Guard;
 
-pub fn routes(node: Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router {
+pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
     Router::new()
         .route("/livez", get(async || "alive\n"))
-        .route("/readyz", get(ready))
-        .merge(crate::admin::routes(&node, keeper))
+        .route("/readyz", get(async move |State(node): State<Arc<Node>>| ready(&node, &guard)))
+        .merge(crate::admin::routes(&node))
         .route("/metrics", get(crate::metrics::scrape))
         .merge(crate::console::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .with_state(node)
 }
 
-async fn ready(State(node): State<Arc<Node>>) -> (StatusCode, String) {
-    match node.readiness() {
+fn ready(node: &Node, guard: &Guard) -> (StatusCode, String) {
+    match guard.readiness(node) {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }

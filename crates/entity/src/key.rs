@@ -172,7 +172,11 @@ pub fn describe(key: &pb::Key) -> String {
         };
     }
     text.pop();
-    shortened(&text).to_owned()
+    // The text ends up in logs and on terminals, where a line feed in a name could forge a line.
+    let escape = |letter: char| {
+        if letter.is_control() { letter.escape_default().collect() } else { String::from(letter) }
+    };
+    shortened(&text).chars().map(escape).collect()
 }
 
 /// Messages travel in HTTP/2 trailers, which clients keep small.

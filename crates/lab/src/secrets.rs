@@ -71,16 +71,8 @@ impl Secrets {
     /// Gives the node a new certificate, and returns the tables of its configuration that use it.
     pub fn issue(&self, node: &str) -> Result<Table> {
         let mut command = Command::new(&self.binary);
-        command.args([
-            "cert",
-            node,
-            "--cluster",
-            &self.cluster,
-            "--host",
-            "127.0.0.1",
-            "--host",
-            "localhost",
-        ]);
+        command.arg("cert").args((!self.certs.join("ca.key").exists()).then_some("--new-authority"));
+        command.args([node, "--cluster", &self.cluster, "--host", "127.0.0.1", "--host", "localhost"]);
         run(command.arg("--dir").arg(&self.certs))?;
         let file = |name: &str, kind: &str| format!("{}/{name}.{kind}", self.certs.display());
         Ok(toml! {

@@ -17,6 +17,9 @@ pub struct Config {
     pub region: String,
     pub data: PathBuf,
     pub client_listen: SocketAddr,
+    /// The host names under which a node without tokens answers HTTP, besides addresses and local names.
+    #[serde(default)]
+    pub client_hosts: Vec<String>,
     pub peer_listen: SocketAddr,
     #[serde(default)]
     pub readers: ReaderPolicy,
@@ -93,7 +96,10 @@ pub struct TlsFiles {
 pub struct ClientSecurity {
     pub cert: PathBuf,
     pub key: PathBuf,
+    /// The first token of a new cluster. A cluster that has any token ignores it.
     pub root_token_hash: String,
+    /// An admin token to add to the cluster, for an operator who has lost all others.
+    pub recovery_token_hash: Option<String>,
 }
 
 /// TCP's congestion control. journal/links.md compares the two.

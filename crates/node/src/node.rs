@@ -105,6 +105,7 @@ impl Node {
     }
 
     /// Microseconds since 1970, by the regions' median. A correction may move it backwards.
+    /// It may be wrong, so anything that reaches a log uses [`Node::confirmed_stamp`] instead.
     pub fn stamp(&self) -> u64 {
         self.clock.read()
     }

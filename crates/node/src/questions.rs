@@ -112,6 +112,10 @@ impl Node {
             {
                 responder.send::<()>(Err(Miss::Overloaded))
             }
+            // The map and the tokens must spread however busy clients keep this node.
+            Question::Map | Question::AdoptMap(_) | Question::Call(Service::Tokens, _) => {
+                drop(tokio::spawn(self.clone().answer(question, responder)))
+            }
             question => {
                 let Some(permit) = self.forwarded.admit(responder.size) else {
                     return responder.send::<()>(Err(Miss::Overloaded));

@@ -41,7 +41,7 @@ impl Pin {
 pub enum Pinning {
     None,
     /// Keep the state that this read sees, and return a [`Pin`] for it.
-    Take,
+    Take(quorate_protocol::Tenant),
     /// Read that state again. The consistency is ignored.
     Reuse(Pin),
 }

@@ -45,7 +45,8 @@ impl Node {
         };
         if let Some(freshness) = freshness {
             // Later reads may look at anything in a pinned snapshot, so it may skip no write in flight.
-            let reads = if pinning == Pinning::Take { Footprint::Everything } else { read.footprint() };
+            let reads =
+                if matches!(pinning, Pinning::Take(_)) { Footprint::Everything } else { read.footprint() };
             match self.driver.ask(|host, now, ticket| host.read(now, ticket, group, freshness, reads)).await {
                 Answer::Readable => {}
                 refusal => return Err(refusal.into()),
@@ -58,8 +59,12 @@ impl Node {
             return Err(Miss::Elsewhere);
         }
         let optimistic = freshness == Some(Freshness::Optimistic);
-        let pin =
-            (pinning == Pinning::Take).then(|| Pin { node: self.id, id: self.pins.take(view), optimistic });
+        let pin = match pinning {
+            Pinning::Take(tenant) => {
+                Some(Pin { node: self.id, id: self.pins.take(view, tenant), optimistic })
+            }
+            Pinning::None | Pinning::Reuse(_) => None,
+        };
         Ok((reply, pin))
     }
 

@@ -90,9 +90,7 @@ impl Node {
             tokio::time::sleep(POLL_EVERY).await;
         }
         if !node.clock.is_settled() {
-            tracing::warn!(
-                "too few regions answer, so transactions are stamped by this machine's clock alone"
-            );
+            tracing::warn!("too few regions answer, so this node refuses writes until more do");
         }
         Ok(node)
     }
@@ -109,7 +107,7 @@ impl Node {
         let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
         Ok(Arc::new(Node {
             id,
-            clock: WallClock::new(id.seat),
+            clock: WallClock::new(),
             links: Links::new(id, config.stream_copies, transport.clone(), directory.clone(), driver.clone()),
             calls: Calls::new(id, transport.clone(), directory.clone()),
             clients: gate(config.max_requests),

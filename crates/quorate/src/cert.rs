@@ -1,6 +1,6 @@
 //! `quorate cert`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
@@ -19,9 +19,13 @@ pub struct Args {
     /// The cluster's id, as in the nodes' configuration
     #[arg(long, value_name = "ID")]
     cluster: String,
-    /// Where NODE.pem and NODE.key go. The authority there (ca.pem, ca.key) is made if it is missing
-    #[arg(long, default_value = "certs")]
-    dir: PathBuf,
+    /// The folder with the authority (ca.pem, ca.key), where NODE.pem and NODE.key go [default: the
+    /// current folder if it has ca.key, and otherwise certs]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// First make a new authority in that folder. Nodes that trust another one refuse its certificates
+    #[arg(long)]
+    new_authority: bool,
     /// A name or an address that clients dial, if the certificate is to serve them too. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
@@ -31,8 +35,13 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
+    let usual = || if Path::new("ca.key").exists() { "." } else { "certs" }.into();
+    let dir = args.dir.clone().unwrap_or_else(usual);
+    if args.new_authority {
+        quorate_node::create_authority(&dir, &args.cluster).context("cannot make an authority")?;
+    }
     for node in &args.nodes {
-        let files = quorate_node::issue_certificate(&args.dir, &args.cluster, node, &args.hosts, args.days)
+        let files = quorate_node::issue_certificate(&dir, &args.cluster, node, &args.hosts, args.days)
             .with_context(|| format!("cannot make a certificate for {node}"))?;
         say!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key)?;
     }

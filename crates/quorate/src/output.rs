@@ -1,4 +1,7 @@
 //! What commands print. A reader that leaves early, such as `head`, neither stops a command nor fails it.
+//!
+//! Clients choose the names of keys, properties and tokens. So that they cannot give orders to an
+//! operator's terminal, everything that is printed passes through [`printable`].
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
@@ -14,14 +17,39 @@ macro_rules! say {
 /// Prints a line of progress or advice on stderr, if it can.
 macro_rules! remark {
     ($($line:tt)+) => {{
-        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($line)+)));
+        let line = $crate::output::printable(&format!("{}\n", format_args!($($line)+)));
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
     }};
 }
 
 pub(crate) use {remark, say};
 
+/// Whether a terminal would obey the character, or reorder a line for it, instead of showing it.
+pub fn is_control(letter: char) -> bool {
+    letter.is_control()
+        || matches!(letter, '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+/// Writes control characters, except line feeds and tabs, as JSON escapes. JSON keeps its meaning.
+pub fn printable(text: &str) -> String {
+    let mut shown = String::with_capacity(text.len());
+    for letter in text.chars() {
+        if is_control(letter) && !matches!(letter, '\n' | '\t') {
+            shown.push_str(&format!("\\u{:04x}", u32::from(letter)));
+        } else {
+            shown.push(letter);
+        }
+    }
+    shown
+}
+
+/// A name that a client chose. It is quoted if it could otherwise forge a line or a column.
+pub fn show_name(name: &str) -> String {
+    if name.contains(is_control) { serde_json::json!(name).to_string() } else { name.to_owned() }
+}
+
 pub fn print(text: impl Display) -> Result<()> {
-    match write!(io::stdout(), "{text}") {
+    match io::stdout().write_all(printable(&text.to_string()).as_bytes()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => written.context("cannot print the result"),
     }

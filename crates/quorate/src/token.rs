@@ -6,11 +6,12 @@ use quorate_api::{Access, Grant, Hash};
 use serde_json::json;
 
 use crate::client::Target;
-use crate::output::{print_table, remark, say};
+use crate::output::{print_table, remark, say, show_name};
 
 /// Make, list and revoke the tokens that clients show.
 ///
-/// Changes take effect at once, with no restart, and need no majority. Nodes store only hashes.
+/// A change is in force when the command returns. Making a token needs a majority of the regions;
+/// without one, a revocation is provisional. Nodes store only hashes.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -79,9 +80,18 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
     remark!("{done} token {} at {} nodes.", changed.id, changed.spread.stored_at);
     if !changed.spread.unconfirmed.is_empty() {
         remark!(
-            "These will not know until they are in reach again: {}.",
+            "These did not answer: {}. Until they are in reach again, their list of tokens is out of date.",
             changed.spread.unconfirmed.join(", ")
         );
+    }
+    if changed.provisional {
+        remark!(
+            "No majority answered, so the revocation is provisional. Run this again when one is in reach."
+        );
+    }
+    if done == "Revoked" && !changed.spread.retired.is_empty() {
+        let retired = changed.spread.retired.join(", ");
+        remark!("These are retired, and are never told: {retired}. Make sure that they are switched off.");
     }
     Ok(())
 }
@@ -103,10 +113,13 @@ fn list(target: &Target, json: bool) -> Result<()> {
     if json {
         return say!("{}", json!(tokens));
     }
-    let line = |ListedToken { id, name, grant, revoked }| {
+    let line = |ListedToken { id, name, grant, made_by, revoked }| {
         let access = if revoked { "revoked".into() } else { grant.access.to_string() };
         let projects = grant.projects.map_or("all".into(), |projects| projects.join(","));
-        format!("{id}\t{access}\t{projects}\t{name}")
+        let made_by = made_by.unwrap_or("-".into());
+        format!("{id}\t{access}\t{}\t{made_by}\t{}", show_name(&projects), show_name(&name))
     };
-    print_table(["ID\tACCESS\tPROJECTS\tNAME".into()].into_iter().chain(tokens.into_iter().map(line)))
+    print_table(
+        ["ID\tACCESS\tPROJECTS\tMADE BY\tNAME".into()].into_iter().chain(tokens.into_iter().map(line)),
+    )
 }

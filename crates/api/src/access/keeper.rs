@@ -1,47 +1,48 @@
 //! Keeps this node's book of tokens on disk, and in step with the other nodes' books.
 //!
-//! A change is sent to every node at once. One that misses it soon copies it from a neighbour.
+//! A change is sent to every node at once. Besides, each node compares its book every second with the
+//! nodes that hold one shard, one in each region. Answers from a majority of them *confirm* the book
+//! for [`LEASE`]. Without that lease a node serves only what is meant to work without a majority, so a
+//! revocation that has waited one lease is in force also at the nodes that never heard it.
 
 use std::io;
-use std::iter::successors;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use parking_lot::{Mutex, RwLock};
-use quorate_node::{Node, Role, Service};
-use quorate_protocol::NodeId;
+use parking_lot::RwLock;
+use quorate_node::{Member, Node, Role, Service, on_control_thread, uptime};
+use quorate_protocol::{self as protocol, MAJORITY, NodeId, SEATS, Shard, Standing};
 use serde::{Deserialize, Serialize};
 
-use super::token::Book;
+use super::book::Book;
 use super::{Grant, Hash, Token};
 
 const STORED_AS: &str = "tokens";
+/// How long a book counts as confirmed, from the start of the comparison that confirmed it.
+pub const LEASE: Duration = Duration::from_secs(5);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
+const RETRY_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A node changes its partners once in so many comparisons, so that no set of nodes only asks itself.
+const ROUNDS_WITH_ONE_SHARD: u32 = 30;
 const NODES_AT_ONCE: usize = 128;
 
-/// The format on the wire and on disk.
+/// The only question between keepers: store these tokens, and send your book unless it then has this digest.
 #[derive(Serialize, Deserialize)]
-enum Message {
-    /// As a question: store these. As an answer: what the asker may lack.
-    Tokens(Vec<Token>),
-    /// A question: send your book, unless this is its digest.
-    Unless(Hash),
+struct Question {
+    tokens: Vec<Token>,
+    digest: Hash,
 }
 
-impl Message {
-    fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("a vector grows").into()
-    }
+/// The answering node's whole book, or `None` if that is the same as the asker's.
+type Answer = Option<Vec<Token>>;
 
-    fn tokens_in(bytes: &[u8]) -> Option<Vec<Token>> {
-        match postcard::from_bytes(bytes).ok()? {
-            Message::Tokens(tokens) => Some(tokens),
-            Message::Unless(_) => None,
-        }
-    }
+fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("a vector grows").into()
 }
 
 /// How far a change has got.
@@ -50,126 +51,233 @@ pub struct Spread {
     pub stored_at: usize,
     /// The nodes that did not confirm it. Each learns of it when it next reaches one that knows.
     pub unconfirmed: Vec<String>,
+    /// The retired nodes, which are never told. One that still runs may serve old snapshots of its data.
+    pub retired: Vec<String>,
 }
 
+/// The tokens that a node's configuration file names.
+#[derive(Clone, Copy)]
+pub struct Configured {
+    /// It counts only in a cluster that has no token yet.
+    pub root: Hash,
+    /// It is added to any cluster, unless it has been revoked.
+    pub recovery: Option<Hash>,
+}
+
+/// One node's copy of the book, and what the node knows about how current it is.
 pub struct Keeper {
-    node: Arc<Node>,
-    book: RwLock<(Book, Hash)>,
-    /// Held while a change goes to the disk, which checking a token must not wait for.
-    writing: Mutex<()>,
+    pub(super) node: Arc<Node>,
+    configured: Option<Configured>,
+    /// Whether the node knew at its start that its disk is not an older copy.
+    has_own_disk: bool,
+    state: RwLock<State>,
+    /// The shard whose nodes this one compares its book with.
+    partners: AtomicU16,
+}
+
+struct State {
+    book: Book,
+    digest: Hash,
+    /// When the latest comparison began that confirmed the book.
+    confirmed_at: Option<protocol::Instant>,
+    /// When the latest comparison ended that did not.
+    failed_at: Option<protocol::Instant>,
+}
+
+fn is_recent(moment: Option<protocol::Instant>) -> bool {
+    let age = moment.and_then(|moment| uptime().0.checked_sub(moment.0));
+    age.is_some_and(|age| Duration::from_micros(age) < LEASE)
 }
 
 impl Keeper {
-    /// `root` is the token that the configuration names, with which the first others are made.
-    pub async fn start(node: Arc<Node>, root: Hash) -> io::Result<Arc<Keeper>> {
-        let mut tokens = match node.store().local(STORED_AS).map_err(io::Error::other)? {
-            Some(stored) => {
-                Message::tokens_in(&stored).ok_or(io::Error::other("cannot read the stored tokens"))?
-            }
-            None => Vec::new(),
-        };
-        tokens.push(Token {
-            hash: root,
-            name: "root".into(),
-            grant: Grant::EVERYTHING.into(),
-            revoked: false,
-        });
-        let book = RwLock::new((Book::default(), Book::default().digest()));
-        let keeper = Arc::new(Keeper { node, book, writing: Mutex::new(()) });
-        keeper.store(tokens).await?;
-
-        let weak = Arc::downgrade(&keeper);
-        tokio::spawn(follow(weak.clone()));
+    /// Loads the book, and answers the other nodes' questions about it. A node that takes no tokens has
+    /// nothing `configured`, and only answers, so that tokens can be turned on one node at a time.
+    pub fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
+        let mut book = Book::default();
+        if let Some(stored) = node.store().local(STORED_AS).map_err(io::Error::other)? {
+            book.merge(
+                postcard::from_bytes(&stored)
+                    .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
+            );
+        }
+        let state = RwLock::new(State { digest: book.digest(), book, confirmed_at: None, failed_at: None });
+        let has_own_disk = node.report().seats.iter().any(|seat| seat.standing == Standing::Good);
+        let keeper = Arc::new(Keeper { node, configured, has_own_disk, state, partners: 0.into() });
+        if let Some(configured) = configured {
+            tokio::spawn(follow(keeper.clone(), configured.root));
+        }
+        let answering = keeper.clone();
         keeper.node.handle(Service::Tokens, move |question, _| {
-            let keeper = weak.upgrade();
-            async move { answer(keeper, &question).await.map(|answer| answer.encode()).unwrap_or_default() }
+            let keeper = answering.clone();
+            async move { keeper.answer(&question).await.map(|answer| encode(&answer)).unwrap_or_default() }
         });
         Ok(keeper)
     }
 
-    pub fn grant(&self, secret: &[u8]) -> Option<Arc<Grant>> {
-        let hash = Hash::of(secret);
-        self.book.read().0.grant(hash)
+    /// Looks at this node's book.
+    pub fn read<T>(&self, look: impl FnOnce(&Book) -> T) -> T {
+        look(&self.state.read().book)
     }
 
-    pub fn tokens(&self) -> Vec<Token> {
-        self.book.read().0.tokens()
+    /// Whether a majority of the regions has confirmed the book within the last [`LEASE`].
+    pub fn is_confirmed(&self) -> bool {
+        is_recent(self.state.read().confirmed_at)
     }
 
-    /// Stores a new or a revoked token here, and then wherever it can.
-    pub async fn publish(self: &Arc<Self>, token: Token) -> io::Result<Spread> {
-        self.store(vec![token.clone()]).await?;
-        let (members, question) = (self.members(), &Message::Tokens(vec![token]).encode());
-        let count = members.len();
-        let asked =
-            stream::iter(members).map(|(id, name)| async move { (self.ask(id, question).await, name) });
-        let silent =
-            asked.buffered(NODES_AT_ONCE).filter_map(async |(answer, name)| answer.is_none().then_some(name));
-        let unconfirmed: Vec<String> = silent.collect().await;
-        Ok(Spread { stored_at: count - unconfirmed.len(), unconfirmed })
+    /// Whether the book is known to hold every revocation that this node has ever acknowledged.
+    pub fn has_forgotten_nothing(&self) -> bool {
+        self.has_own_disk || self.state.read().confirmed_at.is_some()
     }
 
-    async fn ask(&self, node: NodeId, question: &Bytes) -> Option<Vec<Token>> {
-        let answer = self.node.call(node, Service::Tokens, question.clone(), Instant::now() + PATIENCE).await;
-        Message::tokens_in(&answer.ok()?)
+    /// Whether the node has just tried to have its book confirmed, and could not.
+    pub fn has_failed_to_confirm(&self) -> bool {
+        is_recent(self.state.read().failed_at)
     }
 
-    async fn store(self: &Arc<Self>, tokens: Vec<Token>) -> io::Result<()> {
+    /// Stores the tokens that `decide` returns. No other change comes between its look at the book and that.
+    pub async fn change<E: From<io::Error> + Send + 'static>(
+        self: &Arc<Self>,
+        decide: impl FnOnce(&Book) -> Result<Vec<Token>, E> + Send + 'static,
+    ) -> Result<Vec<Token>, E> {
         let keeper = self.clone();
-        let write = move || {
-            let _writing = keeper.writing.lock();
-            let mut book = keeper.book.read().0.clone();
-            if book.merge(tokens) {
-                let stored = Message::Tokens(book.tokens()).encode();
+        on_control_thread(move || {
+            let mut book = keeper.read(Book::clone);
+            let tokens = decide(&book)?;
+            if book.merge(tokens.clone()) {
+                let stored = encode(&book.tokens().collect::<Vec<_>>());
                 keeper.node.store().set_local(STORED_AS, &stored).map_err(io::Error::other)?;
                 let digest = book.digest();
-                *keeper.book.write() = (book, digest);
+                let mut state = keeper.state.write();
+                (state.book, state.digest) = (book, digest);
             }
-            Ok(())
-        };
-        tokio::task::spawn_blocking(write).await?
+            Ok(tokens)
+        })
+        .await
     }
 
-    fn members(&self) -> Vec<(NodeId, String)> {
-        let map = self.node.map();
-        map.members()
-            .filter(|member| member.role != Role::Retired)
-            .map(|member| (member.id, member.name.clone()))
-            .collect()
+    async fn store(self: &Arc<Self>, tokens: Vec<Token>) -> Option<()> {
+        if !tokens.is_empty() {
+            let stored = self.change(|_| Ok::<_, io::Error>(tokens)).await;
+            stored.inspect_err(|error| tracing::warn!(%error, "cannot store a change of tokens")).ok()?;
+        }
+        Some(())
     }
 
-    /// The nodes 1, 2, 4, 8… places after this one: few, yet news crosses any cluster in as many steps.
-    fn neighbours(&self) -> Vec<NodeId> {
-        let members = self.members();
-        let place = members.iter().position(|(id, _)| *id == self.node.id()).unwrap_or(0);
-        // 3 as well, so that in a cluster of five everybody is a neighbour.
-        let steps =
-            successors(Some(1), |step| Some(step * 2)).take_while(|&step| step < members.len()).chain([3]);
-        steps.filter_map(|step| Some(members[(place + step).checked_rem(members.len())?].0)).collect()
+    /// Sends tokens that are stored here to every node, and learns whatever else those nodes know.
+    pub async fn spread(self: &Arc<Self>, tokens: Vec<Token>) -> Spread {
+        let (retired, members): (Vec<Member>, Vec<Member>) =
+            self.node.map().members().cloned().partition(|member| member.role == Role::Retired);
+        let (count, question) = (members.len(), &self.question(tokens));
+        let asked = stream::iter(members).map(|member| async move {
+            self.ask(member.id, question).await.is_none().then_some(member.name)
+        });
+        let unconfirmed: Vec<String> =
+            asked.buffered(NODES_AT_ONCE).filter_map(async |name| name).collect().await;
+        let retired = retired.into_iter().map(|member| member.name).collect();
+        Spread { stored_at: count - unconfirmed.len(), unconfirmed, retired }
+    }
+
+    /// Compares the book with the partners' now, and returns whether a majority of them confirmed it.
+    pub async fn compare(self: &Arc<Self>) -> bool {
+        self.ask_partners().await.with_tokens >= MAJORITY
+    }
+
+    async fn ask_partners(self: &Arc<Self>) -> Census {
+        let (began, question) = (uptime(), &self.question(Vec::new()));
+        let partners = self.node.map().holders(Shard(self.partners.load(Relaxed)));
+        let mut answers: FuturesUnordered<_> =
+            partners.into_iter().map(|node| self.ask(node, question)).collect();
+        let mut census = Census { with_tokens: 0, without: 0 };
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Some(Holding::Tokens) => census.with_tokens += 1,
+                Some(Holding::Nothing) => census.without += 1,
+                None => {}
+            }
+            // The lease must not wait for a region that is dark.
+            if answer == Some(Holding::Tokens) && census.with_tokens == MAJORITY {
+                self.confirm(began).await;
+            }
+        }
+        if census.with_tokens < MAJORITY {
+            self.state.write().failed_at = Some(uptime());
+        }
+        census
+    }
+
+    /// The book now holds every revocation that a majority had stored when the comparison `began`. So the
+    /// suspensions that are left were asked for by good tokens, and become revocations.
+    async fn confirm(self: &Arc<Self>, began: protocol::Instant) {
+        let recovery = self.configured.and_then(|configured| configured.recovery);
+        let due = self.read(|book| {
+            let recovery = recovery.filter(|&hash| book.get(hash).is_none());
+            let revoked = book.tokens().filter(|token| book.is_suspended(token)).map(Token::to_revoked);
+            revoked
+                .chain(recovery.map(|hash| Token::new(hash, "recovery", Grant::EVERYTHING, None)))
+                .collect()
+        });
+        self.store(due).await;
+        self.state.write().confirmed_at = Some(began);
+    }
+
+    fn question(&self, tokens: Vec<Token>) -> (Bytes, Holding) {
+        let state = self.state.read();
+        (encode(&Question { tokens, digest: state.digest }), Holding::of(state.book.is_empty()))
+    }
+
+    /// Returns what the node's book holds, once all of that is in our own.
+    async fn ask(self: &Arc<Self>, node: NodeId, (question, ours): &(Bytes, Holding)) -> Option<Holding> {
+        let answer = self.node.call(node, Service::Tokens, question.clone(), Instant::now() + PATIENCE).await;
+        let Some(tokens) = postcard::from_bytes::<Answer>(&answer.ok()?).ok()? else { return Some(*ours) };
+        let theirs = Holding::of(tokens.is_empty());
+        self.store(tokens).await.map(|()| theirs)
+    }
+
+    async fn answer(self: &Arc<Self>, question: &[u8]) -> Option<Answer> {
+        let Question { tokens, digest } = postcard::from_bytes(question).ok()?;
+        self.store(tokens).await?;
+        let state = self.state.read();
+        Some((digest != state.digest).then(|| state.book.tokens().cloned().collect()))
     }
 }
 
-async fn answer(keeper: Option<Arc<Keeper>>, question: &[u8]) -> Option<Message> {
-    let keeper = keeper?;
-    Some(Message::Tokens(match postcard::from_bytes(question).ok()? {
-        Message::Tokens(tokens) => keeper.store(tokens).await.map(|()| Vec::new()).ok()?,
-        Message::Unless(digest) if digest == keeper.book.read().1 => Vec::new(),
-        Message::Unless(_) => keeper.tokens(),
-    }))
+/// What a node's book holds. An empty one confirms nothing, because its disk may have been lost.
+#[derive(Clone, Copy, PartialEq)]
+enum Holding {
+    Tokens,
+    Nothing,
 }
 
-async fn follow(keeper: Weak<Keeper>) {
-    while let Some(keeper) = keeper.upgrade() {
-        let question = Message::Unless(keeper.book.read().1).encode();
-        let copy = async |neighbour| {
-            if let Some(tokens) = keeper.ask(neighbour, &question).await.filter(|tokens| !tokens.is_empty())
-                && let Err(error) = keeper.store(tokens).await
-            {
-                tracing::warn!(%error, "cannot store the tokens that another node knows");
+impl Holding {
+    fn of(is_empty: bool) -> Holding {
+        if is_empty { Holding::Nothing } else { Holding::Tokens }
+    }
+}
+
+/// How many of the partners answered, by what their books hold.
+struct Census {
+    with_tokens: usize,
+    without: usize,
+}
+
+async fn follow(keeper: Arc<Keeper>, root: Hash) {
+    let mut keep_partners = false;
+    loop {
+        if !keep_partners {
+            keeper.partners.store(rand::random_range(0..keeper.node.config().cluster.shards), Relaxed);
+        }
+        let began = tokio::time::Instant::now();
+        let census = keeper.ask_partners().await;
+        // Only in a new cluster do the nodes of all regions have no token.
+        if census.without == SEATS && keeper.read(Book::is_empty) {
+            let first = vec![Token::new(root, "root", Grant::EVERYTHING, None)];
+            if keeper.store(first.clone()).await.is_some() {
+                keeper.spread(first).await;
             }
-        };
-        futures_util::future::join_all(keeper.neighbours().into_iter().map(copy)).await;
-        drop(keeper);
-        tokio::time::sleep(COMPARE_EVERY).await;
+        }
+        let is_confirmed = census.with_tokens >= MAJORITY;
+        // While no majority answers, other partners are tried much sooner.
+        keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
+        tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;
     }
 }

@@ -1,11 +1,15 @@
 //! Who may do what. See journal/tokens.md.
 
+mod book;
 mod guard;
 mod keeper;
+mod pass;
 mod security;
 mod token;
 
+pub use book::{Book, Token};
 pub use guard::Guard;
-pub use keeper::{Keeper, Spread};
+pub use keeper::{Keeper, LEASE, Spread};
+pub use pass::{Pass, unauthenticated, unconfirmed};
 pub use security::Security;
-pub use token::{Access, Grant, Hash, Token};
+pub use token::{Access, Grant, Hash};

@@ -6,16 +6,12 @@ use std::sync::Arc;
 use quorate_node::{Config, Node};
 use tokio_rustls::TlsAcceptor;
 
+use super::keeper::Configured;
 use super::{Guard, Hash, Keeper};
 use crate::port::tls;
 
-pub struct Security(Protection);
-
-enum Protection {
-    Tokens { tls: TlsAcceptor, root: Hash },
-    Loopback,
-    Insecure,
-}
+/// The certificate and the configured tokens, if the node takes tokens.
+pub struct Security(Option<(TlsAcceptor, Configured)>);
 
 impl Security {
     /// Call it before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
@@ -37,27 +33,23 @@ impl Security {
             }
             tracing::warn!("{problem}, but --insecure was given");
         }
-        Ok(Security(match &config.clients {
-            Some(clients) => Protection::Tokens {
-                tls: tls::load(clients)?,
-                root: Hash::from_hex(&clients.root_token_hash).ok_or_else(|| {
-                    io::Error::other(
-                        "`root_token_hash` must be the 64 hex digits that `quorate token root` prints",
-                    )
-                })?,
-            },
-            None if insecure => Protection::Insecure,
-            None => Protection::Loopback,
-        }))
+        let Some(clients) = &config.clients else { return Ok(Security(None)) };
+        let parse = |field: &str, hex: &str| {
+            let problem = format!("`{field}` must be the 64 hex digits that `quorate token root` prints");
+            Hash::from_hex(hex).ok_or_else(|| io::Error::other(problem))
+        };
+        let root = parse("root_token_hash", &clients.root_token_hash)?;
+        let recovery = clients.recovery_token_hash.as_ref().map(|hex| parse("recovery_token_hash", hex));
+        Ok(Security(Some((tls::load(clients)?, Configured { root, recovery: recovery.transpose()? }))))
     }
 
-    pub(crate) async fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
-        Ok(match self.0 {
-            Protection::Tokens { tls, root } => {
-                (Guard::Tokens(Keeper::start(node.clone(), root).await?), Some(tls))
-            }
-            Protection::Loopback => (Guard::Loopback, None),
-            Protection::Insecure => (Guard::Insecure, None),
-        })
+    pub(crate) fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
+        let (tls, configured) = self.0.unzip();
+        let keeper = Keeper::start(node.clone(), configured)?;
+        let guard = match tls {
+            Some(_) => Guard::Tokens(keeper),
+            None => Guard::Open(node.config().client_hosts.as_slice().into()),
+        };
+        Ok((guard, tls))
     }
 }

@@ -1,8 +1,6 @@
-//! Tokens, and the book that lists them.
+//! A token's secret, its hash, and what it allows.
 
-use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -78,68 +76,5 @@ impl Hash {
     /// What people call a token by.
     pub fn id(self) -> String {
         self.to_hex()[..12].to_owned()
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Token {
-    pub hash: Hash,
-    pub name: String,
-    pub grant: Arc<Grant>,
-    pub revoked: bool,
-}
-
-/// Tokens are only ever added or revoked, so books can be merged in any order, and need no consensus.
-#[derive(Clone, Default)]
-pub struct Book(BTreeMap<Hash, Token>);
-
-impl Book {
-    /// Whether it learned anything.
-    pub fn merge(&mut self, tokens: Vec<Token>) -> bool {
-        let mut changed = false;
-        for token in tokens {
-            if self.0.get(&token.hash).is_none_or(|known| token.revoked && !known.revoked) {
-                self.0.insert(token.hash, token);
-                changed = true;
-            }
-        }
-        changed
-    }
-
-    pub fn grant(&self, hash: Hash) -> Option<Arc<Grant>> {
-        self.0.get(&hash).filter(|token| !token.revoked).map(|token| token.grant.clone())
-    }
-
-    pub fn tokens(&self) -> Vec<Token> {
-        self.0.values().cloned().collect()
-    }
-
-    /// The same for books that allow the same.
-    pub fn digest(&self) -> Hash {
-        let mut hasher = blake3::Hasher::new();
-        for token in self.0.values() {
-            hasher.update(&token.hash.0).update(&[token.revoked.into()]);
-        }
-        Hash(hasher.finalize().into())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_revocation_wins_whichever_is_heard_first() {
-        let live =
-            Token { hash: Hash::draw().1, name: "a".into(), grant: Grant::EVERYTHING.into(), revoked: false };
-        let revoked = Token { revoked: true, ..live.clone() };
-        let (mut first, mut second) = (Book::default(), Book::default());
-        assert!(first.merge(vec![live.clone()]) && second.merge(vec![revoked.clone()]));
-        assert!(first.grant(live.hash).is_some());
-        assert_ne!(first.digest(), second.digest());
-
-        assert!(first.merge(vec![revoked]) && !second.merge(vec![live.clone()]));
-        assert_eq!((first.grant(live.hash), second.grant(live.hash)), (None, None));
-        assert_eq!(first.digest(), second.digest());
     }
 }

@@ -21,10 +21,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::access::Keeper;
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
+pub(crate) use tokens::REVOKE;
 pub use tokens::{ChangedToken, ListedToken, NewToken};
 pub use verify::{Finding, Verdict};
 
@@ -47,7 +47,7 @@ enum Question {
 }
 
 /// Also makes the node answer the other nodes' questions.
-pub(crate) fn routes(node: &Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router<Arc<Node>> {
+pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     let this = node.clone();
     node.handle(Service::Admin, move |question, _| {
         let node = this.clone();
@@ -65,7 +65,7 @@ pub(crate) fn routes(node: &Arc<Node>, keeper: Option<Arc<Keeper>>) -> Router<Ar
         .route("/admin/verify/{shard}", post(verify::shard))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
-        .merge(tokens::routes(keeper))
+        .merge(tokens::routes())
 }
 
 async fn answer(node: &Arc<Node>, question: Question) -> Bytes {

@@ -1,18 +1,21 @@
 //! `/admin/tokens`: makes, lists and revokes tokens.
 
-use std::sync::Arc;
+use std::io;
 
-use axum::extract::State;
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::{Refusal, bad_request};
-use crate::access::{Grant, Hash, Keeper, Spread, Token};
+use crate::access::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
 
-/// Revoked ones count too: they are kept, so that a node that was away cannot bring them back.
-const MOST_TOKENS: usize = 10_000;
+/// The path at which a token is revoked. It is the only change that needs no majority.
+pub const REVOKE: &str = "/admin/tokens/revoke";
+
+const MOST_LIVE_TOKENS: usize = 10_000;
+/// Revoked ones count too: a small record of each is kept, so that a node that was away cannot bring it back.
+const MOST_TOKENS: usize = 100_000;
 const MOST_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +30,9 @@ pub struct ListedToken {
     pub name: String,
     #[serde(flatten)]
     pub grant: Grant,
+    /// The id of the token that it was made with.
+    pub made_by: Option<String>,
+    /// Whether it is refused, provisionally or for good.
     pub revoked: bool,
 }
 
@@ -35,60 +41,107 @@ pub struct ChangedToken {
     pub id: String,
     /// The secret, shown only when it is made.
     pub token: Option<String>,
+    /// Whether this is a revocation that was made without a majority. It becomes final when it reaches
+    /// one, unless the token that asked for it has been revoked there.
+    pub provisional: bool,
     #[serde(flatten)]
     pub spread: Spread,
 }
 
 type Reply<T> = Result<Json<T>, Refusal>;
-type Keeping = State<Option<Arc<Keeper>>>;
+type Caller = Option<Extension<Pass>>;
 
-pub fn routes<S>(keeper: Option<Arc<Keeper>>) -> Router<S> {
-    Router::new()
-        .route("/admin/tokens", get(list).post(create))
-        .route("/admin/tokens/revoke", post(revoke))
-        .with_state(keeper)
+/// Why the book was left as it was.
+struct Unchanged(Refusal);
+
+impl From<io::Error> for Unchanged {
+    fn from(error: io::Error) -> Unchanged {
+        Unchanged((StatusCode::INTERNAL_SERVER_ERROR, format!("cannot store the change: {error}")))
+    }
 }
 
-fn required(State(keeper): Keeping) -> Result<Arc<Keeper>, Refusal> {
-    keeper.ok_or_else(|| {
+pub fn routes<S: Clone + Send + Sync + 'static>() -> Router<S> {
+    Router::new().route("/admin/tokens", get(list).post(create)).route(REVOKE, post(revoke))
+}
+
+fn required(caller: Caller) -> Result<Pass, Refusal> {
+    caller.map(|Extension(pass)| pass).ok_or_else(|| {
         bad_request("this node takes no tokens. Give its configuration a [clients] table, or run `quorate demo --secure`")
     })
 }
 
-async fn list(keeping: Keeping) -> Reply<Vec<ListedToken>> {
-    let list = |Token { hash, name, grant, revoked }| ListedToken {
-        id: hash.id(),
-        name,
-        grant: Grant::clone(&grant),
-        revoked,
-    };
-    Ok(Json(required(keeping)?.tokens().into_iter().map(list).collect()))
+async fn list(caller: Caller) -> Reply<Vec<ListedToken>> {
+    let Pass { keeper, .. } = required(caller)?;
+    // Whoever has just revoked a token elsewhere must see all that were made with it.
+    keeper.compare().await;
+    Ok(Json(keeper.read(|book| {
+        let list = |token: &Token| ListedToken {
+            id: token.hash.id(),
+            name: token.name.clone(),
+            grant: Grant::clone(&token.grant),
+            made_by: token.made_by.map(Hash::id),
+            revoked: book.grant(token.hash).is_none(),
+        };
+        book.tokens().map(list).collect()
+    })))
 }
 
-async fn create(keeping: Keeping, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
-    let keeper = required(keeping)?;
+async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
+    let pass = required(caller)?;
     if grant.projects.iter().flatten().chain([&name]).map(|word| word.len() + 1).sum::<usize>() > MOST_BYTES {
         return Err(bad_request("a token's name and projects may take 1,024 bytes together"));
     }
-    if keeper.tokens().len() >= MOST_TOKENS {
-        return Err(bad_request("a cluster can make 10,000 tokens, and this one has"));
+    // A new token outlives its maker, so the lease is not enough: a majority is asked now.
+    if !pass.keeper.compare().await {
+        return Err((StatusCode::SERVICE_UNAVAILABLE, access::unconfirmed().message().into()));
     }
     let (secret, hash) = Hash::draw();
-    publish(&keeper, Token { hash, name, grant: grant.into(), revoked: false }, Some(secret)).await
+    let token = Token::new(hash, &name, grant, Some(pass.hash));
+    let spread = publish(&pass, move |book| {
+        if book.tokens().filter(|token| !token.revoked).count() >= MOST_LIVE_TOKENS {
+            return Err(bad_request("a cluster can have 10,000 tokens. None was made. Revoke some first"));
+        }
+        if book.tokens().len() >= MOST_TOKENS {
+            return Err(bad_request("a cluster can make 100,000 tokens in its life, and this one has"));
+        }
+        Ok(token)
+    });
+    Ok(Json(ChangedToken { id: hash.id(), token: Some(secret), provisional: false, spread: spread.await? }))
 }
 
-async fn revoke(keeping: Keeping, Json(id): Json<String>) -> Reply<ChangedToken> {
-    let keeper = required(keeping)?;
-    let token = keeper.tokens().into_iter().find(|token| token.hash.id() == id);
-    let token = token.ok_or_else(|| bad_request("no token has that id. `quorate token list` shows them"))?;
-    publish(&keeper, Token { revoked: true, ..token }, None).await
-}
-
-async fn publish(keeper: &Arc<Keeper>, token: Token, secret: Option<String>) -> Reply<ChangedToken> {
-    let id = token.hash.id();
-    tracing::info!(id, revoked = token.revoked, "changing a token");
-    match keeper.publish(token).await {
-        Ok(spread) => Ok(Json(ChangedToken { id, token: secret, spread })),
-        Err(error) => Err((StatusCode::INTERNAL_SERVER_ERROR, format!("cannot store the change: {error}"))),
+async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {
+    let pass = required(caller)?;
+    let (provisional, author, wanted) = (!pass.keeper.compare().await, pass.hash, id.clone());
+    let spread = publish(&pass, move |book| {
+        let token = book.tokens().find(|token| token.hash.id() == wanted);
+        let token =
+            token.ok_or_else(|| bad_request("no token has that id. `quorate token list` shows them"))?;
+        Ok(match provisional && !token.revoked {
+            true => Token { suspended_by: [author].into(), ..token.clone() },
+            false => token.to_revoked(),
+        })
+    });
+    let spread = spread.await?;
+    if !provisional && !spread.unconfirmed.is_empty() {
+        // By then the silent nodes' leases have run out, even if their clocks are a little slow.
+        tokio::time::sleep(LEASE.mul_f64(1.1)).await;
     }
+    Ok(Json(ChangedToken { id, token: None, provisional, spread }))
+}
+
+/// Stores one change here, and then wherever it can. The caller's token is checked in the same step, so
+/// no change follows that token's revocation at this node.
+async fn publish(
+    pass: &Pass,
+    change: impl FnOnce(&Book) -> Result<Token, Refusal> + Send + 'static,
+) -> Result<Spread, Refusal> {
+    let author = pass.hash;
+    let checked = pass.keeper.change(move |book| {
+        let revoked = || (StatusCode::UNAUTHORIZED, access::unauthenticated().message().into());
+        let token = book.grant(author).ok_or_else(revoked).and_then(|_| change(book)).map_err(Unchanged)?;
+        tracing::info!(id = token.hash.id(), by = author.id(), revoked = token.revoked, "changing a token");
+        Ok(vec![token])
+    });
+    let tokens = checked.await.map_err(|Unchanged(refusal)| refusal)?;
+    Ok(pass.keeper.spread(tokens).await)
 }

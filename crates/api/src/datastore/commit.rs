@@ -4,16 +4,25 @@ use std::collections::BTreeMap;
 
 use futures_util::{StreamExt, stream};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
-use quorate_entity::{Commit, Committed, Mutation, Observed, pb};
-use quorate_node::Fare;
+use quorate_entity::{Commit, Committed, Mutation, Observed, Outcome, pb};
+use quorate_node::{Fare, uptime};
 use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
-use super::{Call, errors, ids, invalid};
+use super::{Call, errors, fence, ids, invalid};
 use crate::transaction::{Fate, Handle, Open, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
+
+/// A transaction that takes no more reads, and no other commit.
+struct Sealed {
+    open: Open,
+    /// The group whose log must decide it, if any.
+    group: Option<GroupId>,
+    /// Whether it is old enough for another node to have fenced it off.
+    is_old: bool,
+}
 
 impl Call<'_> {
     pub(super) async fn commit(&self, request: pb::CommitRequest) -> Result<pb::CommitResponse, Status> {
@@ -68,14 +77,19 @@ impl Call<'_> {
         written: Option<GroupId>,
         mutations: Vec<Mutation>,
     ) -> Result<Option<Committed>, Status> {
-        let Some((open, group)) = self.seal(handle, written)? else {
+        // Only an open transaction that writes needs a confirmed time, and it stays open if there is none.
+        let is_open = self.transactions.lock().touch(handle.id, uptime()).is_some();
+        let now = if is_open && !handle.read_only { self.stamp().await? } else { self.node.stamp() };
+        let Some(Sealed { open, group, is_old }) = self.seal(handle, written)? else {
             return self.commit_again(handle, written).await;
         };
         self.release(&open);
+        if is_old {
+            self.check_not_fenced(handle, now, group.is_none()).await?;
+        }
         let Some(group) = group else { return Ok(None) };
         let fare = if open.pin.is_some() { Fare::Paid } else { Fare::Due };
-        let txn =
-            Commit::new(handle.id, handle.begun, self.node.stamp(), open.observed, mutations).into_txn();
+        let txn = Commit::new(handle.id, handle.begun, now, open.observed, mutations).into_txn();
         match self.node.commit(group, txn, fare, self.deadline).await {
             Ok(outcome) => {
                 self.learn(handle, group, &outcome);
@@ -89,20 +103,31 @@ impl Call<'_> {
         }
     }
 
-    /// Closes the transaction if it is open here, and says whose log must decide it, if any.
-    fn seal(
-        &self,
-        handle: Handle,
-        written: Option<GroupId>,
-    ) -> Result<Option<(Open, Option<GroupId>)>, Status> {
+    /// Fails if another node has answered `ABORTED` for the transaction, or may have. If it `is_empty`,
+    /// passing the fence is its whole commit.
+    async fn check_not_fenced(&self, handle: Handle, now: u64, is_empty: bool) -> Result<(), Status> {
+        let refusal = match self.pass_fence(handle, now).await {
+            Ok(Outcome::Committed(_)) => return Ok(()),
+            Ok(_) => errors::aborted("the transaction was cancelled while its node was out of reach"),
+            Err(error) if is_empty => return Err(errors::failed(error, MAY_STILL_COMMIT)),
+            Err(error) => errors::failed(error, "Nothing was written. Run the transaction again."),
+        };
+        self.transactions.lock().record(handle.id, Fate::Abandoned);
+        Err(refusal)
+    }
+
+    /// Closes the transaction if it is open here.
+    fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Sealed>, Status> {
         let mut transactions = self.transactions.lock();
-        let Some(open) = transactions.touch(handle.id, self.node.stamp()) else { return Ok(None) };
+        let Some(open) = transactions.touch(handle.id, uptime()) else { return Ok(None) };
         if written.zip(open.group).is_some_and(|(written, read)| written != read) {
             return Err(errors::several_groups());
         }
         // Reads of one current state need no check. Optimistic ones may have been stale.
         let group = written.or(open.group.filter(|_| open.pin.is_some_and(|pin| pin.is_optimistic())));
-        Ok(transactions.close(handle.id, group.map_or(Fate::Finished, Fate::Sent)).map(|open| (open, group)))
+        let is_old = !handle.read_only && !open.is_younger_than(fence::UNCHECKED_AGE, uptime());
+        let fate = group.or(is_old.then(|| fence::group_of(handle))).map_or(Fate::Finished, Fate::Sent);
+        Ok(transactions.close(handle.id, fate).map(|open| Sealed { open, group, is_old }))
     }
 
     async fn commit_again(
@@ -111,13 +136,20 @@ impl Call<'_> {
         written: Option<GroupId>,
     ) -> Result<Option<Committed>, Status> {
         match (self.fate(handle), written) {
+            (Some(Fate::Sent(group)), Some(written)) if group != written => {
+                Err(errors::ended("asked to commit"))
+            }
             (Some(Fate::Sent(group) | Fate::Refused(group)), _) | (None, Some(group)) => {
-                errors::verdict(self.cancel(handle, group).await?).map(Some)
+                errors::verdict(self.settle(handle, group).await?).map(Some)
             }
             (Some(Fate::Finished), None) => Ok(None),
             (Some(Fate::Finished), Some(_)) => Err(errors::ended("committed")),
             (Some(Fate::RolledBack), _) => Err(errors::ended("rolled back")),
-            (Some(Fate::Abandoned), _) | (None, None) => Err(errors::not_open()),
+            (Some(Fate::Abandoned), _) => Err(errors::not_open()),
+            (None, None) => {
+                self.raise_fence(handle).await?;
+                Err(errors::not_open())
+            }
         }
     }
 
@@ -128,7 +160,7 @@ impl Call<'_> {
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Status> {
-        let now = self.node.stamp();
+        let now = self.stamp().await?;
         let txn = Commit::new(id, now, now, Observed::default(), mutations).into_txn();
         match self.node.commit(group, txn, Fare::Due, self.deadline).await {
             Ok(outcome) => errors::verdict(outcome),

@@ -1,21 +1,29 @@
 //! Passes a call to its transaction's home, when a load balancer or a failover brought it elsewhere.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use quorate_node::{Caller, Service};
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Call, Datastore, Method};
+use super::{Call, Datastore, Method, fence};
 use crate::port::Message;
 use crate::transaction::Fate;
 
+/// How long other regions are given to reach a transaction's home.
+const DETOUR_PATIENCE: Duration = Duration::from_millis(1200);
+
 #[derive(Serialize, Deserialize)]
 enum Question {
+    /// A client's call, for the home to answer.
     V1(Method, Bytes),
+    /// Ends the transaction if it is open, and asks for its [`Fate`]. Any node passes this on to the home.
+    End { home: NodeId, id: TxnId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,23 +47,40 @@ pub fn listen(datastore: &Arc<Datastore>) {
 }
 
 async fn answer(datastore: Option<Arc<Datastore>>, question: &[u8], deadline: Instant) -> Option<Bytes> {
-    let Question::V1(method, request) = postcard::from_bytes(question).ok()?;
+    let datastore = datastore?;
+    let (method, request) = match postcard::from_bytes(question).ok()? {
+        Question::V1(method, request) => (method, request),
+        Question::End { home, id } if home == datastore.node.id() => return end(&datastore, id),
+        Question::End { home, .. } => {
+            let question = Bytes::copy_from_slice(question);
+            return datastore.node.call(home, Service::Transactions, question, deadline).await.ok();
+        }
+    };
     // The node that the client reached has checked its token.
-    Some(match datastore?.call(method, request, None, Caller::Light, deadline).await {
+    Some(match datastore.call(method, request, None, Caller::Light, deadline).await {
         Ok(reply) => encode(&Answer::Reply(reply.bytes())),
         Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
     })
 }
 
+fn end(datastore: &Datastore, id: TxnId) -> Option<Bytes> {
+    let (open, fate) = {
+        let mut transactions = datastore.transactions.lock();
+        (transactions.close(id, Fate::Abandoned), transactions.fate(id))
+    };
+    open.and_then(|open| open.pin).into_iter().for_each(|pin| datastore.node.unpin(pin));
+    fate.map(|fate| encode(&fate))
+}
+
 impl Call<'_> {
-    /// The transaction's home, unless that is this node, or this node has seen the log refuse it.
+    /// The transaction's home, unless that is this node, or this node knows that it never commits.
     pub(super) fn distant_home(&self) -> Option<NodeId> {
         let handle = self.handle.filter(|handle| handle.home != self.node.id())?;
-        (!matches!(self.fate(handle), Some(Fate::Refused(_)))).then_some(handle.home)
+        (!matches!(self.fate(handle), Some(Fate::Refused(_) | Fate::Abandoned))).then_some(handle.home)
     }
 
-    /// The home's answer. Without one, the caller treats the transaction as unknown, which is safe
-    /// whether or not the home got the call.
+    /// The home's answer. Without one, the caller answers from the transaction's fate if other regions
+    /// could learn that, and otherwise treats it as unknown. Both are safe whether or not the home got the call.
     pub(super) async fn forward(
         &self,
         home: NodeId,
@@ -63,10 +88,35 @@ impl Call<'_> {
         request: Bytes,
     ) -> Option<Result<Message, Status>> {
         let question = encode(&Question::V1(method, request));
-        let answer = self.node.call(home, Service::Transactions, question, self.deadline).await.ok()?;
+        let Ok(answer) = self.node.call(home, Service::Transactions, question, self.deadline).await else {
+            self.end_by_detour(home).await;
+            return None;
+        };
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),
             Answer::Refusal(code, message) => Err(Status::new(Code::from(code), message)),
         })
+    }
+
+    /// Perhaps only the link to the home is broken. Then a node of another region can end the
+    /// transaction there, and bring back its fate, which this node records.
+    async fn end_by_detour(&self, home: NodeId) {
+        let Some(handle) = self.handle.filter(|&handle| !handle.read_only && self.fate(handle).is_none())
+        else {
+            return;
+        };
+        let question = encode(&Question::End { home, id: handle.id });
+        let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
+        let mut detours: FuturesUnordered<_> =
+            (self.node.map().holders(self.node.shard_of(fence::group_of(handle))))
+                .into_iter()
+                .filter(|node| node.seat != home.seat && *node != self.node.id())
+                .map(|node| self.node.call(node, Service::Transactions, question.clone(), deadline))
+                .collect();
+        while let Some(answer) = detours.next().await {
+            if let Some(fate) = answer.ok().and_then(|answer| postcard::from_bytes(&answer).ok()) {
+                return self.transactions.lock().record(handle.id, fate);
+            }
+        }
     }
 }

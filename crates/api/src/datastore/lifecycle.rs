@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use quorate_entity::pb::transaction_options::Mode;
 use quorate_entity::{Commit, Outcome, pb};
-use quorate_node::Fare;
+use quorate_node::{Error, Fare, uptime};
 use quorate_protocol::GroupId;
 use tonic::Status;
 
 use super::{Call, errors};
+use crate::access::Access;
 use crate::transaction::{Fate, Handle, Open};
 
 /// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
@@ -26,10 +27,13 @@ pub fn is_read_only(options: pb::TransactionOptions) -> Result<bool, Status> {
 }
 
 impl Call<'_> {
-    pub(super) fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
-        let read_only = is_read_only(options)? || !self.may_write;
-        let (handle, bytes) = Handle::issue(self.database, self.node.id(), self.node.stamp(), read_only);
-        self.transactions.lock().begin(handle.id, handle.begun)?;
+    pub(super) async fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
+        // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
+        let read_only =
+            is_read_only(options)? || self.pass.is_some_and(|pass| pass.grant.access < Access::Write);
+        let begun = if read_only { self.node.stamp() } else { self.stamp().await? };
+        let (handle, bytes) = Handle::issue(self.database, self.node.id(), begun, read_only);
+        self.transactions.lock().begin(handle.id, self.scope.tenant(), uptime())?;
         Ok((handle, bytes))
     }
 
@@ -58,7 +62,7 @@ impl Call<'_> {
         let committed = match self.fate(handle) {
             Some(Fate::Refused(_) | Fate::Abandoned | Fate::RolledBack) => false,
             Some(Fate::Finished) => true,
-            Some(Fate::Sent(group)) => match self.cancel(handle, group).await? {
+            Some(Fate::Sent(group)) => match self.settle(handle, group).await? {
                 Outcome::Committed(_) => true,
                 Outcome::Forgotten => return Err(cannot_tell()),
                 _ => false,
@@ -68,15 +72,25 @@ impl Call<'_> {
         if committed { Err(errors::ended("committed")) } else { Ok(pb::RollbackResponse {}) }
     }
 
-    /// Asks the log about a transaction that is not open here. If the log has not seen it, it never will
-    /// take it, so the answer is final whatever the home is doing.
+    /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
+    /// Another group's log still might.
     pub(super) async fn cancel(&self, handle: Handle, group: GroupId) -> Result<Outcome, Status> {
-        if handle.begun > self.node.stamp() + MOST_SKEW {
-            return Err(cannot_tell());
+        let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
+        if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MOST_SKEW {
+            let why = "by this node's clock, the transaction has not begun yet".into();
+            return Err(unknown(Error::Unavailable { why, sent: true }));
         }
         let cancellation = Commit::cancel(handle.id, handle.begun).into_txn();
-        let outcome = self.node.commit(group, cancellation, Fare::Due, self.deadline).await;
-        let outcome = outcome.map_err(|error| errors::failed(error, MAY_STILL_COMMIT))?;
+        self.node.commit(group, cancellation, Fare::Due, self.deadline).await.map_err(unknown)
+    }
+
+    /// Decides for good a transaction that is not open here, and whose commit is for `group`.
+    pub(super) async fn settle(&self, handle: Handle, group: GroupId) -> Result<Outcome, Status> {
+        let outcome = self.cancel(handle, group).await?;
+        // Any other outcome shows that the home has sent its one commit, and to this group.
+        if matches!(outcome, Outcome::Cancelled) && self.fate(handle).is_none() {
+            self.raise_fence(handle).await?;
+        }
         self.learn(handle, group, &outcome);
         Ok(outcome)
     }
@@ -90,18 +104,17 @@ impl Call<'_> {
     }
 
     /// Why a read cannot be made in a transaction that is not open here.
-    pub(super) async fn refuse_read(&self, handle: Handle, group: GroupId) -> Status {
+    pub(super) fn refuse_read(&self, handle: Handle) -> Status {
         match self.fate(handle) {
             Some(Fate::Sent(_) | Fate::Finished) => errors::ended("asked to commit"),
             Some(Fate::RolledBack) => errors::ended("rolled back"),
             Some(Fate::Refused(_) | Fate::Abandoned) => errors::not_open(),
             None if handle.read_only => errors::not_open(),
-            // Its home may only be out of reach, so it takes the log to make ABORTED certain.
-            None => match self.cancel(handle, group).await {
-                Ok(Outcome::Committed(_) | Outcome::Forgotten) => errors::ended("asked to commit"),
-                Ok(_) => errors::not_open(),
-                Err(status) => status,
-            },
+            // Its commit may have been sent to any group, so no log can show that ABORTED would be true.
+            None => Status::unavailable(
+                "the node that held this transaction is out of reach, or no longer knows it. This call did \
+                 nothing. Try again, or run the transaction again if you have not sent its commit.",
+            ),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod commit;
 mod errors;
+mod fence;
 mod forward;
 mod ids;
 mod lifecycle;
@@ -14,10 +15,10 @@ use std::time::Instant;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quorate_entity::{Scope, pb};
-use quorate_node::{Caller, Node};
+use quorate_node::{Caller, Node, uptime};
 use tonic::Status;
 
-use crate::access::{Access, Grant};
+use crate::access::{Access, Pass};
 use crate::metrics::Stopwatch;
 use crate::port::Message;
 use crate::transaction::{Handle, Table};
@@ -41,8 +42,9 @@ struct Call<'a> {
     scope: Scope<'a>,
     /// The transaction that the request names.
     handle: Option<Handle>,
-    /// If not, its transactions are read-only: any other kind may put a cancellation in a group's log.
-    may_write: bool,
+    /// The caller's token. Without one, the caller may do anything.
+    pass: Option<&'a Pass>,
+    began: Instant,
     deadline: Instant,
 }
 
@@ -56,23 +58,23 @@ impl Datastore {
 
     /// Call it every second.
     pub fn expire_transactions(&self) {
-        let pins = self.transactions.lock().expire(self.node.stamp());
+        let pins = self.transactions.lock().expire(uptime());
         pins.into_iter().for_each(|pin| self.node.unpin(pin));
     }
 
-    /// With no `grant`, the caller may do anything.
+    /// With no `pass`, the caller may do anything.
     pub async fn call(
         &self,
         method: Method,
         bytes: Bytes,
-        grant: Option<&Grant>,
+        pass: Option<&Pass>,
         caller: Caller,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
         // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
         let answer = watch.stop(match self.node.await_turn(&bytes, method.reads(), caller, deadline).await {
-            true => Box::pin(self.admit(method, bytes.clone(), grant, deadline)).await,
+            true => Box::pin(self.admit(method, bytes.clone(), pass, deadline)).await,
             false => Err(errors::overloaded()),
         });
         let is_refused = answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable);
@@ -86,18 +88,24 @@ impl Datastore {
         &self,
         method: Method,
         bytes: Bytes,
-        grant: Option<&Grant>,
+        pass: Option<&Pass>,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
         let (request, [project, database]) = Request::decode(method, bytes.clone())?;
-        let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&project)));
+        let check = |access| pass.map_or(Ok(()), |pass| pass.grant.check(access, Some(&project)));
         check(request.needs())?;
         let database = [project.as_str(), database.as_str()];
         let scope = Scope::new(database[0], database[1]).map_err(invalid)?;
         let handle = request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?;
         if handle.is_some_and(|handle| !handle.read_only) {
             check(Access::Write)?;
+        }
+        // The body may have taken minutes to arrive, and the call may have waited for its turn since.
+        match pass {
+            Some(pass) if request.is_snapshot_read() => pass.confirm_if_possible(deadline).await?,
+            Some(pass) => pass.confirm(deadline).await?,
+            None => {}
         }
         let call = Call {
             node: &self.node,
@@ -106,26 +114,42 @@ impl Datastore {
             database,
             scope,
             handle,
-            may_write: grant.is_none_or(|grant| grant.access >= Access::Write),
+            pass,
+            began: Instant::now(),
             deadline,
         };
-        if let Some(home) = call.distant_home()
-            && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
-        {
-            return answer;
-        }
-        call.answer(request).await
+        let forwarded = match call.distant_home() {
+            Some(home) => Box::pin(call.forward(home, method, bytes)).await,
+            None => None,
+        };
+        let reply = match forwarded {
+            Some(answer) => answer?,
+            None => call.answer(request).await?,
+        };
+        // A read may have waited for seconds, and what it found may be newer than a revocation.
+        pass.filter(|_| method.reads()).map_or(Ok(()), Pass::recheck)?;
+        Ok(reply)
     }
 }
 
 impl Call<'_> {
+    /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
+    /// also checks the caller's token again.
+    async fn stamp(&self) -> Result<u64, Status> {
+        let stamp = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
+        if let Some(pass) = self.pass {
+            pass.confirm(self.deadline).await?;
+        }
+        Ok(stamp)
+    }
+
     async fn answer(&self, request: Request) -> Result<Message, Status> {
         let (reads, options) = match request {
             Request::Lookup(request) => self.plan_lookup(request)?,
             Request::RunQuery(request) => self.plan_query(request)?,
             Request::RunAggregationQuery(request) => self.plan_aggregation(request)?,
             Request::BeginTransaction(request) => {
-                let (_, transaction) = self.begin(request.transaction_options.unwrap_or_default())?;
+                let (_, transaction) = self.begin(request.transaction_options.unwrap_or_default()).await?;
                 return Ok(Message::of(&pb::BeginTransactionResponse { transaction }));
             }
             // Boxed, so that a read's task is no larger than it needs to be.

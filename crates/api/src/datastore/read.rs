@@ -5,7 +5,7 @@ use futures_util::{StreamExt, stream};
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::pb::{run_aggregation_query_request, run_query_request};
 use quorate_entity::{Read, pb};
-use quorate_node::{Consistency, Error, Pinning};
+use quorate_node::{Consistency, Error, Pinning, uptime};
 use quorate_protocol::GroupId;
 use tonic::Status;
 
@@ -70,7 +70,7 @@ impl Call<'_> {
                 return Ok(splice(&Box::pin(self.read_within(handle, reads)).await?, None));
             }
             Some(ConsistencyType::NewTransaction(options)) => {
-                let (handle, name) = self.begin(options)?;
+                let (handle, name) = self.begin(options).await?;
                 let body = Box::pin(self.read_within(handle, reads)).await;
                 // The client never learns of this transaction, so nobody else would end it.
                 let body = body.inspect_err(|_| _ = self.close(handle, Fate::Abandoned))?;
@@ -109,12 +109,12 @@ impl Call<'_> {
     /// The first read of a transaction is current, and the others see the state that it saw.
     async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
         let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
-        let open = self.transactions.lock().touch(handle.id, self.node.stamp()).map(|open| {
+        let open = self.transactions.lock().touch(handle.id, uptime()).map(|open| {
             (reads.is_empty() && *open.group.get_or_insert(group) == group).then(|| open.pinning.clone())
         });
-        let Some(pinning) = open else { return Err(self.refuse_read(handle, group).await) };
+        let Some(pinning) = open else { return Err(self.refuse_read(handle)) };
         let turn = pinning.ok_or_else(errors::several_groups)?.lock_owned().await;
-        let pin = self.transactions.lock().touch(handle.id, self.node.stamp()).and_then(|open| open.pin);
+        let pin = self.transactions.lock().touch(handle.id, uptime()).and_then(|open| open.pin);
         let _turn = pin.is_none().then_some(turn);
 
         let (how, read) = if handle.read_only {
@@ -122,24 +122,24 @@ impl Call<'_> {
         } else {
             (Consistency::ForUpdate, read.observing())
         };
-        let pinning = pin.map_or(Pinning::Take, Pinning::Reuse);
+        let pinning = pin.map_or(Pinning::Take(self.scope.tenant()), Pinning::Reuse);
         let (reply, taken) = match self.node.read(group, how, pinning, read, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| pin.is_none())),
             Err(Error::PinLost) if !self.close(handle, Fate::Abandoned) => {
-                return Err(self.refuse_read(handle, group).await);
+                return Err(self.refuse_read(handle));
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),
         };
         {
             let mut transactions = self.transactions.lock();
-            if let Some(open) = transactions.touch(handle.id, self.node.stamp()) {
+            if let Some(open) = transactions.touch(handle.id, uptime()) {
                 open.pin = open.pin.or(taken);
                 return transactions.observe(handle.id, reply.observed).map(|()| reply.body);
             }
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
         taken.into_iter().for_each(|pin| self.node.unpin(pin));
-        Err(self.refuse_read(handle, group).await)
+        Err(self.refuse_read(handle))
     }
 }
 

@@ -7,7 +7,7 @@ use prost::encoding::{DecodeContext, decode_key, skip_field};
 use prost::{DecodeError, Message};
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
-use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
@@ -116,19 +116,31 @@ impl Request {
 
     /// The transaction that it belongs to, if an earlier call began one.
     pub fn transaction(&self) -> Option<&Bytes> {
-        let options = match self {
-            Request::Lookup(request) => &request.read_options,
-            Request::RunQuery(request) => &request.read_options,
-            Request::RunAggregationQuery(request) => &request.read_options,
-            Request::Rollback(request) => return Some(&request.transaction),
+        match self {
+            Request::Rollback(request) => Some(&request.transaction),
             Request::Commit(pb::CommitRequest {
                 transaction_selector: Some(TransactionSelector::Transaction(bytes)),
                 ..
-            }) => return Some(bytes),
-            _ => return None,
-        };
-        match options.as_ref()?.consistency_type.as_ref()? {
-            ConsistencyType::Transaction(bytes) => Some(bytes),
+            }) => Some(bytes),
+            _ => match self.consistency()? {
+                ConsistencyType::Transaction(bytes) => Some(bytes),
+                _ => None,
+            },
+        }
+    }
+
+    /// Whether it is an `EVENTUAL` read, the only kind of call that must work without a majority.
+    pub fn is_snapshot_read(&self) -> bool {
+        self.consistency() == Some(&ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()))
+    }
+
+    fn consistency(&self) -> Option<&ConsistencyType> {
+        match self {
+            Request::Lookup(pb::LookupRequest { read_options, .. })
+            | Request::RunQuery(pb::RunQueryRequest { read_options, .. })
+            | Request::RunAggregationQuery(pb::RunAggregationQueryRequest { read_options, .. }) => {
+                read_options.as_ref()?.consistency_type.as_ref()
+            }
             _ => None,
         }
     }

@@ -3,7 +3,7 @@
 use std::future::Future;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,8 +15,11 @@ const SHARED_BYTES: usize = 256 << 20;
 /// Clients' small calls may take this many. After an overload, those that are not held come back again and again.
 const SMALL_CALLS_BYTES: usize = 1 << 30;
 const SMALL_CALL_BYTES: usize = 64 << 10;
-/// Bytes that a connection may hold whatever the others do.
+/// Bytes that a connection may hold whatever the others do. They do not count as shared, so no
+/// number of connections that stay within their reserves takes anything from the others.
 const RESERVED_BYTES: usize = 128 << 10;
+/// What a connection that has never had a call succeed may hold for calls that show no good token.
+const ANONYMOUS_BYTES: usize = 16 << 10;
 /// What a call is reckoned to hold before its body: headers, task and stream.
 const CALL_BYTES: usize = 2 << 10;
 /// How long a connection may hold memory without finishing a call.
@@ -30,7 +33,9 @@ const MOST_UNDELIVERED: usize = 4096;
 pub struct Connections {
     most: usize,
     open: Mutex<Open>,
-    held: AtomicUsize,
+    /// What all connections hold beyond their reserves. It is signed because two threads that
+    /// change one connection's holding may report here in the other order.
+    held: AtomicIsize,
     started: Instant,
     /// Seconds since `started`, as of the last sweep: precise enough, and calls need not read a clock.
     now: AtomicU64,
@@ -72,7 +77,7 @@ impl Connections {
         Arc::new(Connections {
             most,
             open: Mutex::default(),
-            held: AtomicUsize::new(0),
+            held: AtomicIsize::new(0),
             started: Instant::now(),
             now: AtomicU64::new(0),
         })
@@ -113,7 +118,7 @@ impl Connections {
 
     fn sweep_at(&self, now: u64) {
         self.now.store(now, Relaxed);
-        let short = self.held.load(Relaxed) > SHARED_BYTES / 4;
+        let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
         self.open.lock().by_age.retain(|_, (connection, task)| {
             let held = connection.held.load(Relaxed);
             if held == 0 {
@@ -183,6 +188,14 @@ impl Connection {
         self.charge(CALL_BYTES)
     }
 
+    /// Admits a call that anybody may make, such as a health check.
+    pub fn admit_anonymous_call(self: Arc<Self>) -> Result<Charge, Full> {
+        if !self.is_proven() && self.held.load(Relaxed) >= ANONYMOUS_BYTES {
+            return Err(Full);
+        }
+        self.admit_call()
+    }
+
     fn charge(self: Arc<Self>, bytes: usize) -> Result<Charge, Full> {
         let mut charge = Charge { connection: self, bytes: 0, is_for_a_reply: false };
         charge.add(bytes).map(|()| charge)
@@ -194,14 +207,15 @@ impl Charge {
     pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
         self.bytes += bytes;
         let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
-        let all = self.connection.all.held.fetch_add(bytes, Relaxed) + bytes;
+        let shared = beyond_reserve(own, bytes);
+        let all = self.connection.all.held.fetch_add(shared, Relaxed) + shared;
         let most = match self.is_a_strangers() {
             // They leave half for the clients' large commits.
             true => SHARED_BYTES / 2,
             false if self.bytes <= SMALL_CALL_BYTES => SMALL_CALLS_BYTES,
             false => SHARED_BYTES,
         };
-        let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= most);
+        let fits = own <= RESERVED_BYTES || (own <= SHARED_BYTES / 2 && all <= most as isize);
         if fits { Ok(()) } else { Err(Full) }
     }
 
@@ -232,9 +246,14 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.connection.undelivered.fetch_sub(self.is_for_a_reply.into(), Relaxed);
-        self.connection.held.fetch_sub(self.bytes, Relaxed);
-        self.connection.all.held.fetch_sub(self.bytes, Relaxed);
+        let own = self.connection.held.fetch_sub(self.bytes, Relaxed);
+        self.connection.all.held.fetch_sub(beyond_reserve(own, self.bytes), Relaxed);
     }
+}
+
+/// How many of the last `bytes`, of the `own` that a connection holds, lie beyond its reserve.
+fn beyond_reserve(own: usize, bytes: usize) -> isize {
+    own.saturating_sub(RESERVED_BYTES).min(bytes) as isize
 }
 
 #[cfg(test)]
@@ -286,7 +305,7 @@ mod tests {
         let clients = [(); 16].map(|()| client());
         let small = |client: &Arc<Connection>| client.clone().charge(64 << 10).ok();
         let mut calls: Vec<_> = clients.iter().cycle().map_while(small).collect();
-        assert_eq!(calls.len() * (64 << 10), 1 << 30);
+        assert_eq!(calls.len() * (64 << 10), (1 << 30) + clients.len() * RESERVED_BYTES);
         assert!(small(&client()).is_some(), "a newcomer has its reserve");
 
         calls.truncate(calls.len() / 2);
@@ -311,5 +330,21 @@ mod tests {
         assert!(!hoarders.iter().any(|hoarder| is_open(&all, hoarder)));
         drop(hoard);
         assert!(call.add(10 << 20).is_ok());
+    }
+
+    #[tokio::test]
+    async fn no_number_of_unfinished_small_calls_denies_a_large_one() {
+        let all = Connections::new(8192);
+        let fill = |_| {
+            let stranger = connect(&all);
+            let anonymous: Vec<_> =
+                std::iter::from_fn(|| stranger.clone().admit_anonymous_call().ok()).collect();
+            assert_eq!(anonymous.len() * CALL_BYTES, ANONYMOUS_BYTES);
+            (anonymous, stranger.charge(RESERVED_BYTES - ANONYMOUS_BYTES).unwrap())
+        };
+        let flood: Vec<_> = (0..8000).map(fill).collect();
+        assert!(connect(&all).admit_call().unwrap().add(10 << 20).is_ok());
+        drop(flood);
+        assert_eq!(all.held.load(Relaxed), 0);
     }
 }

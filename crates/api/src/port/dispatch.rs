@@ -19,7 +19,7 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::{Message, body, grpc, health, rest};
-use crate::access::{Grant, Guard};
+use crate::access::{Guard, Pass};
 use crate::datastore::{Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -39,46 +39,54 @@ pub struct Services {
     pub datastore: Arc<Datastore>,
     pub routes: Router,
     pub large_calls: Sideline,
+    /// The guard of connections that use TLS, if the node has that.
+    pub guard: Guard,
 }
 
 impl Dispatcher {
     pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
-        let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
-            let request = grpc::unframe(
-                body::collect(incoming, health::MOST_BYTES, &mut charge, &self.services.node).await?,
-            )?;
-            return Ok(body::charged(health::check(&self.services.node, request)?.into_framed(), charge));
+            let Services { node, guard, .. } = &*self.services;
+            let mut charge = self.connection.clone().admit_anonymous_call()?;
+            let request =
+                grpc::unframe(body::collect(incoming, health::MOST_BYTES, &mut charge, node).await?)?;
+            let reply = health::check(guard.readiness(node).is_ok(), request)?;
+            return Ok(body::charged(reply.into_framed(), charge));
         }
+        let mut charge = self.connection.clone().admit_call()?;
         let name = head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default();
-        let allowed = self.guard.for_grpc(&head.headers).and_then(|grant| Ok((grant, Method::named(name)?)));
-        let (grant, method) = allowed.inspect_err(|_| self.connection.made_nonsense())?;
+        let allowed =
+            self.guard.for_grpc(&head.headers).await.and_then(|pass| Ok((pass, Method::named(name)?)));
+        let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
+        if allowed.as_ref().is_err_and(is_nonsense) {
+            self.connection.made_nonsense();
+        }
+        let (pass, method) = allowed?;
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
         drop(head);
         let request = grpc::unframe(
             body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?,
         )?;
-        deliver(method, self.call(method, request, grant, deadline).await?, charge)
+        deliver(method, self.call(method, request, pass, deadline).await?, charge)
     }
 
     async fn call(
         &self,
         method: Method,
         request: Bytes,
-        grant: Option<Arc<Grant>>,
+        pass: Option<Pass>,
         deadline: Instant,
     ) -> Result<Message, Status> {
         self.credit.note_call();
         let answer = if request.len() > body::LARGE {
             // Decoding and compressing it would hold up other calls for milliseconds.
             let datastore = self.services.datastore.clone();
-            let call = async move {
-                datastore.call(method, request, grant.as_deref(), Caller::Aside, deadline).await
-            };
+            let call =
+                async move { datastore.call(method, request, pass.as_ref(), Caller::Aside, deadline).await };
             self.services.large_calls.spawn(call).await
         } else {
-            self.services.datastore.call(method, request, grant.as_deref(), self.caller(), deadline).await
+            self.services.datastore.call(method, request, pass.as_ref(), self.caller(), deadline).await
         };
         match answer.as_ref().map_err(Status::code) {
             Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
@@ -119,26 +127,44 @@ impl Dispatcher {
     async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
         let mut charge = self.connection.clone().admit_call()?;
         let (head, incoming) = request.into_parts();
-        let grant = self.guard.for_rest(&head)?;
+        let pass = self.guard.for_rest(&head).await?;
         let (project, method) = rest::parse(&head)?;
         let mut request =
             Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
-        deliver(method, self.call(method, request.into(), grant, Instant::now() + PATIENCE).await?, charge)
+        deliver(method, self.call(method, request.into(), pass, Instant::now() + PATIENCE).await?, charge)
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
         let mut charge = self.connection.clone().admit_call()?;
-        let (head, incoming) = request.into_parts();
+        let (mut head, incoming) = request.into_parts();
         let is_open = matches!(head.uri.path(), "/livez" | "/readyz");
+        let mut pass = None;
         if !is_open {
-            self.guard.check_route(&head)?;
+            pass = self.guard.for_route(&head).await?;
             charge.succeeded();
         }
         let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
         let whole = Body::from(body::collect(incoming, most, &mut charge, &self.services.node).await?);
-        let Ok(mut response) = self.services.routes.clone().call(Request::from_parts(head, whole)).await;
+        // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
+        let needs_majority = !head.method.is_safe() && head.uri.path() != crate::admin::REVOKE;
+        if let Some(pass) = &pass {
+            // The body may have taken minutes to arrive.
+            match needs_majority {
+                true => pass.confirm(Instant::now() + PATIENCE).await?,
+                false => pass.confirm_if_possible(Instant::now() + PATIENCE).await?,
+            }
+            head.extensions.insert(pass.clone());
+        }
+        let answering = self.services.routes.clone().call(Request::from_parts(head, whole));
+        let Ok(mut response) = match pass.filter(|_| needs_majority) {
+            // An order may wait a minute for a majority, and must not outlive its token meanwhile.
+            Some(pass) => {
+                tokio::select! { response = answering => response, why = pass.lapsed() => return Err(why) }
+            }
+            None => answering.await,
+        };
         // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)

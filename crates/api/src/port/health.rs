@@ -1,7 +1,6 @@
 //! `grpc.health.v1.Health/Check`, which says what `/readyz` says.
 
 use bytes::Bytes;
-use quorate_node::Node;
 use tonic::Status;
 
 use super::grpc::Message;
@@ -14,10 +13,10 @@ const SERVING: i32 = 1;
 const NOT_SERVING: i32 = 2;
 
 /// The request is one string and the reply one number, which is how prost encodes those types.
-pub fn check(node: &Node, request: Bytes) -> Result<Message, Status> {
+pub fn check(is_ready: bool, request: Bytes) -> Result<Message, Status> {
     match <String as prost::Message>::decode(request).as_deref() {
         Ok("" | "google.datastore.v1.Datastore") => {
-            Ok(Message::of(&if node.readiness().is_ok() { SERVING } else { NOT_SERVING }))
+            Ok(Message::of(&if is_ready { SERVING } else { NOT_SERVING }))
         }
         _ => Err(Status::not_found("the only service here is google.datastore.v1.Datastore.")),
     }

@@ -58,10 +58,10 @@ pub async fn serve(
     security: Security,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (guard, mut tls) = security.start(&node).await?;
-    let (datastore, routes) = (Datastore::start(node.clone()), routes(node.clone(), guard.keeper()));
+    let (guard, mut tls) = security.start(&node)?;
+    let (datastore, routes) = (Datastore::start(node.clone()), routes(node.clone(), guard.clone()));
     let (lanes, large_calls) = (Lanes::start()?, Sideline::start("quorate-large", 1.0)?);
-    let services = Arc::new(Services { node, datastore, routes, large_calls });
+    let services = Arc::new(Services { node, datastore, routes, large_calls, guard: guard.clone() });
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MOST_CONNECTIONS.min(files / 2) as usize);
@@ -74,7 +74,7 @@ pub async fn serve(
                 connections.sweep();
                 services.datastore.expire_transactions();
             }
-            _ = reload.tick() => match services.node.config().clients.as_ref().map(tls::load).transpose() {
+            _ = reload.tick() => match tls::reload(services.node.config()) {
                 Ok(fresh) => tls = fresh,
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },

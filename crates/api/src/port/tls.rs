@@ -4,7 +4,7 @@ use std::error::Error;
 use std::io;
 use std::sync::Arc;
 
-use quorate_node::ClientSecurity;
+use quorate_node::{ClientSecurity, Config, check_certificate};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -19,6 +19,15 @@ pub fn load(files: &ClientSecurity) -> io::Result<TlsAcceptor> {
         let (cert, key) = (files.cert.display(), files.key.display());
         io::Error::other(format!("cannot use {cert} and {key} for clients: {error}"))
     })
+}
+
+/// Reads the files again. A certificate that also serves the other nodes is taken only if it is fit for them.
+pub fn reload(config: &Config) -> io::Result<Option<TlsAcceptor>> {
+    let Some(files) = &config.clients else { return Ok(None) };
+    if let Some(for_peers) = config.tls.as_ref().filter(|for_peers| for_peers.cert == files.cert) {
+        check_certificate(for_peers, &config.cluster.id, &config.name)?;
+    }
+    load(files).map(Some)
 }
 
 fn configure(files: &ClientSecurity) -> Result<ServerConfig, Box<dyn Error>> {

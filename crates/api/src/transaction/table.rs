@@ -1,12 +1,17 @@
 //! The open transactions, and how the latest others ended.
+//!
+//! When the table is full, the project that holds most of it gives way: its own calls are refused,
+//! and for any other project's call some of its transactions are abandoned.
 
 use std::mem;
 use std::sync::Arc;
+use std::time::Duration;
 
 use quorate_entity::Observed;
 use quorate_node::Pin;
-use quorate_protocol::{GroupId, TxnId};
+use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 /// Datastore's limits, in microseconds.
@@ -21,8 +26,9 @@ const FATES: usize = 100_000;
 
 /// A transaction that may still read, and has sent nothing to any log.
 pub struct Open {
-    begun: u64,
-    used: u64,
+    tenant: Tenant,
+    begun: Instant,
+    used: Instant,
     /// Fixed by its first read.
     pub group: Option<GroupId>,
     pub pin: Option<Pin>,
@@ -31,7 +37,30 @@ pub struct Open {
     pub observed: Observed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Open {
+    /// False also if the clock has jumped backwards, since the age is then unknown.
+    pub fn is_younger_than(&self, age: Duration, now: Instant) -> bool {
+        now.0.checked_sub(self.begun.0).is_some_and(|actual| Duration::from_micros(actual) < age)
+    }
+}
+
+/// What the table has only so much of.
+#[derive(Clone, Copy)]
+enum Resource {
+    Places,
+    ObservedBytes,
+}
+
+impl Resource {
+    fn held_by(self, open: &Open) -> usize {
+        match self {
+            Resource::Places => 1,
+            Resource::ObservedBytes => open.observed.size(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     /// It has committed or still may. This group's log knows.
     Sent(GroupId),
@@ -48,22 +77,52 @@ pub enum Fate {
 pub struct Table {
     open: FxHashMap<TxnId, Open>,
     observed_bytes: usize,
+    /// How much of each [`Resource`] each project holds.
+    shares: FxHashMap<Tenant, [usize; 2]>,
+    /// The pins of transactions that had to give way, until [`Table::expire`] hands them over.
+    loose_pins: Vec<Pin>,
     newer_fates: FxHashMap<TxnId, Fate>,
     older_fates: FxHashMap<TxnId, Fate>,
 }
 
 impl Table {
-    pub fn begin(&mut self, id: TxnId, now: u64) -> Result<(), Status> {
-        if self.open.len() >= MOST_OPEN {
-            return Err(full());
+    pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> Result<(), Status> {
+        while self.open.len() >= MOST_OPEN {
+            self.make_room(Resource::Places, tenant, 1)?;
         }
         let (pinning, observed) = Default::default();
-        self.open.insert(id, Open { begun: now, used: now, group: None, pin: None, pinning, observed });
+        let open = Open { tenant, begun: now, used: now, group: None, pin: None, pinning, observed };
+        self.observed_bytes += open.observed.size();
+        let share = self.shares.entry(tenant).or_default();
+        *share = [share[0] + 1, share[1] + open.observed.size()];
+        self.open.insert(id, open);
+        Ok(())
+    }
+
+    /// Abandons the idlest transactions of the project that holds most, until it holds an eighth less.
+    /// Fails if `asker` would itself hold most with the `wanted` amount.
+    fn make_room(&mut self, resource: Resource, asker: Tenant, wanted: usize) -> Result<(), Status> {
+        let asker_holds = self.shares.get(&asker).map_or(0, |share| share[resource as usize]);
+        let shares = self.shares.iter().map(|(&tenant, share)| (tenant, share[resource as usize]));
+        let largest = shares.max_by_key(|&(_, held)| held).filter(|&(_, held)| held > asker_holds + wanted);
+        let (tenant, held) = largest.ok_or_else(full)?;
+        let theirs = self.open.iter().filter(|(_, open)| open.tenant == tenant && resource.held_by(open) > 0);
+        let mut theirs: Vec<_> = theirs.map(|(&id, open)| (open.used, id)).collect();
+        theirs.sort_unstable_by_key(|&(used, _)| used);
+        let mut freed = 0;
+        for (_, id) in theirs {
+            let open = self.close(id, Fate::Abandoned).expect("it was just seen to be open");
+            self.loose_pins.extend(open.pin);
+            freed += resource.held_by(&open);
+            if freed > held / 8 {
+                break;
+            }
+        }
         Ok(())
     }
 
     /// Finds an open transaction, which counts as using it.
-    pub fn touch(&mut self, id: TxnId, now: u64) -> Option<&mut Open> {
+    pub fn touch(&mut self, id: TxnId, now: Instant) -> Option<&mut Open> {
         let open = self.open.get_mut(&id)?;
         open.used = now;
         Some(open)
@@ -71,20 +130,29 @@ impl Table {
 
     /// Adds to what an open transaction has read. After an error, the read must not be shown.
     pub fn observe(&mut self, id: TxnId, observed: Observed) -> Result<(), Status> {
-        let Some(open) = self.open.get_mut(&id) else { return Ok(()) };
-        if self.observed_bytes + observed.size() > MOST_OBSERVED_BYTES {
-            return Err(full());
+        let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(()) };
+        while self.observed_bytes + observed.size() > MOST_OBSERVED_BYTES {
+            self.make_room(Resource::ObservedBytes, tenant, observed.size())?;
         }
+        let open = self.open.get_mut(&id).expect("only other projects give way");
         let before = open.observed.size();
         let merged = open.observed.merge(observed);
-        self.observed_bytes = (self.observed_bytes + open.observed.size()).saturating_sub(before);
+        let share = &mut self.shares.entry(tenant).or_default()[Resource::ObservedBytes as usize];
+        for bytes in [&mut self.observed_bytes, share] {
+            *bytes = *bytes + open.observed.size() - before;
+        }
         merged.map_err(crate::datastore::invalid)
     }
 
     /// Ends a transaction, if it is open. The caller lets go of its pin.
     pub fn close(&mut self, id: TxnId, fate: Fate) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.observed_bytes = self.observed_bytes.saturating_sub(open.observed.size());
+        self.observed_bytes -= open.observed.size();
+        let share = self.shares.entry(open.tenant).or_default();
+        *share = [share[0] - 1, share[1] - open.observed.size()];
+        if share[Resource::Places as usize] == 0 {
+            self.shares.remove(&open.tenant);
+        }
         self.record(id, fate);
         Some(open)
     }
@@ -102,17 +170,19 @@ impl Table {
     }
 
     /// Abandons what is too old or too idle, and returns the pins to let go of.
-    pub fn expire(&mut self, now: u64) -> Vec<Pin> {
-        let is_over = |open: &Open| now > (open.begun + LIFETIME).min(open.used + IDLE);
+    pub fn expire(&mut self, now: Instant) -> Vec<Pin> {
+        let is_over = |open: &Open| now.0 > (open.begun.0 + LIFETIME).min(open.used.0 + IDLE);
         let over: Vec<TxnId> =
             self.open.iter().filter(|(_, open)| is_over(open)).map(|(&id, _)| id).collect();
-        over.into_iter().filter_map(|id| self.close(id, Fate::Abandoned)?.pin).collect()
+        let mut pins = mem::take(&mut self.loose_pins);
+        pins.extend(over.into_iter().filter_map(|id| self.close(id, Fate::Abandoned)?.pin));
+        pins
     }
 }
 
 fn full() -> Status {
     Status::unavailable(
-        "too many transactions are open at this node. Nothing was written. \
+        "this project has too many transactions open at this node. Nothing was written. \
          Commit or roll back the ones that you have begun, and try again.",
     )
 }
@@ -128,28 +198,42 @@ mod tests {
     #[test]
     fn use_postpones_idleness_but_not_old_age() {
         let mut table = Table::default();
-        table.begin(id(1), 0).unwrap();
-        table.begin(id(2), 0).unwrap();
+        table.begin(id(1), Tenant(1), Instant(0)).unwrap();
+        table.begin(id(2), Tenant(1), Instant(0)).unwrap();
         for now in (IDLE..=LIFETIME).step_by(IDLE as usize / 2) {
-            table.expire(now);
-            assert!(table.touch(id(1), now).is_some());
+            table.expire(Instant(now));
+            assert!(table.touch(id(1), Instant(now)).is_some());
             assert_eq!(table.fate(id(2)), (now > IDLE).then_some(Fate::Abandoned));
         }
-        table.expire(LIFETIME + 1);
-        assert!(table.touch(id(1), LIFETIME + 1).is_none());
+        table.expire(Instant(LIFETIME + 1));
+        assert!(table.touch(id(1), Instant(LIFETIME + 1)).is_none());
         assert_eq!(table.fate(id(1)), Some(Fate::Abandoned));
     }
 
     #[test]
     fn open_transactions_are_bounded_and_old_fates_make_room() {
         let mut table = Table::default();
-        (0..MOST_OPEN).for_each(|number| table.begin(id(number), 0).unwrap());
-        assert!(table.begin(id(MOST_OPEN), 0).is_err());
+        (0..MOST_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
+        assert!(table.begin(id(MOST_OPEN), Tenant(1), Instant(0)).is_err());
         for number in 0..=2 * FATES {
             assert!(table.close(id(number), Fate::Finished).is_some());
-            table.begin(id(MOST_OPEN + number), 0).unwrap();
+            table.begin(id(MOST_OPEN + number), Tenant(1), Instant(0)).unwrap();
         }
         assert_eq!(table.fate(id(FATES - 1)), None);
         assert_eq!(table.fate(id(FATES)), Some(Fate::Finished));
+    }
+
+    #[test]
+    fn a_project_that_fills_the_table_gives_way_to_the_others() {
+        let (mut table, modest, greedy) = (Table::default(), Tenant(1), Tenant(2));
+        table.begin(id(0), modest, Instant(0)).unwrap();
+        (1..MOST_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)).unwrap());
+        assert!(table.begin(id(MOST_OPEN), greedy, Instant(0)).is_err());
+
+        table.begin(id(MOST_OPEN), modest, Instant(0)).unwrap();
+        assert_eq!(
+            [0, 1, MOST_OPEN - 1].map(|number| table.fate(id(number))),
+            [None, Some(Fate::Abandoned), None]
+        );
     }
 }

@@ -62,7 +62,7 @@ impl Node {
         if !is_newer {
             return;
         }
-        let _ = tokio::task::spawn_blocking(move || {
+        crate::on_control_thread(move || {
             let _alone = directory.adopting.lock();
             if map.version > directory.map().version {
                 Directory::save(&store, &map).unwrap_or_else(|error| driver.halt(error));

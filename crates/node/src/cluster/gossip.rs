@@ -14,6 +14,7 @@ use quorate_protocol::{NodeId, SEATS, Seat};
 use serde::{Deserialize, Serialize};
 
 use super::commands::{Command, Progress};
+use crate::clock::{self, Reading};
 use crate::questions::Question;
 use crate::{ClusterMap, Error, Node, Role};
 
@@ -25,7 +26,7 @@ const OUTAGE: usize = 3;
 #[derive(Serialize, Deserialize)]
 pub struct News {
     map_version: u64,
-    clock: u64,
+    clock: Reading,
     halted: bool,
 }
 
@@ -34,11 +35,7 @@ type Silence = BTreeMap<NodeId, usize>;
 
 impl Node {
     pub(crate) fn news(&self) -> News {
-        News {
-            map_version: self.map().version,
-            clock: self.clock.uncorrected(),
-            halted: self.driver.is_halted(),
-        }
+        News { map_version: self.map().version, clock: self.clock.reading(), halted: self.driver.is_halted() }
     }
 
     /// Whether a node answers within a few seconds, and has a working disk.
@@ -90,13 +87,14 @@ impl Node {
     /// Brings the older of the two maps up to date. Returns the round trip, if the peer is serving.
     async fn exchange_news(self: &Arc<Self>, peer: NodeId) -> Option<Duration> {
         let (asked, was_connected) = (Instant::now(), self.calls.round_trip(peer).is_some());
+        let exchange_began = clock::now();
         let news: News = self.ask_by(peer, Question::News, asked + PATIENCE).await.ok()?;
         if was_connected {
             self.calls.observe(peer, asked.elapsed());
         }
         let round_trip = self.calls.round_trip(peer)?;
         if peer.seat != self.id.seat {
-            self.clock.observe(peer.seat, news.clock.saturating_add(round_trip.as_micros() as u64 / 2));
+            self.clock.observe(peer.seat, news.clock, exchange_began..=clock::now());
         }
         let (ours, deadline) = (self.map(), Instant::now() + PATIENCE);
         if news.map_version < ours.version {

@@ -83,7 +83,7 @@ impl Node {
                 return Ok(());
             }
             after.version += 1;
-            let (id, now) = (TxnId(rand::random()), self.stamp());
+            let (id, now) = (TxnId(rand::random()), self.confirmed_stamp(deadline).await?);
             let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
             match insist(deadline, || self.commit(SYSTEM_GROUP, txn.clone(), Fare::Paid, deadline)).await? {
                 Outcome::Committed(_) => {

@@ -11,6 +11,7 @@ use rcgen::{
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 
+use super::tls::check_issuer;
 use crate::TlsFiles;
 use crate::config::check_name;
 
@@ -25,7 +26,7 @@ pub(super) fn node_subject(cluster: &str, node: &str) -> String {
 }
 
 /// Writes `NODE.pem` and `NODE.key` into `dir`, replacing earlier ones. They are signed by the
-/// authority in `ca.key` there, which is made if the folder has none. `hosts` are what clients dial.
+/// authority in `ca.pem` and `ca.key` there. `hosts` are what clients dial.
 pub fn issue_certificate(
     dir: &Path,
     cluster: &str,
@@ -36,11 +37,21 @@ pub fn issue_certificate(
     check_name("the cluster's id", cluster)
         .and(check_name("a node's name", node))
         .map_err(io::Error::other)?;
-    if node == "ca" {
+    if node.eq_ignore_ascii_case("ca") {
         return Err(io::Error::other("a node named ca would overwrite the authority's files"));
     }
-    fs::create_dir_all(dir)?;
-    let issuer = authority(dir, cluster)?;
+    let read = |name: &str| {
+        fs::read_to_string(dir.join(name)).map_err(|error| {
+            io::Error::other(format!(
+                "cannot read {}: {error}. Nothing was written. Give --dir the folder that holds the cluster's \
+                 ca.key, with a copy of ca.pem from any node. Only a new cluster needs --new-authority",
+                dir.join(name).display()
+            ))
+        })
+    };
+    let (authority_key, authority) = (read("ca.key")?, read("ca.pem")?);
+    let authority_key = KeyPair::from_pem(&authority_key).map_err(io::Error::other)?;
+    let issuer = Issuer::new(authority_params(cluster), authority_key);
     let subjects = [node_subject(cluster, node), cluster_subject(cluster)];
     let mut params = CertificateParams::new([&subjects, hosts].concat()).map_err(io::Error::other)?;
     params.distinguished_name.push(DnType::CommonName, node);
@@ -49,6 +60,13 @@ pub fn issue_certificate(
     params.not_after = (SystemTime::now() + DAY * days.into()).into();
     let key = new_key()?;
     let certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
+    check_issuer(authority.as_bytes(), &[certificate.der().clone()]).map_err(|_| {
+        io::Error::other(format!(
+            "ca.key and ca.pem in {} are not one authority of cluster {cluster}, so no node would accept the \
+             certificate. Nothing was written. Check --cluster, and that the two files belong together",
+            dir.display()
+        ))
+    })?;
 
     let file = |kind| dir.join(format!("{node}.{kind}"));
     let files = TlsFiles { ca: dir.join("ca.pem"), cert: file("pem"), key: file("key") };
@@ -57,23 +75,35 @@ pub fn issue_certificate(
     Ok(files)
 }
 
-fn authority(dir: &Path, cluster: &str) -> io::Result<Issuer<'static, KeyPair>> {
+/// Makes a new authority, `ca.pem` and `ca.key`, in `dir`. It never replaces either file.
+pub fn create_authority(dir: &Path, cluster: &str) -> io::Result<()> {
+    check_name("the cluster's id", cluster).map_err(io::Error::other)?;
+    let (key_file, cert_file) = (dir.join("ca.key"), dir.join("ca.pem"));
+    if let Some(file) = [&key_file, &cert_file].into_iter().find(|file| file.symlink_metadata().is_ok()) {
+        return Err(io::Error::other(format!(
+            "{} exists, and an authority is never replaced. Nothing was written. Choose another folder",
+            file.display()
+        )));
+    }
+    fs::create_dir_all(dir)?;
+    let key = new_key()?;
+    let certificate = authority_params(cluster).self_signed(&key).map_err(io::Error::other)?;
+    for (path, text, mode) in [(key_file, key.serialize_pem(), 0o600), (cert_file, certificate.pem(), 0o644)]
+    {
+        let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+    }
+    Ok(())
+}
+
+fn authority_params(cluster: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Quorate cluster authority");
     params.distinguished_name.push(DnType::OrganizationName, cluster);
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let (key_file, cert_file) = (dir.join("ca.key"), dir.join("ca.pem"));
-    if cert_file.exists() {
-        let pem = fs::read_to_string(&key_file).map_err(|error| {
-            io::Error::other(format!("cannot read the authority's key, {}: {error}", key_file.display()))
-        })?;
-        return Ok(Issuer::new(params, KeyPair::from_pem(&pem).map_err(io::Error::other)?));
-    }
-    let key = new_key()?;
-    replace(&key_file, &key.serialize_pem(), 0o600)?;
-    replace(&cert_file, &params.self_signed(&key).map_err(io::Error::other)?.pem(), 0o644)?;
-    Ok(Issuer::new(params, key))
+    params
 }
 
 /// Handshakes run on the thread that serves the links. With the library's default, P-384, each takes milliseconds.

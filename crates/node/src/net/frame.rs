@@ -1,17 +1,23 @@
-//! Frames: a length of four bytes, then postcard. All that waits is written with one system call.
+//! Frames: a header, then a value in postcard. All that waits is written with one system call.
+//!
+//! The header is the value's length, the value's checksum, and a checksum of those two, in four bytes
+//! each. The header is checked by itself, because a damaged length would leave the reader waiting
+//! for bytes that never come. TCP's own checksum is short, and does not cover a proxy's memory.
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
 use parking_lot::Mutex;
+use prometheus::{IntCounter, register_int_counter};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
-const HEADER: usize = 4;
+const HEADER: usize = 12;
 /// What may arrive before the sender has said who it is.
 const LARGEST_GREETING: usize = 4 << 10;
 const LARGEST_CALL: usize = 64 << 20;
@@ -26,6 +32,11 @@ const HEAVIEST_FRAME: usize = LARGEST_BACKLOG / 4;
 const KEPT_BUFFER: usize = 256 << 10;
 const READ_SIZE: usize = 32 << 10;
 
+static DAMAGED_FRAMES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Frames from other nodes that failed their checksum. Each closed its connection.";
+    register_int_counter!("quorate_damaged_frames_total", help).expect("the name is used once")
+});
+
 pub type Reader = Box<dyn AsyncRead + Send + Unpin>;
 pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
@@ -38,7 +49,15 @@ fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
     buffer.extend_from_slice(&[0; HEADER]);
     postcard::to_io(value, &mut *buffer).expect("our messages serialize");
     let length = u32::try_from(buffer.len() - start - HEADER).unwrap_or(u32::MAX);
-    buffer[start..start + HEADER].copy_from_slice(&length.to_le_bytes());
+    let (header, body) = buffer[start..].split_at_mut(HEADER);
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..8].copy_from_slice(&checksum(body));
+    let of_header = checksum(&header[..8]);
+    header[8..].copy_from_slice(&of_header);
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (xxhash_rust::xxh3::xxh3_64(bytes) as u32).to_le_bytes()
 }
 
 pub struct Connection {
@@ -50,6 +69,8 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(reader: Reader, writer: Writer) -> Connection {
+        // The counter is exported as zero from the first connection on.
+        LazyLock::force(&DAMAGED_FRAMES);
         let inbox = Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING };
         Connection { inbox, writer, socket: None }
     }
@@ -92,18 +113,32 @@ impl Inbox {
         }
     }
 
-    /// The next frame, if all of it has arrived.
+    /// The next frame, if all of it has arrived. After an error the connection must be closed.
     pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
-        let Some(header) = self.buffer.first_chunk() else { return Ok(None) };
-        let length = u32::from_le_bytes(*header) as usize;
+        let Some(length) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*length) as usize;
+        let header = self.buffer.first_chunk::<HEADER>();
+        if header.is_some_and(|header| header[8..] != checksum(&header[..8])) {
+            return Err(self.damaged());
+        }
         if length > self.largest {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is too long"));
         }
-        if self.buffer.len() < HEADER + length {
-            return Ok(None);
+        let Some(body) = self.buffer.get(HEADER..HEADER + length) else { return Ok(None) };
+        if self.buffer[4..8] != checksum(body) {
+            return Err(self.damaged());
         }
         self.buffer.advance(HEADER);
         Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    /// Garbage from a caller that has not said who it is tells nothing about the network, and is not counted.
+    fn damaged(&self) -> io::Error {
+        if self.largest > LARGEST_GREETING {
+            DAMAGED_FRAMES.inc();
+            tracing::warn!("a frame from another node was damaged on its way, so its connection is closed");
+        }
+        io::Error::new(io::ErrorKind::InvalidData, "a frame failed its checksum")
     }
 
     pub async fn frame(&mut self) -> io::Result<Bytes> {
@@ -243,5 +278,20 @@ mod tests {
         assert!(outbox.backlog() < LARGEST_BACKLOG + 2 * page.len());
         assert!(outbox.pump(Box::new(tokio::io::sink())).await.is_err());
         assert!(outbox.overflowed());
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed_at_once_and_counted() {
+        let mut frame = Vec::new();
+        encode(&"a vote on its way", &mut frame);
+        let counted = DAMAGED_FRAMES.get();
+        for bit in 0..frame.len() * 8 {
+            let (_, mut inbox) = pipe();
+            inbox.allow_messages();
+            inbox.buffer.extend_from_slice(&frame);
+            inbox.buffer[bit / 8] ^= 1 << (bit % 8);
+            assert!(inbox.pop().is_err(), "bit {bit}");
+        }
+        assert!(DAMAGED_FRAMES.get() >= counted + frame.len() as u64 * 8);
     }
 }

@@ -10,5 +10,5 @@ pub mod links;
 pub mod responder;
 pub mod session;
 mod socket;
-mod tls;
+pub mod tls;
 mod vet;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
@@ -14,6 +14,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::cert::{cluster_subject, node_subject};
 use crate::TlsFiles;
+
+type Problem = Box<dyn std::error::Error + Send + Sync>;
 
 pub struct Tls {
     files: TlsFiles,
@@ -78,6 +80,34 @@ pub fn check_owner(certificate: &CertificateDer, cluster: &str, node: &str) -> i
         .map_err(|_| io::Error::other(format!("the certificate was not issued to {node} of this cluster")))
 }
 
+/// Whether the files, as they are now, are ones that this node would use for its peers.
+pub fn check_certificate(files: &TlsFiles, cluster: &str, node: &str) -> io::Result<()> {
+    load(read(files)?, cluster, node).map(drop)
+}
+
+/// Whether a peer that trusts the authorities in `ca` would accept the chain now. A node that took any
+/// other certificate would seem healthy until its connections next broke.
+pub(super) fn check_issuer(ca: &[u8], chain: &[CertificateDer]) -> Result<(), Problem> {
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(authorities(ca)?.into(), provider()).build()?;
+    let (own, intermediates) = chain.split_first().ok_or("the `cert` file holds no certificate")?;
+    verifier.verify_client_cert(own, intermediates, UnixTime::now()).map_err(|error| {
+        format!(
+            "the authority in `ca` does not vouch for the certificate in `cert` ({error}), so other nodes would \
+             refuse it. Make a new one with `quorate cert`, from this cluster's ca.key"
+        )
+    })?;
+    Ok(())
+}
+
+fn authorities(ca: &[u8]) -> Result<RootCertStore, Problem> {
+    let mut roots = RootCertStore::empty();
+    for authority in CertificateDer::pem_slice_iter(ca) {
+        roots.add(authority?)?;
+    }
+    Ok(roots)
+}
+
 #[allow(deprecated, reason = "the alternative takes minutes to build, and needs more tools")]
 pub fn provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
@@ -104,13 +134,11 @@ fn configure(
     [ca, cert, key]: &[Vec<u8>; 3],
     cluster: &str,
     node: &str,
-) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error + Send + Sync>> {
-    let mut roots = RootCertStore::empty();
-    for authority in CertificateDer::pem_slice_iter(ca) {
-        roots.add(authority?)?;
-    }
+) -> Result<(ClientConfig, ServerConfig), Problem> {
+    let roots = authorities(ca)?;
     let chain = CertificateDer::pem_slice_iter(cert).collect::<Result<Vec<_>, _>>()?;
     check_owner(chain.first().ok_or("the `cert` file holds no certificate")?, cluster, node)?;
+    check_issuer(ca, &chain)?;
     let key = PrivateKeyDer::from_pem_slice(key)?;
 
     let provider = provider();

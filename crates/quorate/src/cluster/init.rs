@@ -99,6 +99,9 @@ pub fn run(args: &Args) -> Result<()> {
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
     say!("Cluster {id}. Start these together, each on its machine, with --create only this once:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
+    if !args.no_tls {
+        quorate_node::create_authority(&out.join("certs"), &id)?;
+    }
     for (name, machine, text) in files {
         let path = out.join(format!("{name}.toml"));
         fs::write(&path, text)?;
@@ -152,6 +155,9 @@ fn configure(
         peer_listen = (SocketAddr::new(ip, machine.peer_port).to_string())
         cluster = cluster
     };
+    if root.is_none() && machine.bare_host().parse::<IpAddr>().is_err() {
+        config.extend(toml! { client_hosts = [(machine.bare_host())] });
+    }
     if args.indexes.is_some() {
         config.extend(toml! { indexes = "index.yaml" });
     }

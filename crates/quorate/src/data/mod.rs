@@ -14,7 +14,7 @@ use serde_json::json;
 use crate::client::Target;
 use notation::{filter, parse_filter, parse_key, parse_value, properties_to_json, show_key};
 
-use crate::output::say;
+use crate::output::{say, show_name};
 
 /// Print entities. Fails if one does not exist.
 #[derive(clap::Args)]
@@ -131,7 +131,7 @@ impl Common {
         }
         say!("{key}")?;
         let width = properties.keys().map(|name| name.chars().count()).max().unwrap_or(0);
-        properties.iter().try_for_each(|(name, value)| say!("  {name:width$}  {value}"))
+        properties.iter().try_for_each(|(name, value)| say!("  {:width$}  {value}", show_name(name)))
     }
 
     /// Applies the operations, each to the key beside it, and says that they were `done`.

@@ -10,6 +10,8 @@ use quorate_entity::pb::property_filter::Operator;
 use quorate_entity::pb::value::ValueType;
 use serde_json::{Map, Value as Json, json};
 
+use crate::output::is_control;
+
 /// Datastore cannot index a longer string or blob.
 const MOST_INDEXED_BYTES: usize = 1500;
 
@@ -34,7 +36,7 @@ pub fn parse_key(text: &str, partition: &pb::PartitionId) -> Result<pb::Key> {
 
 pub fn show_key(key: &pb::Key) -> String {
     let quote = |name: &str| {
-        let ambiguous = name.parse::<i64>().is_ok() || name.contains(['/', '"']);
+        let ambiguous = name.parse::<i64>().is_ok() || name.contains(['/', '"']) || name.contains(is_control);
         if ambiguous { json!(name).to_string() } else { name.to_owned() }
     };
     let elements = key.path.iter().map(|element| match &element.id_type {

@@ -114,9 +114,7 @@ async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly()
     clock.set("-7h");
     rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
     let after = version(HOLDER, 2).await.unwrap();
-    let gave_up =
-        std::fs::read_to_string(&rig.node(HOLDER).log).unwrap().contains("by this machine's clock alone");
-    assert!(after > before || gave_up);
+    assert!(after > before);
 }
 
 /// When us-east acknowledges, us-west has voted, and needs 27 ms more to learn of it. A single read of

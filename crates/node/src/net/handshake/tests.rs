@@ -10,7 +10,18 @@ use crate::{Role, TlsFiles, issue_certificate};
 const CLUSTER: &str = "ours";
 
 fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
+    if !dir.join("ca.key").exists() {
+        crate::create_authority(dir, cluster).unwrap();
+    }
     issue_certificate(dir, cluster, node, &[], 1).unwrap()
+}
+
+/// The same files, but trusting the authority of `other` as well.
+fn also_trusting(files: TlsFiles, other: &TlsFiles) -> TlsFiles {
+    let both = [&files.ca, &other.ca].map(|ca| std::fs::read(ca).unwrap()).concat();
+    let ca = files.ca.with_extension("both");
+    std::fs::write(&ca, both).unwrap();
+    TlsFiles { ca, ..files }
 }
 
 fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
@@ -59,12 +70,12 @@ async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
     assert!(!server.admits(&transport(CLUSTER, "b", None)).await);
 
     // Each of these trusts the server, so only the server's own checks can stop it.
-    let forged = TlsFiles { ca: a.ca.clone(), ..certify(theirs.path(), CLUSTER, "b") };
+    let forged = also_trusting(certify(theirs.path(), CLUSTER, "b"), &a);
     assert!(!server.admits(&transport(CLUSTER, "b", Some(&forged))).await);
     let mut impostor = transport(CLUSTER, "b", Some(&b));
     impostor.me.name = "c".into();
     assert!(!server.admits(&impostor).await);
-    let sibling = certify(ours.path(), "other", "d");
+    let sibling = also_trusting(certify(&ours.path().join("other"), "other", "d"), &a);
     let mut stranger = transport(CLUSTER, "d", None);
     stranger.tls = Some(Tls::new(&sibling, "other", "d").unwrap().calling(CLUSTER));
     assert!(!server.admits(&stranger).await);
@@ -108,6 +119,10 @@ async fn a_running_node_takes_up_a_new_authority_and_outlives_a_broken_file() {
     std::fs::copy(&new_a.key, &a.key).unwrap();
     assert!(server.admits(&old_b).await && !server.admits(&new_b).await);
     std::fs::copy(&new_a.cert, &a.cert).unwrap();
+    assert!(
+        server.admits(&old_b).await,
+        "the node took a certificate that its own authority does not verify"
+    );
     std::fs::copy(&new_a.ca, &a.ca).unwrap();
     assert!(server.admits(&new_b).await && !server.admits(&old_b).await);
 }

@@ -1,0 +1,90 @@
+//! The token that a request showed, which is checked again whenever the request has waited.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tonic::Status;
+
+use super::{Grant, Hash, Keeper};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// A token that was good when its request's head arrived.
+#[derive(Clone)]
+pub struct Pass {
+    pub keeper: Arc<Keeper>,
+    pub hash: Hash,
+    pub grant: Arc<Grant>,
+}
+
+/// The refusal of a request that shows no good token.
+pub fn unauthenticated() -> Status {
+    Status::unauthenticated(
+        "the token is missing, unknown or revoked. Nothing was done. Send `Authorization: Bearer TOKEN` \
+         with one from `quorate token create`; in a browser, give it as the password.",
+    )
+}
+
+/// The refusal of a request whose token the node cannot judge.
+pub fn unconfirmed() -> Status {
+    Status::unavailable(
+        "no majority of the regions has confirmed this node's list of tokens recently, so it cannot tell \
+         whether the token is good. This call did nothing. Try again, or use another node.",
+    )
+}
+
+impl Pass {
+    /// Looks a secret up. A token that an unconfirmed book lacks may be new, so that is no final refusal.
+    pub async fn of(keeper: &Arc<Keeper>, secret: &[u8]) -> Result<Pass, Status> {
+        let hash = Hash::of(secret);
+        let judge = || {
+            // In this order, a book that is confirmed meanwhile is not mistaken for one that lacks the token.
+            let is_confirmed = keeper.is_confirmed();
+            keeper.read(|book| (is_confirmed || book.get(hash).is_some()).then(|| book.grant(hash).cloned()))
+        };
+        let judged = match judge() {
+            None => Box::pin(keeper.node.wait_briefly_for(judge, Instant::now() + super::LEASE)).await,
+            judged => judged,
+        };
+        let grant = judged.ok_or_else(unconfirmed)?.ok_or_else(unauthenticated)?;
+        Ok(Pass { keeper: keeper.clone(), hash, grant })
+    }
+
+    /// Fails if this node has heard since that the token is revoked.
+    pub fn recheck(&self) -> Result<(), Status> {
+        self.keeper.read(|book| book.grant(self.hash).is_some()).then_some(()).ok_or_else(unauthenticated)
+    }
+
+    /// Checks the token against a book that a majority has confirmed. Whatever needs a majority anyway does this.
+    pub async fn confirm(&self, deadline: Instant) -> Result<(), Status> {
+        let look = || self.keeper.is_confirmed().then_some(());
+        let confirmed = self.keeper.node.wait_briefly_for(look, deadline).await;
+        self.recheck()?;
+        confirmed.ok_or_else(unconfirmed)
+    }
+
+    /// Checks the token for a request that must also work without a majority. A node that has just
+    /// started or been paused first gets a chance to bring its book up to date. One whose disk may be
+    /// an older copy must do so.
+    pub async fn confirm_if_possible(&self, deadline: Instant) -> Result<(), Status> {
+        let keeper = &self.keeper;
+        let is_cut_off = || keeper.has_failed_to_confirm() && keeper.has_forgotten_nothing();
+        keeper
+            .node
+            .wait_briefly_for(|| (keeper.is_confirmed() || is_cut_off()).then_some(()), deadline)
+            .await;
+        self.recheck()?;
+        keeper.has_forgotten_nothing().then_some(()).ok_or_else(unconfirmed)
+    }
+
+    /// Ends when the token is revoked, or when the node can no longer tell.
+    pub async fn lapsed(&self) -> Status {
+        while self.keeper.is_confirmed() && self.recheck().is_ok() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+        Status::unavailable(
+            "the request was stopped, because its token was revoked or this node lost touch with the majority. \
+             It may have taken effect. Look at the cluster's state before you send it again.",
+        )
+    }
+}
