@@ -2,6 +2,7 @@
 
 mod calls;
 mod hostile;
+mod revocation;
 mod security;
 mod terminal;
 mod transactions;

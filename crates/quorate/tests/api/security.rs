@@ -16,19 +16,24 @@ use crate::{BINARY, Running};
 /// `/nowhere` stands for any path that is added later.
 const PATHS: [&str; 6] = ["/", "/metrics", "/admin/status", "/admin/vouch", "/admin/tokens", "/nowhere"];
 
-struct Secure {
-    running: Running,
-    ca: Vec<u8>,
+pub struct Secure {
+    pub running: Running,
+    pub ca: Vec<u8>,
 }
 
 impl Secure {
-    fn client(&self, node: usize, project: &'static str, token: Option<&str>) -> Client {
+    pub async fn start() -> Secure {
+        let running = Running::start(|options| options.secure = true).await;
+        Secure { ca: std::fs::read(running.dir.path().join("certs/ca.pem")).unwrap(), running }
+    }
+
+    pub fn client(&self, node: usize, project: &'static str, token: Option<&str>) -> Client {
         let endpoint: Endpoint = format!("https://{}", self.running.nodes[node].endpoint).parse().unwrap();
         let tls = ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&self.ca));
         Client::to(&endpoint.tls_config(tls).unwrap(), project, token)
     }
 
-    fn status(&self, method: &str, path: &str, token: Option<&str>, origin: Option<&str>) -> u16 {
+    pub fn status(&self, method: &str, path: &str, token: Option<&str>, origin: Option<&str>) -> u16 {
         let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&self.ca).unwrap()]);
         let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
         let agent: ureq::Agent =
@@ -45,7 +50,7 @@ impl Secure {
         agent.run(request.body(()).unwrap()).unwrap().status().as_u16()
     }
 
-    fn token(&self, flags: &str) -> String {
+    pub fn token(&self, flags: &str) -> String {
         self.running.command(&format!("token create {flags}"))
     }
 
@@ -74,8 +79,7 @@ impl Secure {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_right_token_gets_in() {
-    let running = Running::start(|options| options.secure = true).await;
-    let secure = &Secure { ca: std::fs::read(running.dir.path().join("certs/ca.pem")).unwrap(), running };
+    let secure = &Secure::start().await;
     let (mail, chat) =
         (secure.token("--access write --project mail"), secure.token("--access admin --project chat"));
     let revoked = secure.token("--access admin --all-projects");
@@ -129,7 +133,7 @@ async fn a_reader_cannot_write(secure: &Secure) {
     assert_eq!(secure.status("GET", "/admin/tokens", Some(&token), None), 403);
 }
 
-/// A read in a transaction whose home is gone is refused by way of the log, unless it is read-only.
+/// Nothing that a reader does with a transaction whose home is gone reaches a log.
 async fn a_reader_cannot_cancel(secure: &Secure, writers_token: &str) {
     let Running { demo, nodes, .. } = &secure.running;
     let token = secure.token("--access read --project mail");

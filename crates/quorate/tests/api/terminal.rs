@@ -45,3 +45,38 @@ fn a_command_finishes_its_work_although_nobody_reads_its_output() {
     assert_eq!([init, "token root", "completions bash", init].map(run), [0, 0, 0, 1].map(Some));
     assert!(dir.path().join("quorate-cluster/root.token").exists());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_and_values_cannot_give_orders_to_the_terminal() {
+    let running = Running::start(|_| {}).await;
+    let hostile = "\u{1b}[2K\u{9b}1A\u{202e}\nforged";
+    running.command(&format!("put User/ada/Message/{hostile} {hostile}={hostile}"));
+    for flags in ["", " --json"] {
+        let shown = running.command(&format!("query User/ada{flags}"));
+        assert!(shown.is_ascii() && !shown.contains('\u{1b}') && !shown.contains("\nforged"), "{shown:?}");
+    }
+    let found: Value = serde_json::from_str(&running.command("query User/ada --json")).unwrap();
+    assert_eq!(found["properties"][hostile], hostile);
+    running.command(&format!("get {}", found["key"].as_str().unwrap()));
+}
+
+#[test]
+fn an_authority_is_made_only_on_request_and_never_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let certs = dir.path().join("certs");
+    let succeeds = |folder: &std::path::Path, line: &str| {
+        Command::new(BINARY).args(line.split(' ')).current_dir(folder).output().unwrap().status.success()
+    };
+    assert!(!succeeds(dir.path(), "cert a --cluster ours") && !certs.exists());
+    assert!(succeeds(dir.path(), "cert a --cluster ours --new-authority"));
+    let key = std::fs::read(certs.join("ca.key")).unwrap();
+
+    assert!(succeeds(&certs, "cert b --cluster ours") && certs.join("b.pem").exists());
+    assert!(!succeeds(&certs, "cert c --cluster mistyped") && !certs.join("c.key").exists());
+    std::fs::remove_file(certs.join("ca.pem")).unwrap();
+    for line in ["cert c --cluster ours", "cert c --cluster ours --new-authority"] {
+        assert!(!succeeds(dir.path(), line) && !succeeds(&certs, line));
+    }
+    assert_eq!(std::fs::read(certs.join("ca.key")).unwrap(), key);
+    assert!(!certs.join("certs").exists());
+}

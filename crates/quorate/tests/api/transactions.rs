@@ -93,3 +93,39 @@ async fn the_log_decides_once_the_home_is_gone(running: &Running, home: &Client,
     assert_eq!(code(home.commit(Some(open), &[add("orphan", 1)]).await), Code::Aborted);
     assert_eq!(other.get(None, "orphan").await.unwrap(), 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_was_aborted_without_its_home_commits_in_no_group() {
+    let running = Running::start(|_| {}).await;
+    let (home, other) = (&Client::plain(&running.nodes[0]), &Client::plain(&running.nodes[4]));
+    let (a, b) = (running.nodes[0].region, running.nodes[4].region);
+    let heal = async || {
+        running.demo.inject(Fault::Heal).await.unwrap();
+        running.demo.ready(std::time::Duration::from_secs(60)).await.unwrap();
+    };
+    for fault in [Fault::Cut { a, b, one_way: false }, Fault::Dark { region: a }] {
+        let done = &home.begin().await.unwrap();
+        home.commit(Some(done), &[add("done", 1)]).await.unwrap();
+        let [read, written, empty, slow] =
+            &[home.begin().await, home.begin().await, home.begin().await, home.begin().await]
+                .map(Result::unwrap);
+        running.demo.inject(fault).await.unwrap();
+
+        assert_ne!(code(other.get(Some(done), "elsewhere").await), Code::Aborted);
+        assert_ne!(code(other.rollback(done).await), Code::Ok);
+        let told = [code(other.get(Some(read), "elsewhere").await), code(other.rollback(read).await)];
+        for transaction in [written, empty] {
+            assert_eq!(code(other.commit(Some(transaction), &[add("elsewhere", 1)]).await), Code::Aborted);
+            other.rollback(transaction).await.unwrap();
+        }
+
+        heal().await;
+        let is_final = told[0] == Code::Aborted || told[1] == Code::Ok;
+        assert_eq!(home.commit(Some(read), &[add("read", 1)]).await.is_err(), is_final);
+        assert_eq!(code(home.commit(Some(written), &[add("written", 1)]).await), Code::Aborted);
+        assert_eq!(code(home.commit(Some(empty), &[]).await), Code::Aborted);
+        assert_eq!(home.get(None, "written").await.unwrap(), 0);
+        // A transaction that nobody has asked about commits, however old it is.
+        home.commit(Some(slow), &[add("slow", 1)]).await.unwrap();
+    }
+}

@@ -117,6 +117,28 @@ async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly()
     assert!(after > before);
 }
 
+/// Two stamps from the future would make a group refuse every later transaction as too old.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_clock_no_majority_has_confirmed_stamps_nothing() {
+    let clock = FakeClock::new();
+    let rig = Rig::start_with(|options| clock.give_to("us-west-1", options)).await;
+    rig.inject(Fault::Kill { node: rig.name(HOLDER) }).await;
+    for b in [UsEast, quorate_lab::Region::EuWest, quorate_lab::Region::EuEast] {
+        rig.inject(Fault::Cut { a: HOLDER, b, one_way: false }).await;
+    }
+    clock.set("+365d");
+    rig.inject(Fault::Start { node: rig.name(HOLDER) }).await;
+    let fast = rig.client(HOLDER);
+    assert_eq!(fast.mark(1, 1).await.unwrap_err().code(), tonic::Code::Unavailable);
+    assert_eq!(fast.begin().await.unwrap_err().code(), tonic::Code::Unavailable);
+
+    rig.mend().await;
+    let version =
+        fast.commit(None, vec![upsert(key(&[("Stamp", 1)]))]).await.unwrap().mutation_results[0].version;
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+    assert!((version - now).abs() < 600_000_000);
+}
+
 /// When us-east acknowledges, us-west has voted, and needs 27 ms more to learn of it. A single read of
 /// another key may skip that write, but not a read that fixes a transaction's snapshot.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,180 @@
+//! A revoked token does no lasting harm, whatever disk a node has and however long a request is held.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::process::Command;
+use std::sync::Arc;
+use std::time::Duration;
+
+use prost::Message;
+use quorate_api::Hash;
+use quorate_entity::pb;
+use quorate_lab::Fault;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tonic::Code;
+
+use crate::calls::{add, code};
+use crate::security::Secure;
+
+const ADMIN: &str = "--access admin --all-projects";
+const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// A POST whose head has been sent, and whose body has not.
+struct Held {
+    stream: StreamOwned<ClientConnection, TcpStream>,
+    body: Vec<u8>,
+}
+
+impl Held {
+    fn open(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Held {
+        let mut roots = RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_slice(&secure.ca).unwrap()).unwrap();
+        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        let tls = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
+        let socket = TcpStream::connect(&secure.running.nodes[node].endpoint).unwrap();
+        let mut stream = StreamOwned::new(tls, socket);
+        let kind = if path.starts_with("/admin") { "application/json" } else { quorate_api::PROTOBUF };
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\
+             Content-Type: {kind}\r\nContent-Length: {}\r\n\r\n",
+            body.len()
+        );
+        stream.write_all(head.as_bytes()).unwrap();
+        Held { stream, body: body.to_vec() }
+    }
+
+    /// Sends the body, and returns the response's status.
+    fn finish(mut self) -> u16 {
+        // A node that has refused the head may have closed the connection already.
+        _ = self.stream.write_all(&self.body);
+        let mut line = [0; 12];
+        self.stream.read_exact(&mut line).unwrap();
+        str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+    }
+}
+
+fn post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> u16 {
+    Held::open(secure, node, token, path, body).finish()
+}
+
+async fn inject(secure: &Secure, fault: Fault) {
+    secure.running.demo.inject(fault).await.unwrap();
+}
+
+async fn heal(secure: &Secure) {
+    inject(secure, Fault::Heal).await;
+    secure.running.demo.ready(PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_held_request_does_not_outlive_its_token() {
+    let secure = &Secure::start().await;
+    let leaked = &secure.token(ADMIN);
+    let mode = pb::commit_request::Mode::NonTransactional.into();
+    let commit = pb::CommitRequest { mode, mutations: vec![add("forged", 1)], ..Default::default() };
+    let held = [
+        ("/admin/tokens", NEW_ADMIN),
+        ("/admin/cluster", br#""rebalance""#),
+        ("/v1/projects/mail:commit", &commit.encode_to_vec()),
+    ]
+    .map(|(path, body)| Held::open(secure, 1, leaked, path, body));
+    secure.running.command(&format!("token revoke {leaked}"));
+    assert_eq!(held.map(Held::finish), [401; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_missed_a_revocation_serves_only_snapshots_until_it_knows() {
+    let secure = &Secure::start().await;
+    let (leaked, bystander, away) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes[4]);
+    inject(secure, Fault::Dark { region: away.region }).await;
+    assert!(secure.running.command(&format!("token revoke {leaked} --json")).contains(&away.name));
+
+    let lookup = |consistency: pb::read_options::ReadConsistency| {
+        let consistency_type = Some(pb::read_options::ConsistencyType::ReadConsistency(consistency.into()));
+        let read_options = Some(pb::ReadOptions { consistency_type });
+        pb::LookupRequest { read_options, keys: vec![crate::calls::key("a")], ..Default::default() }
+            .encode_to_vec()
+    };
+    let snapshot = lookup(pb::read_options::ReadConsistency::Eventual);
+    assert_eq!(post(secure, 4, bystander, "/v1/projects/mail:lookup", &snapshot), 200);
+    assert_eq!(post(secure, 4, leaked, "/admin/tokens", NEW_ADMIN), 503);
+    assert_eq!(post(secure, 4, leaked, "/admin/vouch", b""), 503);
+    let victim = format!("{:?}", Hash::of(bystander.as_bytes()).id());
+    assert_eq!(post(secure, 4, leaked, "/admin/tokens/revoke", victim.as_bytes()), 200);
+
+    inject(secure, Fault::Heal).await;
+    assert_ne!(code(secure.client(4, "mail", Some(leaked)).commit(None, &[add("a", 1)]).await), Code::Ok);
+    heal(secure).await;
+    for node in 0..secure.running.nodes.len() {
+        assert_eq!(post(secure, node, leaked, "/admin/tokens", NEW_ADMIN), 401);
+        assert_eq!(secure.client(node, "mail", Some(bystander)).get(None, "a").await.unwrap(), 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_an_empty_nor_an_old_disk_nor_a_configuration_brings_a_root_token_in() {
+    let secure = &Secure::start().await;
+    let node = &secure.running.nodes[0];
+    let name = || node.name.clone();
+    let root = std::fs::read_to_string(secure.running.dir.path().join("root.token")).unwrap();
+    let (root, operator, old) = (root.trim(), &secure.token(ADMIN), node.data.with_extension("old"));
+    inject(secure, Fault::Kill { node: name() }).await;
+    assert!(Command::new("cp").arg("-a").args([&node.data, &old]).status().unwrap().success());
+    inject(secure, Fault::Start { node: name() }).await;
+    heal(secure).await;
+    secure.client(0, "mail", Some(root)).commit(None, &[add("a", 1)]).await.unwrap();
+    secure.running.command(&format!("token revoke {root}"));
+
+    // The old disk lists the root token as good, and the node has nobody to ask.
+    inject(secure, Fault::Kill { node: name() }).await;
+    std::fs::remove_dir_all(&node.data).unwrap();
+    std::fs::rename(old, &node.data).unwrap();
+    inject(secure, Fault::Dark { region: node.region }).await;
+    inject(secure, Fault::Start { node: name() }).await;
+    assert_eq!(secure.status("GET", "/admin/tokens", Some(root), None), 503);
+    heal(secure).await;
+
+    inject(secure, Fault::Wipe { node: name() }).await;
+    inject(secure, Fault::Start { node: name() }).await;
+    assert_ne!(post(secure, 0, root, "/admin/tokens", NEW_ADMIN), 200);
+    heal(secure).await;
+
+    let [(other_root, other_hash), (recovery, recovery_hash)] = [Hash::draw(), Hash::draw()];
+    let lines = format!("{}\"\nrecovery_token_hash = \"{}", other_hash.to_hex(), recovery_hash.to_hex());
+    let config = std::fs::read_to_string(&node.config).unwrap();
+    inject(secure, Fault::Wipe { node: name() }).await;
+    std::fs::write(&node.config, config.replace(&Hash::of(root.as_bytes()).to_hex(), &lines)).unwrap();
+    inject(secure, Fault::Start { node: name() }).await;
+    heal(secure).await;
+    let status = |token| secure.status("GET", "/admin/tokens", Some(token), None);
+    assert_eq!([root, &other_root, &recovery, operator].map(status), [401, 401, 200, 200]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_learns_of_a_revocation_although_its_neighbours_in_the_map_are_switched_off() {
+    let secure = &Secure::start().await;
+    let (running, away) = (&secure.running, &secure.running.nodes[1]);
+    // These come to stand 1, 2, 3, 4 and 8 places after `away`.
+    for region in [away.region, away.region, away.region, away.region, running.nodes[4].region] {
+        let spare = running.demo.add_node(region).await.unwrap();
+        running.demo.ready(PATIENCE).await.unwrap();
+        inject(secure, Fault::Kill { node: spare.name }).await;
+    }
+    let leaked = &secure.token(ADMIN);
+    inject(secure, Fault::Kill { node: away.name.clone() }).await;
+    running.command(&format!("token revoke {leaked}"));
+    inject(secure, Fault::Start { node: away.name.clone() }).await;
+    let client = secure.client(1, "mail", Some(leaked));
+    let refused = async {
+        loop {
+            match code(client.begin().await) {
+                Code::Unauthenticated => break,
+                code => assert_ne!(code, Code::Ok),
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, refused).await.expect("the revocation never arrived");
+}
