@@ -22,33 +22,30 @@ fn options(config: &Config) -> Options {
     Options { shards: config.cluster.shards, cache_bytes: config.cache_mib << 20 }
 }
 
-/// A damaged store is kept, and counts as a lost disk. A full disk is waited for.
+/// Opens the store. A damaged one is kept, counts as a lost disk, and is replaced by an empty one.
 pub async fn open(config: &Config) -> Result<(Store, Saved), Error> {
-    let mut has_set_aside = false;
-    loop {
-        let error = match block_in_place(|| Store::open(&config.data, &options(config))) {
-            Ok(opened) => return Ok(opened),
-            Err(Error::Damaged(why)) if !has_set_aside => match quorate_storage::set_aside(&config.data) {
-                Ok(kept) => {
-                    tracing::error!(
-                        why,
-                        kept = %kept.display(),
-                        "the store is damaged. It is kept until this node has recovered from the other \
-                         regions; if too few of them have the data, `quorate restore-store` puts it back"
-                    );
-                    has_set_aside = true;
-                    continue;
-                }
-                Err(error) => error,
-            },
-            Err(error) => error,
-        };
-        if !error.is_full_disk() {
-            return Err(error);
-        }
-        tracing::error!(why = error.cause(), "the disk is full; this node will start when there is room");
-        wait_for_room(&config.data).await;
+    let open = || block_in_place(|| Store::open(&config.data, &options(config)));
+    let opened = open();
+    let Err(Error::Damaged(why)) = opened else { return opened };
+    let kept = quorate_storage::set_aside(&config.data)?;
+    tracing::error!(
+        why,
+        kept = %kept.display(),
+        "the store is damaged. It is kept until this node has recovered from the other regions; if too few \
+         of them have the data, `quorate restore-store` puts it back"
+    );
+    open()
+}
+
+/// If a node could not start because its disk is full, waits until there is room, and returns true.
+/// The caller should then start a new process. `why` is the failure, in words.
+pub async fn outwait_full_disk(data: &Path, why: &str) -> bool {
+    let is_full = Error::Io(why.into()).is_full_disk();
+    if is_full {
+        tracing::error!(why, "the disk is full; this node will start when there is room");
+        wait_for_room(data).await;
     }
+    is_full
 }
 
 /// Puts back a store that was set aside: the one in `kept`, or else the oldest in the data folder, which is

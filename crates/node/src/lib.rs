@@ -42,7 +42,7 @@ pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GRO
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
 pub use control::on_control_thread;
 pub use crew::Crew;
-pub use disk::restore_store;
+pub use disk::{outwait_full_disk, restore_store};
 pub use net::cert::{create_authority, issue_certificate};
 pub use net::tls::check_certificate;
 pub use node::Node;

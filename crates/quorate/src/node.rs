@@ -41,7 +41,11 @@ pub fn run(args: &Args) -> Result<()> {
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
-    runtime.block_on(serve(config, crew, security, args.create))?;
+    let data = config.data.clone();
+    if let Err(error) = runtime.block_on(serve(config, crew, security, args.create)) {
+        let had_no_room = runtime.block_on(quorate_node::outwait_full_disk(&data, &format!("{error:#}")));
+        return Err(if had_no_room { restart() } else { error });
+    }
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }

@@ -95,8 +95,8 @@ async fn a_power_cut_tears_a_write_in_every_region() {
 
 /// Takes all but `room` bytes of a file system.
 fn fill(folder: &Path, room: u64) {
-    let space = rustix::fs::statvfs(folder).unwrap();
     let ballast = fs::File::create(folder.join("ballast")).unwrap();
+    let space = rustix::fs::statvfs(folder).unwrap();
     let bytes = (space.f_bavail * space.f_frsize).saturating_sub(room);
     // The node may have taken some of the space meanwhile.
     let taken = rustix::fs::fallocate(&ballast, rustix::fs::FallocateFlags::empty(), 0, bytes);
@@ -141,6 +141,12 @@ async fn a_disk_fills_in_every_region_at_once() {
         }
         for region in Region::ALL {
             eventually("no majority has room", async || !is_ready(&rig, region).await).await;
+        }
+        if round % 2 == 1 {
+            // A node that is started on a full disk must wait too, and not exit.
+            kill(&rig, UsEast).await;
+            block_in_place(|| fill(&rig.node(UsEast).data, round << 12));
+            let _ = rig.demo.inject(Fault::Start { node: rig.name(UsEast) }).await;
         }
         tokio::time::sleep(Duration::from_millis(1500 * (round % 3))).await;
         writers.abort_all();
