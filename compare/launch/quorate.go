@@ -35,6 +35,8 @@ func Quorate(binary string) System {
 	return System{peerPort, clientPort, func(i int, dir string) (*exec.Cmd, error) {
 		file := filepath.Join(dir, "node.toml")
 		config := fmt.Sprintf(quorateConfig, wan.Regions[i], wan.Addr(i, clientPort), wan.Addr(i, peerPort), regions, founders)
-		return exec.Command(binary, "node", "--config", file, "--create"), os.WriteFile(file, []byte(config), 0o600)
+		// The shell becomes the node, so the process that is measured and stopped is the node itself.
+		script := `"$0" cluster create --config "$1" & exec "$0" node --config "$1"`
+		return exec.Command("sh", "-c", script, binary, file), os.WriteFile(file, []byte(config), 0o600)
 	}}
 }

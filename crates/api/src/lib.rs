@@ -13,4 +13,4 @@ mod routes;
 mod transaction;
 
 pub use access::{Access, Grant, Hash, Security};
-pub use port::{PROTOBUF, RpcStatus, serve};
+pub use port::{PROTOBUF, RpcStatus, explain_wait, serve};

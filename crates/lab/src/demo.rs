@@ -1,11 +1,12 @@
 //! A demo that runs in this process.
 
 use std::ops::Deref;
+use std::path::Path;
 use std::rc::Rc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::task::LocalSet;
@@ -13,7 +14,7 @@ use tokio::task::LocalSet;
 use crate::control::{self, Request};
 use crate::layout::Layout;
 use crate::supervisor::Supervisor;
-use crate::{Cluster, DemoOptions};
+use crate::{Cluster, DemoOptions, NodeInfo};
 
 /// Enough for a thousand nodes on a small machine, or for recovery after a reboot.
 const START_PATIENCE: Duration = Duration::from_secs(300);
@@ -29,6 +30,8 @@ impl Demo {
     pub async fn start(options: DemoOptions) -> Result<Self> {
         let layout = Layout::open(&options)?;
         let cluster = Cluster { dir: layout.dir.clone() };
+        let binary = options.binary.clone().map_or_else(std::env::current_exe, Ok)?;
+        let is_new = !layout.saved.has_been_ready;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (stop, stopped) = oneshot::channel();
         let (report, launched) = oneshot::channel();
@@ -37,10 +40,23 @@ impl Demo {
         })?;
         let demo = Self { cluster, supervisor: Some((stop, thread)) };
         launched.await.context("the demo's thread has failed")??;
-        demo.wait_for(demo.nodes().await?, START_PATIENCE).await?;
+        let nodes = demo.nodes().await?;
+        let creation = async { if is_new { create_cluster(&binary, &nodes[0]).await } else { Ok(()) } };
+        tokio::try_join!(creation, demo.wait_for(nodes.clone(), START_PATIENCE))?;
         control::call::<()>(demo.dir(), &Request::Announce).await?;
         Ok(demo)
     }
+}
+
+/// Runs `quorate cluster create`, which waits for the founders to start.
+async fn create_cluster(binary: &Path, founder: &NodeInfo) -> Result<()> {
+    let mut command = tokio::process::Command::new(binary);
+    command.args(["cluster", "create", "--wait", &START_PATIENCE.as_secs().to_string(), "--config"]);
+    let output = command.arg(&founder.config).kill_on_drop(true).output().await?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    let verdict = said.lines().filter(|line| !line.starts_with("waiting")).collect::<Vec<_>>().join("\n");
+    ensure!(output.status.success(), "cannot create the cluster: {verdict}");
+    Ok(())
 }
 
 async fn supervise(

@@ -28,7 +28,7 @@ pub struct Saved {
     /// Each node's region, in the order of their ports. The founders come first.
     pub regions: Vec<Region>,
     pub founders: usize,
-    /// From then on an empty data folder is a lost disk, and no longer a founder's first start.
+    /// From then on the demo no longer runs `quorate cluster create` when it starts.
     pub has_been_ready: bool,
 }
 

@@ -183,9 +183,6 @@ impl Supervisor {
         let mut node = self.node(name)?;
         let mut command = Command::new(&self.binary);
         command.arg("node");
-        if !self.layout.borrow().saved.has_been_ready {
-            command.arg("--create");
-        }
         let environment = self.options.environment.iter().filter(|(node, ..)| node == name);
         command.envs(environment.map(|(_, variable, value)| (variable, value)));
         node.start(command)

@@ -168,11 +168,23 @@ impl Config {
         self.threads.unwrap_or(std::thread::available_parallelism().map_or(1, usize::from).min(8))
     }
 
-    /// The peer address that this node asks to be known by, unless the map is to keep what it has.
-    pub(crate) fn advertised(&self) -> Option<String> {
-        let is_founder = self.cluster.founders.iter().any(|founder| founder.name == self.name);
-        let listens_at = (!is_founder && !self.peer_listen.ip().is_unspecified()).then_some(self.peer_listen);
-        self.advertise.clone().or(listens_at.map(|address| address.to_string()))
+    /// The peer addresses at which this node expects to be reachable, the likelier first.
+    pub(crate) fn own_addresses(&self) -> Vec<String> {
+        let as_founder = self.cluster.founders.iter().find(|founder| founder.name == self.name);
+        let listens_at = (!self.peer_listen.ip().is_unspecified()).then(|| self.peer_listen.to_string());
+        let addresses = [self.advertise.clone(), as_founder.map(|it| it.address.clone()), listens_at];
+        let mut addresses: Vec<String> = addresses.into_iter().flatten().collect();
+        addresses.dedup();
+        addresses
+    }
+
+    /// Where to ask for the cluster: the seeds, and then the other founders, those of this node's
+    /// own region first. A founder's address comes with its region.
+    pub(crate) fn contacts(&self) -> Vec<(String, Option<Seat>)> {
+        let mut founders: Vec<_> = self.cluster.founders.iter().filter(|it| it.name != self.name).collect();
+        founders.sort_by_key(|founder| founder.region != self.region);
+        let founders = founders.iter().map(|it| (it.address.clone(), self.cluster.seat(&it.region).ok()));
+        self.cluster.seeds.iter().map(|seed| (seed.clone(), None)).chain(founders).collect()
     }
 
     pub(crate) fn settings(&self) -> Settings {
@@ -244,7 +256,7 @@ impl ClusterConfig {
             check_address(&founder.address)?;
             self.seat(&founder.region)?;
             if let Some(twice) =
-                [&founder.name, &founder.address].into_iter().find(|&word| !seen.insert(word))
+                [&founder.name, &founder.address].into_iter().find(|word| !seen.insert(word.to_lowercase()))
             {
                 return Err(format!("{twice} is in `founders` twice"));
             }

@@ -38,7 +38,9 @@ mod windows;
 
 pub use admission::Permit;
 pub use clock::now as uptime;
-pub use cluster::{ClusterMap, Command, Member, Place, Progress, Role, SYSTEM_GROUP, Share};
+pub use cluster::{
+    ClusterMap, Command, Created, Member, Place, Progress, Role, SYSTEM_GROUP, Share, create_cluster,
+};
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
 pub use control::on_control_thread;
 pub use crew::Crew;
@@ -48,5 +50,5 @@ pub use net::tls::check_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};
 pub use sideline::Sideline;
-pub use start::{StartError, listen};
+pub use start::{Refused, StartError, Waiting, listen};
 pub use turnstile::{Backlog, Caller};

@@ -18,17 +18,21 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::admission::{Gate, WaitingGate};
 use crate::clock::WallClock;
-use crate::cluster::{Directory, Witness};
+use crate::cluster::{Directory, Home};
 use crate::driver::Driver;
 use crate::net::calls::Calls;
+use crate::net::handshake::Transport;
 use crate::net::links::Links;
+use crate::net::peers::Peers;
 use crate::pacer::Pacer;
 use crate::pins::Pins;
 use crate::porters::Porters;
 use crate::questions::Question;
 use crate::request::Miss;
 use crate::spill::{Plea, Spillway};
-use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
+use crate::{
+    ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Refused, Service, disk,
+};
 
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -48,7 +52,10 @@ pub struct Node {
     pub(crate) directory: Arc<Directory>,
     pub(crate) links: Arc<Links>,
     pub(crate) calls: Arc<Calls>,
-    pub(crate) witness: Arc<Witness>,
+    pub(crate) transport: Arc<Transport>,
+    pub(crate) peers: Arc<Peers>,
+    /// Where this disk was when the node was last ready.
+    pub(crate) home: Mutex<Home>,
     pub(crate) pins: Pins,
     pub(crate) porters: Porters,
     pub(crate) pacer: Pacer,
@@ -258,13 +265,29 @@ impl Node {
         self.driver.look(|host, _| host.standing(shard))
     }
 
-    /// An operator's word that this node's disk is intact. Returns how many seats that concerned.
-    pub fn vouch(&self) -> usize {
-        self.driver.act(|host, now| host.vouch(now))
+    /// An operator's word that this node's disk is intact. Returns how many seats that concerned,
+    /// or the evidence that the operator is mistaken.
+    pub fn vouch(&self) -> Result<usize, String> {
+        self.home.lock().check_vouch(&self.config)?;
+        tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
+        Ok(self.driver.act(|host, now| host.vouch(now)))
+    }
+
+    /// Returns when the cluster has refused this process, as a retired node or as a copy of a running
+    /// one. The caller must then stop serving.
+    pub async fn refused(&self) -> Refused {
+        Refused(self.peers.expelled().await.to_string())
     }
 
     /// `Ok` when all its seats are in good standing and a majority is in reach; otherwise why not.
     pub fn readiness(&self) -> Result<(), String> {
+        self.check_ready().map_err(|why| match self.peers.complaint() {
+            Some(complaint) => format!("{why}; {complaint}"),
+            None => why,
+        })
+    }
+
+    fn check_ready(&self) -> Result<(), String> {
         if let Some(error) = &*self.driver.failure().borrow() {
             return Err(error.to_string());
         }

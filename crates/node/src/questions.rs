@@ -10,7 +10,7 @@ use quorate_protocol::{GroupId, NodeId, Txn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{self, Command};
+use crate::cluster::{Command, CreationAnswer};
 use crate::net::handshake::{Accepted, Purpose};
 use crate::net::responder::{Responder, respond};
 use crate::request::Miss;
@@ -76,30 +76,30 @@ impl Node {
     }
 
     /// Takes over a connection that has passed the handshake.
-    pub(crate) fn accept(self: &Arc<Self>, Accepted { connection, from, purpose }: Accepted) {
-        // A node that our map does not know yet may ask questions, which is how we get a newer map.
-        let member =
-            from.id.filter(|&id| self.directory.member(id).is_some_and(|member| member.name == from.name));
+    pub(crate) fn accept(self: &Arc<Self>, Accepted { mut connection, from, purpose }: Accepted) {
         let node = self.clone();
-        match (purpose, member) {
+        // The handshake has checked the number, for every purpose that needs one.
+        match (purpose, from.membership.map(|membership| membership.id)) {
             (Purpose::Stream, Some(peer)) => {
                 drop(tokio::spawn(self.links.clone().offer(peer, connection, false)))
             }
             (Purpose::Bulk { session }, Some(peer)) => {
                 tokio::spawn(self.links.clone().attach_bulk(peer, session, connection));
             }
-            (Purpose::Stream | Purpose::Bulk { .. }, None) => {}
-            (Purpose::Calls, _) => {
+            (Purpose::Calls, Some(_)) => {
                 tokio::spawn(respond(connection, move |question, responder| {
                     node.receive(question, responder)
                 }));
             }
-            (Purpose::Witness { attempt, founders }, _) => {
-                tokio::spawn(self.witness.clone().testify(connection, from.name, attempt, founders));
+            (Purpose::Locate, Some(_)) => {
+                tokio::spawn(async move { connection.send(&node.whereabouts()).await });
             }
-            (Purpose::Join { seat, address }, _) => {
-                tokio::spawn(cluster::welcome(node, connection, from.name, seat, address));
+            (Purpose::Stream | Purpose::Bulk { .. } | Purpose::Calls | Purpose::Locate, None)
+            | (Purpose::Probe, _) => {}
+            (Purpose::Create(..), _) => {
+                tokio::spawn(async move { connection.send(&CreationAnswer::Member).await });
             }
+            (Purpose::Join { seat }, _) => drop(tokio::spawn(node.welcome(connection, from, seat))),
         }
     }
 

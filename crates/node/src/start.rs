@@ -5,21 +5,24 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Batch, Host, NodeId, Record, Saved, SeatRecord, Stamp};
+use quorate_protocol::{Host, NodeId};
 use quorate_storage::Store;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
 
 use crate::admission::{Gate, WaitingGate};
 use crate::clock::{self, WallClock};
-use crate::cluster::{self, Directory, Witness};
+use crate::cluster::{self, Directory, Home, Ticket};
 use crate::driver::{Counter, Driver};
 use crate::net::calls::Calls;
-use crate::net::handshake::{Accepted, Purpose, Transport};
+use crate::net::handshake::Transport;
+use crate::net::identity::{Membership, Refusal};
 use crate::net::links::Links;
+use crate::net::peers::Peers;
 use crate::pacer::Pacer;
 use crate::porters::Porters;
 use crate::spill::Spillway;
-use crate::{ClusterMap, Config, Crew, Node, disk};
+use crate::{Config, Crew, Node, disk};
 
 const OWNER: &str = "owner";
 /// Half of what a link may queue.
@@ -38,10 +41,20 @@ const HOUSEKEEPING_EVERY: Duration = Duration::from_millis(500);
 
 pub type StartError = Box<dyn std::error::Error + Send + Sync>;
 
+/// What a node that cannot serve yet is waiting for, in words for its operator.
+pub type Waiting = watch::Sender<Option<String>>;
+
+/// Why the cluster will not have this process. Trying again by itself would be useless or harmful:
+/// a copy that kept trying would take the original's place at the original's next restart.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
 impl Node {
-    /// `create` counts only at a founder's very first start, and then waits for other founders.
-    /// Must be called on the crew's runtime.
-    pub async fn start(config: Config, crew: Arc<Crew>, create: bool) -> Result<Arc<Node>, StartError> {
+    /// Starts the node, in the same way at its first start, at a restart and on an empty disk. With
+    /// an empty disk it waits until a cluster says who it is, and reports that in `waiting`. The error
+    /// may be a [`Refused`]. Must be called on the crew's runtime.
+    pub async fn start(config: Config, crew: Arc<Crew>, waiting: &Waiting) -> Result<Arc<Node>, StartError> {
         let counter = outwait(|| Counter::lock(&config.counter_dir, &config.cluster.id, &config.name))?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
@@ -53,37 +66,36 @@ impl Node {
             counter.raise(saved.stamp)?;
         }
         check_owner(&store, &config)?;
-        let witness = Witness::new(store.clone())?;
 
-        let stored_map = Directory::load(&store, config.cluster.shards)?;
-        let is_new = stored_map.is_none() && saved.counter.is_none();
-        let (map, is_founding_map) = match stored_map {
-            Some(map) => (map, false),
-            None => match cluster::founding_map(&config)? {
-                Some(map) => (map, true),
-                None => (cluster::join(&config).await?, false),
-            },
+        let ticket = Ticket::draw(&store)?;
+        let map = match Directory::load(&store, config.cluster.shards)? {
+            Some(map) => map,
+            None => {
+                let (map, addresses) = cluster::await_membership(&config, &listener, ticket, waiting).await?;
+                store.set_local(OWNER, owner(&config).as_bytes())?;
+                cluster::save_addresses(&store, &addresses)?;
+                map
+            }
         };
-        let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
-        let transport = Arc::new(Transport::new(&config, Some(id))?);
-        let founding = create
-            && is_new
-            && is_founding_map
-            && is_first_start(&witness, &transport, &listener, &map, id).await?;
         Directory::save(&store, &map)?;
-        if founding {
-            saved = found(&store, &counter, &map, id)?;
-        } else if create {
-            tracing::warn!("ignoring --create, which is only for a founder's very first start");
+        let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
+        if map.is_retired(id) {
+            return Err(Refused(Refusal::Retired { name: config.name }.to_string()).into());
         }
+        cluster::found_seats(&store, &counter, &map, id, ticket, &mut saved)?;
+        let home = Home::load(&store, &config, &saved)?;
 
+        let membership = Membership { cluster: map.creation.cluster, id };
+        let directory = Directory::new(map);
+        let peers = Peers::new(directory.clone(), cluster::load_addresses(&store)?);
+        let transport = Arc::new(Transport::new(&config, Some((membership, peers.clone())))?);
         let host = Host::new(config.settings(), id, saved, rand::random(), clock::now());
         let driver = Driver::new(host, store.clone(), crew.beat.clone(), config.cluster.shards);
         driver.start(counter, config.runtime_threads())?;
-        let node = Node::assemble(config, id, crew, driver, &transport, Directory::new(map), witness)?;
+        let node = Node::assemble(config, id, crew, driver, transport, directory, peers, home)?;
         let pacing = node.clone();
         std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace())?;
-        node.spawn_tasks(transport, listener);
+        node.spawn_tasks(listener);
         // A transaction that a wrong clock has stamped as old would be answered "outcome unknown".
         let began = Instant::now();
         while !node.clock.is_settled() && began.elapsed() < LONGEST_WAIT_FOR_CLOCKS {
@@ -95,14 +107,16 @@ impl Node {
         Ok(node)
     }
 
+    #[allow(clippy::too_many_arguments, reason = "it only gathers the parts that `start` has made")]
     fn assemble(
         config: Config,
         id: NodeId,
         crew: Arc<Crew>,
         driver: Arc<Driver>,
-        transport: &Arc<Transport>,
+        transport: Arc<Transport>,
         directory: Arc<Directory>,
-        witness: Arc<Witness>,
+        peers: Arc<Peers>,
+        home: Home,
     ) -> io::Result<Arc<Node>> {
         let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
         Ok(Arc::new(Node {
@@ -132,12 +146,14 @@ impl Node {
             store: driver.store.clone(),
             driver,
             directory,
-            witness,
+            transport,
+            peers,
+            home: home.into(),
         }))
     }
 
-    fn spawn_tasks(self: &Arc<Self>, transport: Arc<Transport>, listener: TcpListener) {
-        let node = self.clone();
+    fn spawn_tasks(self: &Arc<Self>, listener: TcpListener) {
+        let (node, transport) = (self.clone(), self.transport.clone());
         tokio::spawn(async move { transport.listen(&listener, move |accepted| node.accept(accepted)).await });
         let node = self.clone();
         self.crew.spawn(async move { node.pacer.reads.turn().await }).detach();
@@ -145,6 +161,8 @@ impl Node {
         tokio::spawn(self.links.clone().maintain());
         tokio::spawn(self.clone().gossip());
         tokio::spawn(self.clone().delete_kept_stores_when_recovered());
+        tokio::spawn(self.clone().keep_addresses());
+        tokio::spawn(self.clone().settle_in());
         let [shortest, longest] = [self.config.shortest_beat_us, self.config.longest_beat_us]
             .map(|micros| Duration::from_micros(micros as u64));
         tokio::spawn(self.crew.beat.clone().follow_load(shortest, longest));
@@ -184,44 +202,18 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
-/// Voting with another node's disk would count that disk twice.
+/// Voting with another node's disk would count that disk twice. A folder has no owner until its node
+/// has joined, so a name that the cluster refused can be corrected.
 fn check_owner(store: &Store, config: &Config) -> Result<(), StartError> {
-    let me = format!("node {} in region {} of cluster {}", config.name, config.region, config.cluster.id);
+    let me = owner(config);
     match store.local(OWNER)?.as_deref().map(String::from_utf8_lossy) {
-        None => Ok(store.set_local(OWNER, me.as_bytes())?),
-        Some(owner) if owner == me => Ok(()),
-        Some(owner) => Err(format!("{} belongs to {owner}, and this is {me}", config.data.display()).into()),
-    }
-}
-
-/// The other founders are starting too, and need our testimony as we need theirs.
-async fn is_first_start(
-    witness: &Arc<Witness>,
-    transport: &Arc<Transport>,
-    listener: &TcpListener,
-    map: &ClusterMap,
-    me: NodeId,
-) -> Result<bool, String> {
-    let ours = witness.clone();
-    let testify = move |Accepted { connection, from, purpose }| {
-        if let Purpose::Witness { attempt, founders } = purpose {
-            tokio::spawn(ours.clone().testify(connection, from.name, attempt, founders));
+        Some(owner) if owner != me => {
+            Err(format!("{} belongs to {owner}, and this is {me}", config.data.display()).into())
         }
-    };
-    tokio::select! {
-        biased;
-        verdict = witness.may_found(transport, map, me.seat) => verdict,
-        () = transport.listen(listener, testify) => unreachable!("listening never ends"),
+        _ => Ok(()),
     }
 }
 
-fn found(store: &Store, counter: &Counter, map: &ClusterMap, me: NodeId) -> Result<Saved, StartError> {
-    let ours = map.shards().filter(|&shard| map.holders(shard).contains(&me));
-    let seats: Vec<_> = ours.map(|shard| (shard, SeatRecord::founding(map.holders(shard)))).collect();
-    let stamp = Stamp { life: rand::random(), ..Stamp::default() };
-    let records = seats.iter().map(|(shard, seat)| Record::Seat(*shard, seat.clone())).collect();
-    store.write(&[Batch { records, stamp }])?;
-    counter.raise(stamp)?;
-    tracing::info!(shards = seats.len(), "founded this node's seats");
-    Ok(Saved { stamp, counter: Some(stamp), seats, unsettled: Vec::new() })
+fn owner(config: &Config) -> String {
+    format!("node {} in region {} of cluster {}", config.name, config.region, config.cluster.id)
 }

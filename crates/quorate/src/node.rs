@@ -7,10 +7,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
-use quorate_node::{Config, Crew, Node};
+use quorate_node::{Config, Crew, Node, Refused, Waiting};
 use tracing_subscriber::EnvFilter;
 
+/// Holds the reason, in a process that has replaced one which the cluster refused.
+const REFUSED: &str = "QUORATE_REFUSED";
+
 /// Run one node of a cluster
+///
+/// The same command is right for a first start, a restart and an empty disk. It never creates a
+/// cluster: `quorate cluster create` does.
 ///
 /// It stops gracefully on SIGTERM or Ctrl-C, and killing it loses nothing. RUST_LOG=debug logs more.
 #[derive(clap::Args)]
@@ -18,8 +24,8 @@ pub struct Args {
     /// The node's configuration: see docs/node.example.toml, and `quorate cluster init`.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Create the cluster. Every founder needs this at its first start; later it is ignored.
-    #[arg(long)]
+    /// Does nothing. It is accepted so that an old service file still starts the node.
+    #[arg(long, hide = true)]
     create: bool,
     /// Listen beyond loopback even without TLS, tokens or a certificate for other nodes.
     #[arg(long)]
@@ -32,6 +38,9 @@ pub struct Args {
 pub fn run(args: &Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     start_logging(args.log_json);
+    if args.create {
+        tracing::warn!("--create does nothing. To create a cluster, run `quorate cluster create` once");
+    }
     let security = Security::of(&config, args.insecure)?;
     // A node that has lost one of its threads would look alive to the others, and do nothing.
     std::panic::set_hook(Box::new(|panic| {
@@ -42,9 +51,9 @@ pub fn run(args: &Args) -> Result<()> {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
     let data = config.data.clone();
-    if let Err(error) = runtime.block_on(serve(config, crew, security, args.create)) {
+    if let Err(error) = runtime.block_on(serve(config, crew, security)) {
         let had_no_room = runtime.block_on(quorate_node::outwait_full_disk(&data, &format!("{error:#}")));
-        return Err(if had_no_room { restart() } else { error });
+        return Err(if had_no_room { restart(None) } else { error });
     }
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
@@ -59,9 +68,26 @@ fn start_logging(json: bool) {
     if json { logger.json().init() } else { logger.init() }
 }
 
-async fn serve(config: Config, crew: Arc<Crew>, security: Security, create: bool) -> Result<()> {
+async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()> {
     let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
-    let node = Node::start(config, crew, create).await.map_err(|error| anyhow!(error))?;
+    if let Ok(why) = std::env::var(REFUSED) {
+        // Exiting would make a supervisor start the node again, and a copy must not keep trying.
+        tracing::error!("the cluster has refused this node, so it serves nobody: {why}");
+        let why = Waiting::new(Some(format!("the cluster has refused this node: {why}")));
+        tokio::select! {
+            never = quorate_api::explain_wait(&listener, &security, why.subscribe()) => match never {},
+            () = crate::stop_signal()? => return Ok(()),
+        }
+    }
+    let waiting = Waiting::new(None);
+    let started = tokio::select! {
+        started = Node::start(config, crew, &waiting) => started,
+        never = quorate_api::explain_wait(&listener, &security, waiting.subscribe()) => match never {},
+    };
+    let node = started.map_err(|error| match error.downcast::<Refused>() {
+        Ok(refused) => restart(Some(*refused)),
+        Err(error) => anyhow!(error),
+    })?;
     let stop = crate::stop_signal()?;
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
@@ -73,15 +99,20 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security, create: bool
     };
     tokio::select! {
         served = quorate_api::serve(node.clone(), listener, security, stopped) => Ok(served?),
-        () = node.needs_restart() => Err(restart()),
+        refused = node.refused() => Err(restart(Some(refused))),
+        () = node.needs_restart() => {
+            tracing::warn!("restarting, to open the store again");
+            Err(restart(None))
+        }
     }
 }
 
-/// Replaces this process with a fresh one of the same id, so no supervisor is needed.
-fn restart() -> anyhow::Error {
-    tracing::warn!("restarting, to open the store again");
+/// Replaces this process with a fresh one of the same id, so no supervisor is needed. After a
+/// refusal the new process opens neither the store nor the peer port, and only says why.
+fn restart(refused: Option<Refused>) -> anyhow::Error {
     let program =
         std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    anyhow!(std::process::Command::new(program).args(std::env::args_os().skip(1)).exec())
-        .context("cannot restart")
+    let mut command = std::process::Command::new(program);
+    command.args(std::env::args_os().skip(1)).envs(refused.map(|Refused(why)| (REFUSED, why)));
+    anyhow!(command.exec()).context("cannot restart")
 }

@@ -43,6 +43,11 @@ impl Security {
         Ok(Security(Some((tls::load(clients)?, Configured { root, recovery: recovery.transpose()? }))))
     }
 
+    /// What accepts clients' TLS connections, if TLS is on.
+    pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
+        self.0.as_ref().map(|(tls, _)| tls.clone())
+    }
+
     pub(crate) fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
         let (tls, configured) = self.0.unzip();
         let keeper = Keeper::start(node.clone(), configured)?;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use futures_util::{StreamExt, stream};
+use http::StatusCode;
 use quorate_node::{Node, Role};
 use quorate_protocol::{HotGroup, Report, Seat, Standing};
 use quorate_storage::Reach;
@@ -226,6 +227,5 @@ pub async fn vouch(State(node): State<Arc<Node>>, Json(name): Json<String>) -> R
              Nothing changed. Bring its peers back, and it will recover from them"
         )));
     }
-    tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
-    Ok(Json(node.vouch()))
+    node.vouch().map(Json).map_err(|why| (StatusCode::CONFLICT, why))
 }

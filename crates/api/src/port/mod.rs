@@ -11,6 +11,7 @@ mod health;
 mod http2;
 mod rest;
 pub mod tls;
+mod waiting;
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -40,6 +41,7 @@ use credit::{Credit, Lanes};
 use dispatch::{Dispatcher, Services};
 pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
+pub use waiting::explain_wait;
 
 const MOST_CONNECTIONS: u64 = 8192;
 const MOST_HEADER_BYTES: usize = 16 << 10;

@@ -87,7 +87,7 @@ impl Node {
         let share = |member: &crate::Member| Share {
             name: member.name.clone(),
             region: self.config.cluster.regions[member.id.seat.index()].clone(),
-            address: member.address.clone(),
+            address: self.address_of(member),
             role: member.role,
             held: 0,
             incoming: 0,

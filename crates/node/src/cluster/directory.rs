@@ -7,6 +7,7 @@ use quorate_protocol::{NodeId, Shard};
 use quorate_storage::{Error, Store};
 use tokio::sync::watch;
 
+use crate::net::identity::Refusal;
 use crate::{ClusterMap, Member, Node};
 
 const STORED_AS: &str = "map";
@@ -54,20 +55,40 @@ impl Directory {
     }
 }
 
+impl ClusterMap {
+    /// Whether this can be a later version of `earlier`: the cluster is the same, every number keeps
+    /// its name, and no retired node has come back.
+    fn can_follow(&self, earlier: &ClusterMap) -> bool {
+        self.creation == earlier.creation
+            && earlier.members().all(|before| {
+                self.member(before.id).is_some_and(|after| after.name == before.name)
+                    && (self.is_retired(before.id) || !earlier.is_retired(before.id))
+            })
+    }
+}
+
 impl Node {
     /// Keeps the map if it is newer. It is on disk before any seat is taken on its authority.
     pub(super) async fn adopt(&self, map: ClusterMap) {
         let (directory, store, driver) = (self.directory.clone(), self.store.clone(), self.driver.clone());
-        let is_newer = map.version > directory.map().version && map.member(self.id).is_some();
-        if !is_newer {
+        if map.version <= directory.map().version {
             return;
         }
+        let (peers, me) = (self.peers.clone(), self.id);
         crate::on_control_thread(move || {
             let _alone = directory.adopting.lock();
-            if map.version > directory.map().version {
+            let ours = directory.map();
+            if map.version > ours.version && !map.can_follow(&ours) {
+                tracing::warn!(map.version, "ignored a map that cannot be a later version of this cluster's");
+            } else if map.version > ours.version {
                 Directory::save(&store, &map).unwrap_or_else(|error| driver.halt(error));
                 tracing::debug!(map.version, "adopted a newer map");
-                directory.map.send_replace(Arc::new(map));
+                let map = Arc::new(map);
+                directory.map.send_replace(map.clone());
+                peers.enforce(&map);
+                if map.is_retired(me) {
+                    peers.expel(Refusal::Retired { name: directory.name(me) });
+                }
             }
         })
         .await;

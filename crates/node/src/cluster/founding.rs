@@ -1,161 +1,159 @@
-//! Creating a cluster: the one time that a seat with an empty disk may vote.
+//! Founding seats: the one time that a node may vote without having recovered first.
 //!
-//! A flag is not enough for that, because it stays in a service file, and a node that has lost its
-//! disk and its memory cannot know that it ran before. So others remember for it. The first founder
-//! of each region is a witness, and says yes once to each founder of the other regions. A founder
-//! needs three of its four witnesses, so a second founding fails even if one of them is wiped too.
+//! A node that has lost its disk cannot know that it ran before, so no start of a node may decide this.
+//! Instead each start draws a random [`Ticket`]. When an operator creates the cluster, every founder hands
+//! in its ticket, and the first map records them all. A node founds its seats only if the map names its
+//! ticket. The ticket dies with the disk, so a founder that is wiped can only recover.
+//!
+//! `sim/src/model/creation.rs` checks these rules exhaustively.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
-
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use bytes::Bytes;
 use quorate_entity::Catalog;
-use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat};
+use quorate_protocol::{Batch, NodeId, Record, SEATS, Saved, Seat, SeatRecord, Stamp};
 use quorate_storage::{Error, Store};
 use serde::{Deserialize, Serialize};
 
-use crate::net::frame::Connection;
-use crate::net::handshake::{Purpose, Transport};
-use crate::{ClusterMap, Config, Member, Role};
+use super::map::first_holder;
+use crate::driver::Counter;
+use crate::{ClusterMap, Config, Member, Role, StartError};
 
-/// Holds the digest of the founders, in a store whose records of them are complete.
-const FOUNDED: &str = "founded";
-const ASK_EVERY: Duration = Duration::from_millis(100);
-/// A witness that takes its time to fail may have all the other founders waiting too. So they
-/// stay away for a random time, of up to this many times as long.
-const STAY_AWAY: f64 = 3.0;
+/// The name under which a store keeps its half of the ticket.
+const DISK_ID: &str = "disk-id";
 
-type Digest = [u8; 32];
-
+/// Two random numbers that name one data folder, and one process that has opened it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Testimony {
-    New,
-    SeenBefore,
-    /// The witness did not found its own store, so it may have forgotten.
-    CannotSay,
-    OtherFounders,
+pub struct Ticket {
+    disk: u64,
+    process: u64,
 }
 
-pub struct Witness {
-    store: Arc<Store>,
-    founders: Mutex<Option<Digest>>,
+/// What was fixed when the cluster was created.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Creation {
+    /// Random, so that two clusters that are created from the same files never mix.
+    pub cluster: u128,
+    /// The founders' tickets, by region and then by number.
+    pub(super) tickets: [Vec<Ticket>; SEATS],
 }
 
-/// Version 0 of the map, or `None` if this node is no founder.
-pub fn founding_map(config: &Config) -> Result<Option<ClusterMap>, String> {
-    let cluster = &config.cluster;
-    if cluster.founders.iter().all(|founder| founder.name != config.name) {
-        return Ok(None);
+/// What a node can be asked while a cluster is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CreationStep {
+    /// The operator's command asks every node whether it is empty. This changes nothing.
+    Survey,
+    /// The operator's command tells the first founder to create the cluster.
+    Create,
+    /// The first founder asks another for its ticket, and sends the first map on the same connection.
+    Enlist,
+}
+
+/// The answer to a [`CreationStep`].
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CreationAnswer {
+    /// The node belongs to no cluster, and agrees about the founders.
+    Empty(Ticket),
+    /// The node belongs to a cluster already.
+    Member,
+    /// The first founder has created the cluster.
+    Created,
+    /// Asking again will not help until a configuration is corrected.
+    Refused(String),
+    /// The step failed for a reason that may pass.
+    Later(String),
+}
+
+impl Ticket {
+    /// Draws this process's number, and the folder's if it has none yet.
+    pub fn draw(store: &Store) -> Result<Ticket, Error> {
+        let stored = store.local(DISK_ID)?.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+        let disk = stored.unwrap_or_else(rand::random);
+        if stored.is_none() {
+            store.set_local(DISK_ID, &disk.to_be_bytes())?;
+        }
+        Ok(Ticket { disk, process: rand::random() })
     }
-    let mut members: [Vec<Member>; SEATS] = Default::default();
-    for founder in &cluster.founders {
-        let seat = cluster.seat(&founder.region)?;
-        let region = &mut members[seat.index()];
-        let id =
-            NodeId { seat, number: u16::try_from(region.len()).map_err(|_| "there are too many founders")? };
-        region.push(Member {
-            id,
-            name: founder.name.clone(),
-            address: founder.address.clone(),
-            role: Role::Active,
+}
+
+/// The cluster that a configuration file proposes. It is nobody's map until the founders have agreed on it.
+pub(super) struct Plan {
+    pub map: ClusterMap,
+    /// Covers the founders' names, regions and order, and the indexes. Addresses may differ between files.
+    pub digest: [u8; 32],
+}
+
+impl Plan {
+    pub fn of(config: &Config) -> Result<Plan, String> {
+        let cluster = &config.cluster;
+        if cluster.founders.is_empty() {
+            return Err(format!("the configuration of {} lists no `founders`", config.name));
+        }
+        let mut members: [Vec<Member>; SEATS] = Default::default();
+        for founder in &cluster.founders {
+            let seat = cluster.seat(&founder.region)?;
+            let region = &mut members[seat.index()];
+            let number = u16::try_from(region.len()).map_err(|_| "there are too many founders")?;
+            let (name, address) = (founder.name.clone(), founder.address.clone());
+            region.push(Member { id: NodeId { seat, number }, name, address, role: Role::Active });
+        }
+        let catalog = config.indexes.as_ref().map(|path| {
+            let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+            let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
+            catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
         });
-    }
-    let catalog = config.indexes.as_ref().map(|path| {
-        let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
-        let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
-        catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
-    });
-    Ok(Some(ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default())))
-}
-
-fn digest(map: &ClusterMap) -> Digest {
-    let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
-    blake3::hash(&postcard::to_stdvec(&founders).expect("names serialize")).into()
-}
-
-impl Witness {
-    pub fn new(store: Arc<Store>) -> Result<Arc<Witness>, Error> {
-        let founders = store.local(FOUNDED)?.and_then(|digest| digest.try_into().ok());
-        Ok(Arc::new(Witness { store, founders: Mutex::new(founders) }))
+        let map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
+        let agreed = postcard::to_stdvec(&(founders, &map.catalog)).expect("names and indexes serialize");
+        Ok(Plan { digest: blake3::hash(&agreed).into(), map })
     }
 
-    /// Whether the witnesses agree that this founder has never run. It testifies meanwhile.
-    pub async fn may_found(&self, transport: &Transport, map: &ClusterMap, me: Seat) -> Result<bool, String> {
-        let (attempt, founders) = (rand::random(), digest(map));
-        *self.founders.lock() = Some(founders);
-        let purpose = Purpose::Witness { attempt, founders };
-        let witnesses = me.others().map(|seat| &map.region(seat)[0]);
-        let mut testimonies: FuturesUnordered<_> =
-            witnesses.map(|witness| ask(transport, witness, &purpose)).collect();
-        let mut agreed = 0;
-        while let Some((witness, testimony)) = testimonies.next().await {
-            match testimony {
-                Testimony::OtherFounders => {
-                    return Err(format!("{} was given other `founders`", witness.name));
-                }
-                Testimony::SeenBefore => break,
-                Testimony::CannotSay if agreed + testimonies.len() < MAJORITY => break,
-                Testimony::CannotSay => {}
-                Testimony::New => agreed += 1,
-            }
-            if agreed == MAJORITY {
-                return self
-                    .store
-                    .set_local(FOUNDED, &founders)
-                    .map(|()| true)
-                    .map_err(|error| error.to_string());
-            }
+    /// The founder that collects the tickets. Since there is only one, concurrent creations take turns.
+    pub fn first_founder(&self) -> &Member {
+        self.map.members().next().expect("every region has a founder")
+    }
+
+    /// The first map of a new cluster. `tickets` are in the order of the map's members.
+    pub fn seal(&self, tickets: impl IntoIterator<Item = Ticket>) -> Bytes {
+        let mut map = self.map.clone();
+        map.creation.cluster = rand::random();
+        for (member, ticket) in self.map.members().zip(tickets) {
+            map.creation.tickets[member.id.seat.index()].push(ticket);
         }
-        *self.founders.lock() = None;
-        Ok(false)
-    }
-
-    pub async fn testify(
-        self: Arc<Self>,
-        mut connection: Connection,
-        founder: String,
-        attempt: u64,
-        founders: Digest,
-    ) {
-        let testimony = tokio::task::spawn_blocking(move || self.recall(&founder, attempt, founders)).await;
-        if let Ok(Ok(testimony)) = testimony {
-            let _ = connection.send(&testimony).await;
-        }
-    }
-
-    /// Each process draws its own `attempt`, so only a question that is repeated gets a second yes.
-    fn recall(&self, founder: &str, attempt: u64, founders: Digest) -> Result<Testimony, Error> {
-        let ours = self.founders.lock();
-        let (record, attempt) = (format!("witnessed/{founder}"), attempt.to_be_bytes());
-        Ok(match (*ours, self.store.local(&record)?) {
-            (None, _) => Testimony::CannotSay,
-            (Some(ours), _) if ours != founders => Testimony::OtherFounders,
-            (_, Some(earlier)) if earlier != attempt => Testimony::SeenBefore,
-            _ => self.store.set_local(&record, &attempt).map(|()| Testimony::New)?,
-        })
+        map.encode()
     }
 }
 
-async fn ask<'a>(transport: &Transport, witness: &'a Member, purpose: &Purpose) -> (&'a Member, Testimony) {
-    let mut complaint = String::new();
-    loop {
-        let asked = Instant::now();
-        let answer = async { transport.dial(witness, purpose.clone()).await?.answer().await }.await;
-        match answer.map_err(|error| error.to_string()) {
-            Ok(testimony) => return (witness, testimony),
-            Err(error) if error == complaint => {}
-            Err(error) => {
-                tracing::info!(
-                    witness.name,
-                    witness.address,
-                    error,
-                    "creating the cluster waits for three other regions"
-                );
-                complaint = error;
-            }
-        }
-        tokio::time::sleep(ASK_EVERY + asked.elapsed().mul_f64(STAY_AWAY * rand::random::<f64>())).await;
+/// Writes this node's seats of the first map, if the map names its ticket and the store was never written.
+///
+/// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node
+/// voted. The seats are then written without raising the freshness counter, so they recover as after a reboot.
+pub fn found_seats(
+    store: &Store,
+    counter: &Counter,
+    map: &ClusterMap,
+    me: NodeId,
+    ticket: Ticket,
+    saved: &mut Saved,
+) -> Result<(), StartError> {
+    let founders = &map.creation.tickets;
+    let Some(enlisted) = founders[me.seat.index()].get(usize::from(me.number)) else { return Ok(()) };
+    if enlisted.disk != ticket.disk || saved.stamp != Stamp::default() || !saved.seats.is_empty() {
+        return Ok(());
     }
+    let shards = map.shards().count() as u16;
+    for shard in map.shards() {
+        let holder = |seat: Seat| first_holder(shard, shards, founders[seat.index()].len());
+        let holders = Seat::ALL.map(|seat| NodeId { seat, number: holder(seat) });
+        if holders.contains(&me) {
+            saved.seats.push((shard, SeatRecord::founding(holders)));
+        }
+    }
+    saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
+    let records = saved.seats.iter().map(|(shard, seat)| Record::Seat(*shard, seat.clone())).collect();
+    store.write(&[Batch { records, stamp: saved.stamp }])?;
+    saved.counter = (*enlisted == ticket).then_some(saved.stamp);
+    if let Some(stamp) = saved.counter {
+        counter.raise(stamp)?;
+    }
+    tracing::info!(shards = saved.seats.len(), "founded this node's seats");
+    Ok(())
 }

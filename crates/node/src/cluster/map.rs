@@ -5,12 +5,16 @@ use quorate_entity::Catalog;
 use quorate_protocol::{NodeId, SEATS, Seat, Shard};
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u8 = 1;
+use super::founding::Creation;
+
+const FORMAT: u8 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
-    /// Each change raises it by one. Version 0 follows from the founders' configuration.
+    /// Each change raises it by one. Version 0 is made by `quorate cluster create`.
     pub version: u64,
+    /// Which cluster this is, and who may found its seats. It never changes.
+    pub(crate) creation: Creation,
     pub catalog: Catalog,
     /// How many of a region's seats may be moving between live nodes at a time. Each is out of use
     /// for about a lease, so this decides how much of the region's traffic notices.
@@ -24,7 +28,7 @@ pub struct ClusterMap {
 pub struct Member {
     pub id: NodeId,
     pub name: String,
-    /// Its peer port.
+    /// The peer address that it had when it joined. Nodes learn of later ones without changing the map.
     pub address: String,
     pub role: Role,
 }
@@ -55,6 +59,11 @@ pub(super) fn gentle_pace(shards: u16) -> u16 {
     shards.div_ceil(64)
 }
 
+/// The number of the node that holds a shard at first, in a region with this many founders.
+pub(super) fn first_holder(shard: Shard, shards: u16, founders: usize) -> u16 {
+    (usize::from(shard.0) * founders / usize::from(shards)) as u16
+}
+
 impl Place {
     /// The one node that may try to occupy the seat.
     pub fn rightful(self) -> u16 {
@@ -70,12 +79,13 @@ impl ClusterMap {
     /// Every region must have a member. Ranges are equal, so regions of one size are aligned.
     pub(super) fn new(members: [Vec<Member>; SEATS], shards: u16, catalog: Catalog) -> ClusterMap {
         let place = |shard: u16, nodes: usize| {
-            let holder = (usize::from(shard) * nodes / usize::from(shards)) as u16;
+            let holder = first_holder(Shard(shard), shards, nodes);
             Place { holder, incoming: None, wanted: holder }
         };
         let places =
             (0..shards).map(|shard| members.each_ref().map(|region| place(shard, region.len()))).collect();
-        ClusterMap { version: 0, catalog, moves_at_once: gentle_pace(shards), members, places }
+        let creation = Creation::default();
+        ClusterMap { version: 0, creation, catalog, moves_at_once: gentle_pace(shards), members, places }
     }
 
     pub fn members(&self) -> impl Iterator<Item = &Member> {

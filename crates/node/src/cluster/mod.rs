@@ -3,21 +3,28 @@
 //! The map is one entity in a system group of the store itself, so it needs no master, and changes
 //! to it are transactions. Every node keeps a copy, and no request waits for a newer one.
 
+mod addresses;
 mod commands;
+mod create;
 mod directory;
 mod founding;
 mod gossip;
+mod home;
 mod join;
 mod map;
 mod mover;
+mod newcomer;
 mod placement;
 mod system;
 #[cfg(test)]
 mod testing;
 
+pub use addresses::{load_addresses, save_addresses};
 pub use commands::{Command, Progress, Share};
+pub use create::{Created, create_cluster};
 pub use directory::Directory;
-pub use founding::{Witness, founding_map};
-pub use join::{join, welcome};
+pub use founding::{CreationAnswer, CreationStep, Ticket, found_seats};
+pub use home::Home;
 pub use map::{ClusterMap, Member, Place, Role};
+pub use newcomer::await_membership;
 pub use system::SYSTEM_GROUP;

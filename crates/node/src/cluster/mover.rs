@@ -16,17 +16,11 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
     pub(crate) async fn keep_seats(self: Arc<Self>) {
-        let mut new_address = self.config.advertised();
         while !self.driver.is_halted() {
             let map = self.map();
             if let Err(error) = self.follow(&map).await {
                 tracing::debug!(%error, "cannot change the map now");
                 self.help_the_map_back();
-            }
-            if let Some(address) = &new_address
-                && self.enrol(&self.config.name, self.id.seat, address).await.is_ok()
-            {
-                new_address = None;
             }
             let is_involved = |place: Place| {
                 [place.holder, place.rightful(), place.wanted].contains(&self.id.number)

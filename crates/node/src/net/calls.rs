@@ -149,7 +149,7 @@ impl Calls {
     async fn tend(self: Arc<Self>, peer: NodeId, large: bool, channel: Arc<Channel>) {
         let connections = async {
             loop {
-                let Dialed { connection, round_trip } = self.connect(peer, &channel).await;
+                let Dialed { connection, round_trip, .. } = self.connect(peer, &channel).await;
                 let line = Arc::new(Line::new(round_trip));
                 channel.state.send_replace(State::Up(line.clone()));
                 let (error, ()) = tokio::join!(line.run(connection, &channel), sleep(REDIAL_EVERY));

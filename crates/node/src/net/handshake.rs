@@ -17,12 +17,17 @@ use tokio_rustls::TlsStream;
 
 use super::attempts::Attempts;
 use super::frame::{Connection, decode};
+use super::identity::{Identity, Membership, Refusal};
+use super::peers::Peers;
 use super::socket;
 use super::tls::{Tls, check_owner};
+use super::tripwire::{Guarded, Tripwire};
+use crate::cluster::CreationStep;
+use crate::config::{check_address, check_name};
 use crate::{Config, Congestion, Member, Sideline};
 
 /// Opens every connection. Its last byte is the version of everything that follows.
-const PREAMBLE: [u8; 8] = *b"quorate\x04";
+const PREAMBLE: [u8; 8] = *b"quorate\x05";
 /// Four round trips to a region that is very slow.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
@@ -37,23 +42,23 @@ pub enum Purpose {
         session: u64,
     },
     Calls,
-    /// A founder asks whether this is the first time that it starts.
-    Witness {
-        attempt: u64,
-        founders: [u8; 32],
-    },
+    /// The caller wants the callee's map and the addresses that it knows.
+    Locate,
+    /// The caller only wants to know which process answers. Nothing follows the handshake.
+    Probe,
+    /// A step of `quorate cluster create`, with the digest of the founders that the caller was given.
+    Create(CreationStep, [u8; 32]),
+    /// The caller has an empty disk, and asks who it is.
     Join {
         seat: Seat,
-        address: String,
     },
 }
 
-/// With TLS, the name is proven.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Identity {
-    pub name: String,
-    /// `None` until it has joined.
-    pub id: Option<NodeId>,
+impl Purpose {
+    /// Whether both ends must be members of the same cluster.
+    fn is_for_members(&self) -> bool {
+        matches!(self, Purpose::Stream | Purpose::Bulk { .. } | Purpose::Calls | Purpose::Locate)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,9 +79,10 @@ struct Shape {
 }
 
 /// The answer to a [`Hello`]. An error's encoding must stay the same in all versions.
-type Welcome = Result<Identity, String>;
+type Welcome = Result<(Identity, Option<Refusal>), String>;
 
 pub struct Dialed {
+    pub peer: Identity,
     pub connection: Connection,
     pub round_trip: Duration,
 }
@@ -96,6 +102,9 @@ pub struct Accepted {
 
 pub struct Transport {
     me: Identity,
+    seat: Seat,
+    /// `None` while this process is no member of a cluster.
+    peers: Option<Arc<Peers>>,
     shape: Shape,
     proxy: Option<SocketAddr>,
     stream_congestion: Congestion,
@@ -109,13 +118,36 @@ struct Opened {
     certificate: Option<CertificateDer<'static>>,
     /// The same socket, for options that depend on the purpose.
     socket: OwnedFd,
+    tripwire: Arc<Tripwire>,
+}
+
+/// A connection whose callee has introduced itself.
+struct Greeted {
+    opened: Opened,
+    peer: Identity,
+    /// Why the callee refuses the caller, if it does.
+    verdict: Option<Refusal>,
+    round_trip: Duration,
+}
+
+/// The refusal that made a handshake fail, if that is why it failed.
+pub fn refusal(error: &io::Error) -> Option<&Refusal> {
+    error.get_ref()?.downcast_ref()
 }
 
 impl Transport {
-    pub fn new(config: &Config, id: Option<NodeId>) -> io::Result<Transport> {
-        let cluster = &config.cluster;
+    /// Without `member`, the process can only create a cluster or join one.
+    pub fn new(config: &Config, member: Option<(Membership, Arc<Peers>)>) -> io::Result<Transport> {
+        let (cluster, (membership, peers)) = (&config.cluster, member.unzip());
         Ok(Transport {
-            me: Identity { name: config.name.clone(), id },
+            me: Identity {
+                name: config.name.clone(),
+                membership,
+                process: rand::random(),
+                addresses: config.own_addresses(),
+            },
+            seat: cluster.seat(&config.region).map_err(io::Error::other)?,
+            peers,
             shape: Shape {
                 id: cluster.id.clone(),
                 regions: cluster.regions.to_vec(),
@@ -128,14 +160,14 @@ impl Transport {
         })
     }
 
-    pub async fn dial(&self, member: &Member, purpose: Purpose) -> io::Result<Dialed> {
-        let dialing = async { self.greet(self.connect(member).await?, Some(member), purpose).await };
-        tokio::time::timeout(PATIENCE, dialing).await?
+    pub async fn dial(self: &Arc<Self>, member: &Member, purpose: Purpose) -> io::Result<Dialed> {
+        let dialed = self.redial(member, purpose, &Attempts::default()).await?;
+        dialed.ok_or_else(|| io::Error::other("the attempt was not made"))
     }
 
     /// The same, for a caller that does not wait for its earlier attempts. `None` if those are enough.
     pub(super) async fn redial(
-        &self,
+        self: &Arc<Self>,
         member: &Member,
         purpose: Purpose,
         attempts: &Attempts,
@@ -143,18 +175,49 @@ impl Transport {
         if attempts.are_enough(Instant::now()) {
             return Ok(None);
         }
+        let address = self.address(member);
         let dialing = async {
-            let socket = self.connect(member).await?;
+            let socket = self.connect(&address, Some(member.id.seat)).await?;
             let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
-            self.greet(socket, Some(member), purpose).await.map(Some)
+            self.call(socket, &address, Some(member), purpose).await.map(Some)
         };
+        let dialed = tokio::time::timeout(PATIENCE, dialing).await.unwrap_or_else(|late| Err(late.into()));
+        if let (Err(_), Some(peers)) = (&dialed, &self.peers) {
+            peers.miss(member.id);
+        }
+        dialed
+    }
+
+    /// Calls whichever node has that address. `region` is where the address is, if that is known.
+    pub async fn dial_address(
+        self: &Arc<Self>,
+        address: &str,
+        region: Option<Seat>,
+        purpose: Purpose,
+    ) -> io::Result<Dialed> {
+        let dialing = async { self.call(self.connect(address, region).await?, address, None, purpose).await };
         tokio::time::timeout(PATIENCE, dialing).await?
     }
 
-    /// Calls whichever member has that address.
-    pub async fn dial_seed(&self, address: &str, purpose: Purpose) -> io::Result<Dialed> {
-        let dialing = async { self.greet(socket::connect(address, None).await?, None, purpose).await };
-        tokio::time::timeout(PATIENCE, dialing).await?
+    /// Fails if a process other than `process` answers at `address` as this member of this cluster.
+    pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
+        let probe = async {
+            let socket = self.connect(address, Some(member.id.seat)).await?;
+            self.greet(socket, Some(member), Purpose::Probe).await
+        };
+        match tokio::time::timeout(PATIENCE, probe).await {
+            Ok(Ok(Greeted { peer, verdict: None, .. }))
+                if peer.membership.is_some() && peer.process != process =>
+            {
+                Err(Refusal::Duplicate { name: member.name.clone(), address: address.into() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The random number by which peers know this process.
+    pub fn process(&self) -> u64 {
+        self.me.process
     }
 
     /// Hands each connection that passes the handshake to `serve`, which must not block.
@@ -193,17 +256,48 @@ impl Transport {
         }
     }
 
-    async fn connect(&self, member: &Member) -> io::Result<TcpStream> {
-        let abroad = self.me.id.is_some_and(|me| me.seat != member.id.seat);
-        socket::connect(&member.address, self.proxy.filter(|_| abroad)).await
+    /// Where the member is dialed.
+    pub fn address(&self, member: &Member) -> String {
+        self.peers.as_ref().map_or_else(|| member.address.clone(), |peers| peers.address(member))
     }
 
+    async fn connect(&self, address: &str, region: Option<Seat>) -> io::Result<TcpStream> {
+        let abroad = region.is_some_and(|region| region != self.seat);
+        socket::connect(address, self.proxy.filter(|_| abroad)).await
+    }
+
+    /// The caller's side of a handshake, which succeeds if each end admits the other.
+    async fn call(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        address: &str,
+        member: Option<&Member>,
+        purpose: Purpose,
+    ) -> io::Result<Dialed> {
+        let Greeted { opened, peer, verdict, round_trip } =
+            self.greet(socket, member, purpose.clone()).await?;
+        let admitted = match self.admit(&peer, &purpose, Some(address), &opened.tripwire).await {
+            // A node that has been away may know none of today's members, and needs a map from one.
+            Err(Refusal::Unknown { .. }) if purpose == Purpose::Locate => Ok(()),
+            admitted => admitted,
+        };
+        // A retired node's word counts for nothing, and neither does a copy's.
+        if let (Some(peers), Some(Membership { id, .. })) = (&self.peers, peer.membership)
+            && matches!(admitted, Ok(()) | Err(Refusal::OtherCreation))
+        {
+            peers.note_verdict(id, admitted.as_ref().err().or(verdict.as_ref()));
+        }
+        admitted.and(verdict.map_or(Ok(()), Err)).map_err(io::Error::other)?;
+        Ok(Dialed { connection: opened.finish(&purpose), peer, round_trip })
+    }
+
+    /// Exchanges introductions, and checks the callee's certificate.
     async fn greet(
         &self,
         socket: TcpStream,
         member: Option<&Member>,
         purpose: Purpose,
-    ) -> io::Result<Dialed> {
+    ) -> io::Result<Greeted> {
         let to = member.map(|member| member.id);
         let handle = socket.as_fd().try_clone_to_owned()?;
         let mut opened = match &self.tls {
@@ -216,15 +310,16 @@ impl Transport {
             Hello { preamble: PREAMBLE, cluster: self.shape.clone(), from: self.me.clone(), to, purpose };
         opened.connection.send(&hello).await?;
         let welcome: Welcome = opened.connection.inbox.next().await?;
-        let peer = welcome.map_err(|why| io::Error::other(format!("the peer refused: {why}")))?;
+        let (peer, verdict) = welcome.map_err(|why| io::Error::other(format!("the peer refused: {why}")))?;
         if member.is_some_and(|member| member.name != peer.name) {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
-        Ok(Dialed { connection: opened.finish(&hello.purpose), round_trip: sent.elapsed() })
+        Ok(Greeted { opened, peer, verdict, round_trip: sent.elapsed() })
     }
 
-    async fn welcome(&self, socket: TcpStream) -> io::Result<Accepted> {
+    /// The callee's side of a handshake.
+    async fn welcome(self: &Arc<Self>, socket: TcpStream) -> io::Result<Accepted> {
         let socket = socket::tune(socket)?;
         let handle = socket.as_fd().try_clone_to_owned()?;
         let mut opened = match &self.tls {
@@ -234,11 +329,77 @@ impl Transport {
         let frame = opened.connection.inbox.frame().await?;
         let hello =
             self.check(&frame).and_then(|hello| self.authenticate(&mut opened, &hello.from).map(|()| hello));
-        let welcome: Welcome = hello.as_ref().map(|_| self.me.clone()).map_err(ToString::to_string);
-        opened.connection.send(&welcome).await?;
-        let Hello { from, purpose, .. } = hello?;
+        let Hello { from, purpose, .. } = match hello {
+            Ok(hello) => hello,
+            Err(error) => {
+                opened.connection.send(&Welcome::Err(error.to_string())).await?;
+                return Err(error);
+            }
+        };
+        let admitted = self.admit(&from, &purpose, None, &opened.tripwire).await;
+        opened.connection.send(&Welcome::Ok((self.me.clone(), admitted.clone().err()))).await?;
+        admitted.map_err(io::Error::other)?;
         self.tune(&opened, &purpose);
         Ok(Accepted { connection: opened.finish(&purpose), from, purpose })
+    }
+
+    /// Decides whether to talk with a process whose name is proven. Both ends apply the same rules.
+    /// `reached_at` is the address that was dialed, if this node is the caller.
+    async fn admit(
+        self: &Arc<Self>,
+        peer: &Identity,
+        purpose: &Purpose,
+        reached_at: Option<&str>,
+        tripwire: &Arc<Tripwire>,
+    ) -> Result<(), Refusal> {
+        let (Some(peers), Some(ours)) = (&self.peers, self.me.membership) else {
+            let name = self.me.name.clone();
+            return if purpose.is_for_members() { Err(Refusal::Empty { name }) } else { Ok(()) };
+        };
+        if peer.membership.is_some_and(|theirs| theirs.cluster != ours.cluster) {
+            return Err(Refusal::OtherCreation);
+        }
+        peers.named(&peer.name)?;
+        if !purpose.is_for_members() {
+            return Ok(());
+        }
+        if peer.membership.is_none() {
+            return Err(Refusal::Empty { name: peer.name.clone() });
+        }
+        let member = peers.member(peer)?;
+        if member.id == ours.id && peer.process != self.me.process {
+            let address = self.me.addresses.first().cloned().unwrap_or(member.address);
+            return Err(Refusal::Duplicate { name: member.name, address });
+        }
+        if !peers.is_bound(member.id, peer.process) && reached_at != Some(&peers.address(&member)) {
+            self.bind_if_sole(peers, &member, peer).await?;
+        }
+        if reached_at.is_some() {
+            peers.bind(&member, peer, reached_at);
+        }
+        peers.track(peer, tripwire)
+    }
+
+    /// Takes a new process for the member, unless another one answers at the known address. Where
+    /// nothing answers, the probe outlasts this handshake, and then it serves the next one.
+    async fn bind_if_sole(
+        self: &Arc<Self>,
+        peers: &Arc<Peers>,
+        member: &Member,
+        peer: &Identity,
+    ) -> Result<(), Refusal> {
+        let turn = peers.probing(member.id).lock_owned().await;
+        let (transport, peers, member, peer) = (self.clone(), peers.clone(), member.clone(), peer.clone());
+        let probe = tokio::spawn(async move {
+            let _turn = turn;
+            if !peers.is_bound(member.id, peer.process) {
+                transport.check_sole(&member, &peers.address(&member), peer.process).await?;
+                peers.bind(&member, &peer, None);
+            }
+            Ok(())
+        });
+        // It is cancelled only when the process is ending, and then `track` refuses the connection.
+        probe.await.unwrap_or(Ok(()))
     }
 
     fn tune(&self, opened: &Opened, purpose: &Purpose) {
@@ -262,13 +423,15 @@ impl Transport {
         if hello.cluster != self.shape {
             return refuse("its `regions` or `shards` differ from the caller's");
         }
-        if hello.to.is_some() && hello.to != self.me.id {
+        if hello.to.zip(self.me.membership).is_some_and(|(called, ours)| called != ours.id) {
             return refuse("it is not the node that was called");
         }
         Ok(hello)
     }
 
     fn authenticate(&self, opened: &mut Opened, peer: &Identity) -> io::Result<()> {
+        check_name("a node's name", &peer.name).map_err(io::Error::other)?;
+        peer.addresses.iter().try_for_each(|address| check_address(address)).map_err(io::Error::other)?;
         if self.tls.is_some() {
             let certificate = opened.certificate.as_ref().ok_or(io::Error::other("it has no certificate"))?;
             check_owner(certificate, &self.shape.id, &peer.name)?;
@@ -285,13 +448,17 @@ impl Opened {
 
     fn plain(stream: TcpStream, socket: OwnedFd) -> Opened {
         let (reader, writer) = stream.into_split();
-        Opened { connection: Connection::new(Box::new(reader), Box::new(writer)), certificate: None, socket }
+        let tripwire = Arc::<Tripwire>::default();
+        let connection = Connection::new(Box::new(Guarded(reader, tripwire.clone())), Box::new(writer));
+        Opened { connection, certificate: None, socket, tripwire }
     }
 
     fn secure(stream: TlsStream<TcpStream>, socket: OwnedFd) -> Opened {
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
         let (reader, writer) = tokio::io::split(stream);
-        Opened { connection: Connection::new(Box::new(reader), Box::new(writer)), certificate, socket }
+        let tripwire = Arc::<Tripwire>::default();
+        let connection = Connection::new(Box::new(Guarded(reader, tripwire.clone())), Box::new(writer));
+        Opened { connection, certificate, socket, tripwire }
     }
 }
 

@@ -110,7 +110,7 @@ impl Links {
                 if self.complaints.lock().insert(peer, error.clone()).as_ref() != Some(&error) {
                     tracing::warn!(
                         peer = member.name,
-                        member.address,
+                        address = self.transport.address(&member),
                         error,
                         "cannot link, and will keep trying"
                     );

@@ -97,7 +97,7 @@ pub fn run(args: &Args) -> Result<()> {
 
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     indexes.map(|text| fs::write(out.join("index.yaml"), text)).transpose()?;
-    say!("Cluster {id}. Start these together, each on its machine, with --create only this once:")?;
+    say!("Cluster {id}. Start these, each on its machine:")?;
     let insecure = if exposed && root.is_none() { " --insecure" } else { "" };
     if !args.no_tls {
         quorate_node::create_authority(&out.join("certs"), &id)?;
@@ -108,8 +108,10 @@ pub fn run(args: &Args) -> Result<()> {
         if !args.no_tls {
             issue_certificate(&out.join("certs"), &id, name, &[machine.bare_host().into()], DEFAULT_DAYS)?;
         }
-        say!("  quorate node --config {} --create{insecure}", path.display())?;
+        say!("  quorate node --config {}{insecure}", path.display())?;
     }
+    say!("Then create the cluster, once, from any one of those machines:")?;
+    say!("  quorate cluster create --config {}", out.join(format!("{}.toml", founders[0].name)).display())?;
     if !args.no_tls {
         say!("Keep {} off the nodes: it admits new members.", out.join("certs/ca.key").display())?;
     }

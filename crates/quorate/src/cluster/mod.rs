@@ -1,5 +1,6 @@
 //! `quorate cluster`
 
+mod create;
 mod init;
 
 use std::num::NonZeroU16;
@@ -44,6 +45,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Init(init::Args),
+    Create(create::Args),
     /// List the nodes, and how many shards each holds
     List,
     /// Give nodes their share of the shards. Naming several at once moves the least data
@@ -79,6 +81,7 @@ enum Action {
 pub fn run(args: Args) -> Result<()> {
     let command = match args.action {
         Action::Init(init) => return init::run(&init),
+        Action::Create(create) => return create::run(&create),
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
             if let Some(each) = new {

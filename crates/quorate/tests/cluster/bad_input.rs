@@ -122,7 +122,7 @@ fn a_bad_configuration_is_explained_and_nothing_is_created() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("node.toml");
         text.iter().for_each(|text| std::fs::write(&path, text).unwrap());
-        let output = Command::new(BINARY).args(["node", "--create", "--config"]).arg(&path).output().unwrap();
+        let output = Command::new(BINARY).args(["node", "--config"]).arg(&path).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert_eq!(output.status.code(), Some(1), "{said}");
         assert!(said.contains("node.toml") && said.contains(complaint), "{said}");

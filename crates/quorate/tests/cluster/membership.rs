@@ -128,13 +128,15 @@ async fn a_region_whose_only_node_is_lost_gets_a_new_one() {
 
 /// The rebooted seats need the heirs in the map's shard, the heirs need each other, and the map needs all.
 async fn the_others_reboot_before_heirs_have_their_seats(bereaved: &[Region]) {
-    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    let mut rig = Rig::with_two_nodes_a_region(&[]).await;
+    // A retired node serves nobody, so the clients in those regions use the heirs from the start.
+    bereaved.iter().for_each(|region| rig.nodes.swap(region.index(), region.index() + Region::ALL.len()));
     let load = Load::start(&rig).await;
     let heir = |region: &Region| format!("{region}-2");
     for region in bereaved {
-        rig.inject(Fault::Wipe { node: rig.name(*region) }).await;
+        rig.inject(Fault::Wipe { node: format!("{region}-1") }).await;
         rig.inject(Fault::Kill { node: heir(region) }).await;
-        rig.cluster(&format!("replace {} --no-wait", rig.name(*region)));
+        rig.cluster(&format!("replace {region}-1 --no-wait"));
     }
     let others = Region::ALL.into_iter().filter(|region| !bereaved.contains(region));
     for region in others.clone() {
@@ -146,8 +148,6 @@ async fn the_others_reboot_before_heirs_have_their_seats(bereaved: &[Region]) {
     let progress = rig.settles().await;
     for region in bereaved {
         assert_eq!(share(&progress, &heir(region)), (Role::Active, SHARDS.into()));
-        // The load's clients there know only this node, which now passes their requests on.
-        rig.inject(Fault::Start { node: rig.name(*region) }).await;
     }
     load.finish(&rig).await;
 }

@@ -8,6 +8,7 @@ use super::*;
 use crate::{Role, TlsFiles, issue_certificate};
 
 const CLUSTER: &str = "ours";
+const ID: NodeId = NodeId { seat: Seat::ALL[0], number: 0 };
 
 fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
     if !dir.join("ca.key").exists() {
@@ -26,7 +27,9 @@ fn also_trusting(files: TlsFiles, other: &TlsFiles) -> TlsFiles {
 
 fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
     Transport {
-        me: Identity { name: name.into(), id: Some(NodeId { seat: Seat::ALL[0], number: 0 }) },
+        me: Identity { name: name.into(), membership: None, process: rand::random(), addresses: Vec::new() },
+        seat: ID.seat,
+        peers: None,
         shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1 },
         proxy: None,
         stream_congestion: Congestion::Bbr,
@@ -43,16 +46,17 @@ struct Server {
 impl Server {
     async fn start(transport: Transport) -> Server {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let Identity { name, id } = transport.me.clone();
+        let name = transport.me.name.clone();
         let address = listener.local_addr().unwrap().to_string();
         let (admit, admitted) = mpsc::unbounded_channel();
         let serve = move |accepted: Accepted| admit.send(accepted.from.name).unwrap();
         tokio::spawn(async move { Arc::new(transport).listen(&listener, serve).await });
-        Server { member: Member { id: id.unwrap(), name, address, role: Role::Active }, admitted }
+        Server { member: Member { id: ID, name, address, role: Role::Active }, admitted }
     }
 
     async fn admits(&mut self, caller: &Transport) -> bool {
-        let connected = caller.dial(&self.member, Purpose::Stream).await.is_ok();
+        let socket = TcpStream::connect(&self.member.address).await.unwrap();
+        let connected = caller.greet(socket, Some(&self.member), Purpose::Probe).await.is_ok();
         if connected {
             assert_eq!(self.admitted.recv().await.as_ref(), Some(&caller.me.name));
         }
@@ -130,16 +134,17 @@ async fn a_running_node_takes_up_a_new_authority_and_outlives_a_broken_file() {
 #[tokio::test]
 async fn without_tls_a_node_of_another_cluster_is_still_told_so() {
     let server = Server::start(transport(CLUSTER, "a", None)).await;
-    let refusal = transport("other", "b", None).dial(&server.member, Purpose::Calls).await.err().unwrap();
+    let refusal =
+        Arc::new(transport("other", "b", None)).dial(&server.member, Purpose::Calls).await.err().unwrap();
     assert!(refusal.to_string().contains("another cluster"));
 }
 
 #[tokio::test]
 async fn a_peer_that_is_slow_to_greet_is_not_dialed_again_at_once() {
     let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (caller, attempts) = (transport(CLUSTER, "b", None), Attempts::default());
+    let (caller, attempts) = (Arc::new(transport(CLUSTER, "b", None)), Attempts::default());
     let address = silent.local_addr().unwrap().to_string();
-    let member = Member { id: caller.me.id.unwrap(), name: "a".into(), address, role: Role::Active };
+    let member = Member { id: ID, name: "a".into(), address, role: Role::Active };
     let dial = || caller.redial(&member, Purpose::Stream, &attempts);
     let surplus = tokio::select! { outcome = dial() => outcome, outcome = dial() => outcome };
     assert!(surplus.unwrap().is_none());

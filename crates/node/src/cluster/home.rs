@@ -1,0 +1,102 @@
+//! What a data folder remembers of the place where it last served, so that a copy can notice that it is one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_protocol::Saved;
+use quorate_storage::{Error, Store};
+use serde::{Deserialize, Serialize};
+
+use crate::{Config, Node};
+
+const STORED_AS: &str = "home";
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+/// Where a data folder was when its node was last ready, and whether it has been found out of date since.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    address: String,
+    /// The content of `/etc/machine-id`, or nothing on a machine that has none.
+    machine: String,
+    /// The freshness counter has been ahead of the disk. This is stored because recovery overwrites the counter.
+    is_old: bool,
+}
+
+impl Home {
+    fn here(config: &Config) -> Home {
+        Home {
+            address: config.own_addresses().into_iter().next().unwrap_or_default(),
+            machine: std::fs::read_to_string("/etc/machine-id").unwrap_or_default(),
+            is_old: false,
+        }
+    }
+
+    /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows.
+    pub fn load(store: &Store, config: &Config, saved: &Saved) -> Result<Home, Error> {
+        let stored: Option<Home> =
+            store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let mut home = stored.clone().unwrap_or_else(|| Home::here(config));
+        home.is_old |= saved.counter.is_some_and(|counter| counter.seq > saved.stamp.seq);
+        if stored.as_ref() != Some(&home) {
+            home.save(store)?;
+        }
+        Ok(home)
+    }
+
+    fn save(&self, store: &Store) -> Result<(), Error> {
+        store.set_local(STORED_AS, &postcard::to_stdvec(self).expect("strings serialize"))
+    }
+
+    /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
+    pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
+        let here = Home::here(config);
+        let evidence = if self.is_old {
+            "the freshness counter proves that this node has written more than its disk holds".into()
+        } else if self.address != here.address {
+            format!("this data folder last served at {}, where its original may start again", self.address)
+        } else if self.machine != here.machine {
+            "this data folder last served on another machine, where its original may start again".into()
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "{evidence}. Vouching could lose acknowledged writes, so nothing was changed. The node recovers \
+             by itself once enough of the other regions answer"
+        ))
+    }
+}
+
+impl Node {
+    /// Until this node is ready, watches the address at which its folder last served. If the node is
+    /// still running there, this process is a copy. Once it is ready, the present place becomes its home.
+    pub(crate) async fn settle_in(self: Arc<Self>) {
+        let Some(me) = self.directory.member(self.id) else { return };
+        let before = self.home.lock().clone();
+        let original_answers = async {
+            loop {
+                if let Err(why) =
+                    self.transport.check_sole(&me, &before.address, self.transport.process()).await
+                {
+                    return why;
+                }
+                tokio::time::sleep(PROBE_EVERY).await;
+            }
+        };
+        let ready = async {
+            while self.readiness().is_err() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            why = original_answers => return self.peers.expel(why),
+            () = ready => {}
+        }
+        let (here, store) = (Home::here(&self.config), self.store.clone());
+        if here != before
+            && let Ok(Ok(here)) = tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
+        {
+            *self.home.lock() = here;
+        }
+    }
+}

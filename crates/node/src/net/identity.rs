@@ -1,0 +1,49 @@
+//! What the two ends of a connection say about themselves, and why one may refuse the other.
+
+use quorate_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+/// How a process introduces itself. With TLS, its certificate proves the name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: String,
+    /// `None` until the cluster has told the node who it is.
+    pub membership: Option<Membership>,
+    /// A random number that tells this process from any other with the same name.
+    pub process: u64,
+    /// The peer addresses at which it expects to be reachable, the likelier first.
+    pub addresses: Vec<String>,
+}
+
+/// A node's place in one particular cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    /// The random identity that the cluster drew when it was created.
+    pub cluster: u128,
+    pub id: NodeId,
+}
+
+/// Why a process will have nothing to do with another, although their configurations agree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error(
+        "{name} has been retired, and the cluster refuses that name and its certificate for good. To use \
+         the machine again, empty its data folder and give it a new name and a new certificate"
+    )]
+    Retired { name: String },
+    #[error(
+        "{name} is already running at {address}, so the other process of that name is a copy. Give a new \
+         node a name of its own and an empty data folder. To move {name}, stop it at {address} first, and \
+         then restart it on its new machine"
+    )]
+    Duplicate { name: String, address: String },
+    #[error("{name} is not in the cluster's map, or the news that it has joined is still on its way")]
+    Unknown { name: String },
+    #[error(
+        "the two nodes belong to different clusters that were created from the same files. Empty the data \
+         folder of the node whose cluster is not wanted"
+    )]
+    OtherCreation,
+    #[error("{name} has an empty disk, and belongs to no cluster yet")]
+    Empty { name: String },
+}
