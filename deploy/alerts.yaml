@@ -3,6 +3,19 @@
 # They suppose a job named "quorate" that scrapes every node each 15 s or sooner, and gives each
 # target a `region` label.
 groups:
+  - name: Replicas that differ
+    rules:
+      - alert: QuorateReplicaDiverged
+        expr: increase(quorate_groups_diverged_total[1h]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The replicas of a group differed at {{ $labels.instance }}. That is a bug or bad hardware. A copy that was replaced is in the node's folder `diverged`."
+      - alert: QuorateGroupStopped
+        expr: quorate_groups_stopped > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has stopped a group whose replicas differ, and cannot repair it. `quorate status` names the group."
   - name: A hot group
     rules:
       - alert: QuorateHotGroupQueues

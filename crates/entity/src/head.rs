@@ -5,11 +5,11 @@ use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::index::Held;
-use crate::write::Ledger;
+use crate::write::{Ledger, RecentChanges};
 use crate::{Corrupt, Rows, layout};
 
 /// Covers the head, and with it the layout of all the group's rows.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// The version of a group that nobody has written.
 pub const UNWRITTEN: u64 = 1;
@@ -25,6 +25,7 @@ pub struct Head {
     /// The last slot that changed an entity.
     pub written: Slot,
     pub ledger: Ledger,
+    pub recent: RecentChanges,
 }
 
 impl Head {
@@ -35,6 +36,7 @@ impl Head {
             missing_since: UNWRITTEN,
             written: Slot(0),
             ledger: Ledger::default(),
+            recent: RecentChanges::default(),
         }
     }
 
@@ -48,7 +50,7 @@ impl Head {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(FORMAT, self, 320)
+        encode(FORMAT, self, 512)
     }
 }
 

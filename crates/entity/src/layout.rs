@@ -6,6 +6,7 @@
 //! | `h` | the [head](crate::head::Head) |
 //! | `i` number \[ancestor\] values path | an [index row](crate::index::Row), local to a replica |
 //! | `o` stamp id | an outcome that has no room in the head |
+//! | `r` number | a page of the [record of recent changes](crate::write::RecentChanges) |
 //!
 //! Entities are grouped by kind, so that listing messages never steps over their bodies.
 
@@ -18,6 +19,7 @@ pub const ENTITY: u8 = b'e';
 pub const HEAD: &[u8] = b"h";
 pub const INDEX: u8 = b'i';
 pub const OUTCOME: u8 = b'o';
+pub const RECENT: u8 = b'r';
 
 /// What the rows of one kind begin with. A path follows.
 pub fn kind_prefix(kind: &str) -> Vec<u8> {
@@ -62,6 +64,11 @@ pub fn split_entity_row(row: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     }
 }
 
+/// Whether it is the key of an entity's row.
+pub fn is_entity(row: &[u8]) -> bool {
+    row.first() == Some(&ENTITY)
+}
+
 /// Whether it is one of the two rows that most writes to a group touch: the head, and the root entity.
 pub fn is_busy(row: &[u8]) -> bool {
     row == HEAD || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
@@ -82,6 +89,10 @@ pub fn outcome_row(begun: u64, id: TxnId) -> Vec<u8> {
 pub fn outcome_stamp(row: &[u8]) -> Result<u64, Corrupt> {
     let stamp = row.get(1..).and_then(<[u8]>::first_chunk).ok_or(Corrupt("the key of an outcome"))?;
     Ok(u64::from_be_bytes(*stamp))
+}
+
+pub fn recent_row(number: u64) -> Vec<u8> {
+    [&[RECENT][..], &number.to_be_bytes()].concat()
 }
 
 /// Stands for an entity's row, or a kind's prefix, in a [`Footprint`](quorate_protocol::Footprint).

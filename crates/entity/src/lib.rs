@@ -29,7 +29,7 @@ pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::replicated_part;
 pub use index::{Catalog, Index, upkeep};
 pub use key::{Scope, describe, group_of, tenant_of};
-pub use layout::is_busy;
+pub use layout::{is_busy, is_entity};
 pub use meter::{Meter, Signal, Stopped};
 pub use observed::Observed;
 pub use read::{Read, Reply, Unanswered, read, read_metered};

@@ -1,7 +1,8 @@
 //! Counting the work of one read, so that it can be paused, moved to another thread, or refused.
 //!
 //! Work is counted in units that take roughly a nanosecond each. The count depends on which indexes
-//! a replica has, so it must never decide the outcome of a transaction.
+//! a replica has, so it must never decide the outcome of a transaction. Only the matcher's part does not,
+//! and `query/probe.rs` charges that to transactions: changing it changes the log's format.
 
 use std::cell::Cell;
 use std::ops::ControlFlow;

@@ -1,60 +1,73 @@
-//! What a transaction saw, and whether it would still see the same.
+//! What a transaction read, and whether it would still read the same at its place in the log.
 //!
-//! A transaction that would see the same at its place in the log may as well have run there, which
-//! is all that serializability asks. So no history of writes is kept.
+//! If it would, it may as well have run there, which is all that serializability asks. Every
+//! replica makes this check, so the check uses replicated rows only, and never an index or a query
+//! plan. A key is checked by its version. A query is tried on each entity that has changed since it
+//! ran, which the group's [record of recent changes](crate::write::RecentChanges) names.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use prost::Message;
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
 use crate::error::require;
-use crate::query::{Order, Query, Searcher};
-use crate::rows::go_on;
+use crate::head::Head;
+use crate::meter::cost;
+use crate::query::{Order, Probe, Query, Searcher};
 use crate::stored::Stored;
-use crate::{Corrupt, Invalid, Rows, describe, pb};
+use crate::write::{Budget, Interrupt, KEPT_CHANGES, Outcome};
+use crate::{Corrupt, Invalid, Rows, describe, layout, pb};
 
 /// It crosses the WAN with the commit, and every replica may have to check it.
-const MOST_BYTES: usize = 4 << 20;
+const MAX_BYTES: usize = 4 << 20;
+/// A query with more results than this does not list them.
+const MAX_LISTED_RESULTS: usize = 131_072;
 
 /// Stands for the version of a missing entity.
 const MISSING: u64 = 0;
 /// Stands for the version of an entity that was seen at two. No entity has it.
 const CHANGED: u64 = 1;
 
+/// The read set of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Observed {
     /// The earliest snapshot that was read.
     since: Option<Slot>,
     /// Versions, by row.
     entities: BTreeMap<Vec<u8>, u64>,
-    queries: Vec<(Query, Tally)>,
+    queries: Vec<(Query, Results)>,
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
     merged: Option<usize>,
 }
 
-/// Enough to tell that a query has the same results: whatever is written later is newer than all of
-/// them, so if no result is newer, each was one before; and if there are as many, none has left.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Tally {
-    count: u64,
-    newest: u64,
+/// The entities that a query found. A changed entity's old value is gone by the time of the check,
+/// so only this can tell that it has left the results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Results {
+    /// The hashes of their rows' keys, in order. A collision only aborts a transaction needlessly.
+    Listed(Vec<[u8; 8]>),
+    /// Any entity that the query covers may have been among them.
+    TooMany,
 }
 
-impl Tally {
-    /// Stops as soon as it is beyond `most`.
-    fn take<R: Rows>(searcher: &mut Searcher<R>, query: &Query, most: Tally) -> Result<Tally, R::Error> {
-        let mut tally = Tally::default();
-        let needs = usize::try_from(most.count).unwrap_or(usize::MAX).saturating_add(1);
-        searcher.each(query, Order::Any, needs, &mut |hit| {
-            tally.count += 1;
-            tally.newest = tally.newest.max(Stored::parse(hit.row)?.version);
-            Ok(go_on(tally.count <= most.count && tally.newest <= most.newest))
-        })?;
-        Ok(tally)
+impl Results {
+    fn may_include(&self, row: &[u8]) -> bool {
+        match self {
+            Results::Listed(hashes) => hashes.binary_search(&hash(row)).is_ok(),
+            Results::TooMany => true,
+        }
     }
+}
+
+fn hash(row: &[u8]) -> [u8; 8] {
+    xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
+}
+
+fn key_of(entity: Stored) -> Result<pb::Key, Corrupt> {
+    pb::Key::decode(entity.key()?).map_err(|_| Corrupt("a key"))
 }
 
 impl Observed {
@@ -71,8 +84,25 @@ impl Observed {
         searcher: &mut Searcher<R>,
         query: Query,
     ) -> Result<(), R::Error> {
-        let tally = Tally::take(searcher, &query, Tally { count: u64::MAX, newest: u64::MAX })?;
-        self.queries.push((query, tally));
+        let (mut hashes, meter) = (Vec::new(), searcher.meter);
+        searcher.each(&query, Order::Any, usize::MAX, &mut |hit| {
+            let entity = Stored::parse(hit.row)?;
+            meter.note(cost::FIELD * entity.key()?.len() / 2);
+            hashes.push(hash(&layout::entity_row(&key_of(entity)?)));
+            Ok(if hashes.len() > MAX_LISTED_RESULTS {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            })
+        })?;
+        let results = if hashes.len() > MAX_LISTED_RESULTS {
+            Results::TooMany
+        } else {
+            hashes.sort_unstable();
+            hashes.dedup();
+            Results::Listed(hashes)
+        };
+        self.queries.push((query, results));
         Ok(())
     }
 
@@ -80,7 +110,7 @@ impl Observed {
     pub fn merge(&mut self, later: Observed) -> Result<(), Invalid> {
         let size = self.size() + later.size();
         require!(
-            size <= MOST_BYTES,
+            size <= MAX_BYTES,
             "the transaction has read too many keys and ranges to be checked: split it, or make it read-only"
         );
         self.merged = Some(size);
@@ -97,38 +127,87 @@ impl Observed {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MOST_BYTES)
+        self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MAX_BYTES)
     }
 
-    /// Says what has changed, if anything has. The group's last change was in slot `written`.
-    pub(crate) fn overlap<R: Rows>(
+    /// Refuses the transaction unless all that it read is as it was.
+    pub(crate) fn check<R: Rows>(
         &self,
-        searcher: &mut Searcher<R>,
-        written: Slot,
-    ) -> Result<Option<String>, R::Error> {
-        if self.since.is_none_or(|since| written <= since) {
-            return Ok(None);
+        rows: &R,
+        head: &Head,
+        budget: &mut Budget,
+    ) -> Result<(), Interrupt<R::Error>> {
+        let Some(since) = self.since.filter(|&since| head.written > since) else { return Ok(()) };
+        self.check_entities(rows, budget)?;
+        if self.queries.is_empty() {
+            return Ok(());
         }
+        let Some(changed) = head.recent.since(rows, since, budget)? else {
+            return abort(format!(
+                "the group has had more than {KEPT_CHANGES} changes, or five minutes have passed, since this \
+                 transaction ran a query, so the query can no longer be checked"
+            ));
+        };
+        let mut probes = Vec::with_capacity(self.queries.len());
+        for (query, _) in &self.queries {
+            budget.compare(Probe::work_to_make(query))?;
+            probes.push(Probe::new(query));
+        }
+        changed.iter().try_for_each(|row| self.check_queries(&mut probes, rows, row, budget))
+    }
+
+    fn check_entities<R: Rows>(&self, rows: &R, budget: &mut Budget) -> Result<(), Interrupt<R::Error>> {
         for (row, &version) in &self.entities {
-            let now = searcher.rows.get(row)?;
+            let now = rows.get(row).map_err(Interrupt::Failed)?;
+            budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
             match now.as_deref().map(Stored::parse).transpose()? {
                 Some(now) if now.version != version => {
-                    let key = describe(&pb::Key::decode(now.key()?).map_err(|_| Corrupt("a key"))?);
-                    return Ok(Some(format!("another transaction changed {key} after this one read it")));
+                    let key = describe(&key_of(now)?);
+                    return abort(format!("another transaction changed {key} after this one read it"));
                 }
                 None if version != MISSING => {
-                    return Ok(Some("another transaction deleted an entity after this one read it".into()));
+                    return abort("another transaction deleted an entity after this one read it".into());
                 }
                 _ => {}
             }
         }
-        for (query, tally) in &self.queries {
-            if Tally::take(searcher, query, *tally)? != *tally {
-                return Ok(Some(
-                    "another transaction changed the results of a query after this one ran it".into(),
-                ));
+        Ok(())
+    }
+
+    /// Refuses the transaction if the changed entity in `row` was a result of a query, or now is one.
+    fn check_queries<R: Rows>(
+        &self,
+        probes: &mut [Probe],
+        rows: &R,
+        row: &[u8],
+        budget: &mut Budget,
+    ) -> Result<(), Interrupt<R::Error>> {
+        const WHY: &str = "another transaction changed the results of a query after this one ran it";
+        let (kind, path) = layout::split_entity_row(row)?;
+        let mut loaded = None;
+        for (probe, (_, results)) in probes.iter_mut().zip(&self.queries) {
+            budget.compare(Probe::work_to_place(row))?;
+            if !probe.covers(kind, path) {
+                continue;
+            }
+            if results.may_include(row) {
+                return abort(WHY.into());
+            }
+            if loaded.is_none() {
+                let now = rows.get(row).map_err(Interrupt::Failed)?;
+                budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
+                loaded = Some(now);
+            }
+            if let Some(Some(now)) = &loaded
+                && probe.finds(path, Stored::parse(now)?, budget)?
+            {
+                return abort(WHY.into());
             }
         }
-        Ok(None)
+        Ok(())
     }
+}
+
+fn abort<E>(why: String) -> Result<(), Interrupt<E>> {
+    Err(Interrupt::Refused(Outcome::Aborted { why }))
 }

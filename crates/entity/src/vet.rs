@@ -18,6 +18,7 @@ pub fn vet_row(key: &[u8], value: &[u8]) -> Result<(), Corrupt> {
             row => row.covered.map_or(Ok(()), vet_entity),
         },
         [layout::OUTCOME, ..] => layout::outcome_stamp(key).and_then(|_| Outcome::decode(value).map(drop)),
+        [layout::RECENT, ..] => crate::write::decode_page(value).map(drop),
         _ => Err(Corrupt("the key of a row")),
     }
 }

@@ -15,6 +15,12 @@ impl Node {
                         None => standings.push((standing, vec![shard])),
                     }
                 }
+                Notice::Stop { group, stop: Some(why) } => {
+                    tracing::error!(%group, ?why, "the replicas of a group differ, so this node has stopped serving it");
+                }
+                Notice::Stop { group, stop: None } => {
+                    tracing::warn!(%group, "this node serves a stopped group again")
+                }
                 Notice::Health { peer, healthy } => {
                     tracing::info!(peer = self.directory.name(peer), healthy, "a peer's health changed");
                 }

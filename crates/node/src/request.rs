@@ -101,6 +101,8 @@ pub(crate) enum Miss {
     Overloaded,
     /// The same, but for a reason that would hold in any region: a hot group, or a flood of large commits.
     Shed,
+    /// It has stopped the group, because the replicas differ and no majority agrees. It has done nothing.
+    Stopped,
     PinLost,
 }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::{NodeId, SEATS, Seat, Seats, Shard};
+use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat, Seats, Shard};
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::request::Miss;
@@ -30,6 +30,7 @@ struct Search<'a, T> {
     running: FuturesUnordered<BoxFuture<'a, (NodeId, Result<T, Miss>)>>,
     asked: BTreeSet<NodeId>,
     silent: Seats,
+    stopped: Seats,
     /// An attempt that has ended may have had an effect.
     sent: bool,
 }
@@ -66,6 +67,7 @@ impl Node {
             running: FuturesUnordered::new(),
             asked: BTreeSet::new(),
             silent: Seats::NONE,
+            stopped: Seats::NONE,
             sent: false,
         };
         match miss {
@@ -122,6 +124,14 @@ impl Node {
                 return Err(self.overloaded(node, search.sent));
             }
             Miss::Elsewhere | Miss::Overloaded | Miss::Shed | Miss::PinLost => {}
+            Miss::Stopped => {
+                search.stopped = search.stopped.with(node.seat);
+                if search.stopped.count() >= MAJORITY {
+                    let why = "this group is stopped, because its replicas differ and no majority of them agrees: \
+                               an operator must look at `quorate status`";
+                    return Err(Error::Unavailable { why: why.into(), sent: search.may_take_effect() });
+                }
+            }
             Miss::Unreachable { .. } => search.silent = search.silent.with(node.seat),
             Miss::Undecided { silent } => search.silent = search.silent.iter().chain(silent.iter()).collect(),
         }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::Either::{Left, Right};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Shard, Standing, Txn};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Seats, Shard, Standing, Stop, Txn};
 use quorate_storage::Reach;
 
 use crate::pacer::COMMIT_COST;
@@ -49,10 +49,10 @@ impl Node {
                 if matches!(pinning, Pinning::Take(_)) { Footprint::Everything } else { read.footprint() };
             match self.driver.ask(|host, now, ticket| host.read(now, ticket, group, freshness, reads)).await {
                 Answer::Readable => {}
-                refusal => return Err(refusal.into()),
+                refusal => return Err(self.miss(group, refusal)),
             }
-        } else if !self.holds_data(shard) {
-            return Err(Miss::Elsewhere);
+        } else if !self.holds_data(group) {
+            return Err(self.miss(group, Answer::Elsewhere));
         }
         let (reply, view) = self.evaluate(group, self.store.view(group, Reach::Memory), read).await?;
         if self.driver.tenure(shard) != tenure {
@@ -69,6 +69,9 @@ impl Node {
     }
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
+        if group != crate::SYSTEM_GROUP && self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) {
+            return Err(Miss::Shed);
+        }
         let _room = match txn.body.len() {
             bytes if bytes > self.large_entry => {
                 Left(self.committing_large.admit(bytes).await.ok_or(Miss::Shed)?)
@@ -90,7 +93,7 @@ impl Node {
                 }
                 Ok(outcome)
             }
-            refusal => Err(refusal.into()),
+            refusal => Err(self.miss(group, refusal)),
         }
     }
 
@@ -111,6 +114,21 @@ impl Node {
         }
     }
 
+    /// Has the group's replicas compare their histories, and repair whichever copy a majority contradicts.
+    pub fn compare_replicas(&self, group: GroupId) {
+        self.driver.act(|host, now| host.compare(now, group));
+    }
+
+    /// See [`Host::overrule`](quorate_protocol::Host::overrule).
+    pub fn overrule(&self, group: GroupId) -> Option<Seats> {
+        self.driver.act(|host, now| host.overrule(now, group))
+    }
+
+    fn miss(&self, group: GroupId, refusal: Answer) -> Miss {
+        let is_stopped = || matches!(self.driver.look(|host, _| host.stop(group)), Some(Stop::Undecided(_)));
+        if refusal == Answer::Elsewhere && is_stopped() { Miss::Stopped } else { refusal.into() }
+    }
+
     fn check_in_service(&self) -> Result<(), Miss> {
         if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
     }
@@ -120,9 +138,11 @@ impl Node {
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.
-    fn holds_data(&self, shard: Shard) -> bool {
-        let standing = self.driver.look(|host, _| host.standing(shard));
+    fn holds_data(&self, group: GroupId) -> bool {
+        let shard = self.shard_of(group);
+        let (standing, stop) = self.driver.look(|host, _| (host.standing(shard), host.stop(group)));
         !self.driver.is_halted()
+            && stop.is_none()
             && matches!(standing, Some(Standing::Good | Standing::Recovering { blank: false }))
     }
 }

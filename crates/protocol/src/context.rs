@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::backlog::Backlog;
+use crate::divergence::Disputes;
 use crate::job::Jobs;
 use crate::link::{Link, Links};
 use crate::replica::Replica;
@@ -24,6 +25,7 @@ pub(crate) struct Env {
     pub writer: Writer,
     pub jobs: Jobs,
     pub backlog: Backlog,
+    pub disputes: Disputes,
     pub out: Output,
     pub counts: Counts,
     pub random: Random,

@@ -1,6 +1,6 @@
 //! What the protocol keeps on disk, and what it needs of a disk.
 //!
-//! There are two ways in. [`Batch`]es are written in order and synced. [`Disk::apply`] and
+//! There are two ways in. [`Batch`]es are written in order and synced. [`Disk::advance`] and
 //! [`Disk::install`] are visible when they return, and need no sync of their own. All of them are
 //! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
 
@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Entry, GroupId, Incarnation, NodeId, SEATS, Seats, Seq, Shard, Slot};
+use crate::{Ballot, Entry, GroupId, History, Incarnation, NodeId, SEATS, Seats, Seq, Shard, Slot, Stop};
 
 /// What a seat has bound itself to in one group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,6 +30,18 @@ pub struct Head {
     pub applied: Slot,
     pub readers: Seats,
 }
+
+impl Head {
+    /// The head once the entry of the next slot has been applied.
+    #[must_use]
+    pub fn after(self, entry: &Entry) -> Head {
+        Head { applied: self.applied.next(), readers: entry.readers.unwrap_or(self.readers) }
+    }
+}
+
+/// A running hash of a group's entries, and of the outcomes and the rows that applying them gave.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 8]);
 
 /// A seat's latest vote in one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -111,7 +123,9 @@ pub enum Record {
     /// Deletes a vote whose slot has been applied.
     Unvote(GroupId, Slot),
     Seat(Shard, SeatRecord),
-    /// Deletes the seat's record and all of the shard's groups.
+    /// Says why this replica does not serve the group, or with `None` that it does again.
+    Stop(GroupId, Option<Stop>),
+    /// Deletes the seat's record and all of the shard's groups. Those that are stopped are kept aside first.
     Forget(Shard),
 }
 
@@ -142,6 +156,7 @@ pub struct Saved {
     pub seats: Vec<(Shard, SeatRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.
     pub unsettled: Vec<(GroupId, Slot)>,
+    pub stopped: Vec<(GroupId, Stop)>,
 }
 
 /// A part of a group's state. All pages of one transfer show the same moment.
@@ -163,8 +178,27 @@ pub struct Advance {
     pub head: Head,
 }
 
+/// How long one apply may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Milliseconds, because other groups wait for its thread. It may apply no entry at all.
+    Quick,
+    /// As long as its first entry needs, on a thread that ordinary writes never wait for.
+    Long,
+}
+
+/// What came of an [`Advance`]: the first few of its entries have been applied, or all, or none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Advanced {
+    pub head: Head,
+    pub digest: Digest,
+    /// For each transaction of those entries, in order. `None` for one that has had no effect because
+    /// its entry had done enough work, and that is decided if it comes up in the log again.
+    pub outcomes: Vec<Option<Bytes>>,
+}
+
 /// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
-/// two of `apply` and `install` for one group.
+/// two of `advance` and `install` for one group.
 pub trait Disk {
     type Error;
 
@@ -179,15 +213,23 @@ pub trait Disk {
         visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
     ) -> Result<(), Self::Error>;
 
-    /// Applies the entries that lead from the stored head to `head`, and logs them.
-    /// Returns the outcome of each of their transactions, in order.
-    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Self::Error>;
+    /// Applies as many of the entries as the effort allows, and logs them.
+    fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Self::Error>;
 
-    /// [`Disk::apply`] for several different groups. It may take one write for all.
+    /// A quick [`Disk::advance`] for several different groups. It may take one write for all.
     /// Unless they are in use, they are not worth caching.
-    fn apply_in_bulk(&self, advances: &[Advance], _in_use: bool) -> Result<Vec<Vec<Bytes>>, Self::Error> {
-        advances.iter().map(|advance| self.apply(advance.group, &advance.entries, advance.head)).collect()
+    fn advance_in_bulk(&self, advances: &[Advance], _in_use: bool) -> Result<Vec<Advanced>, Self::Error> {
+        advances.iter().map(|advance| self.advance(advance, Effort::Quick)).collect()
     }
+
+    /// The group's digest after that slot, unless the slot has not been applied or has been trimmed.
+    fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Self::Error>;
+
+    /// The group's recent digests, as of one moment.
+    fn history(&self, group: GroupId) -> Result<History, Self::Error>;
+
+    /// Saves the group's entities durably where an operator can read them, and nothing deletes them.
+    fn keep_aside(&self, group: GroupId) -> Result<(), Self::Error>;
 
     /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;

@@ -20,6 +20,7 @@ pub struct TxnId(pub [u8; 16]);
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Txn {
     pub id: TxnId,
+    pub tenant: Tenant,
     /// Everything that it may write, whether or not it commits.
     pub writes: Footprint,
     pub body: Bytes,

@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use crate::context::Env;
+use crate::divergence::Purpose;
 use crate::rules::Rule;
 use crate::{
-    Advance, Disk, Entry, Goods, GroupId, Head, Instant, Items, NodeId, Page, Pledge, Scope, Shard,
-    ShardMessage, Slot, Stored, Survey, TxnId, Want,
+    Advance, Advanced, Digest, Disk, Effort, Entry, Goods, GroupId, Head, History, Instant, Items, NodeId,
+    Page, Pledge, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored, Survey, Tenant, TxnId, Want,
 };
 
 /// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
@@ -40,6 +41,22 @@ pub(crate) enum Work {
         can_wait: bool,
     },
     ApplyInBulk(Vec<Advance>),
+    /// For an entry that a quick apply has declined.
+    ApplyAtLength {
+        advance: Advance,
+        background: bool,
+    },
+    /// Keeps a stopped group's copy aside, and then installs the last page of the one that replaces it.
+    Replace {
+        group: GroupId,
+        page: Box<Page>,
+    },
+    /// Finds the groups whose digests here differ from a peer's.
+    Compare(Vec<SlotDigest>),
+    ReadHistory {
+        group: GroupId,
+        purpose: Purpose,
+    },
     Install {
         group: GroupId,
         page: Box<Page>,
@@ -66,34 +83,75 @@ pub(crate) enum Work {
 
 #[derive(Clone, Debug)]
 pub(crate) enum Finished {
-    Loaded { group: GroupId, stored: Stored },
+    Loaded {
+        group: GroupId,
+        stored: Stored,
+    },
     Written(Written),
     WrittenInBulk(Vec<Written>),
-    Supplied { peer: NodeId, goods: Vec<(GroupId, Goods)>, background: bool },
-    Surveyed { peer: NodeId, shard: Shard, life: u64, listing: ShardMessage },
-    Sifted { shard: Shard, token: u64, items: Items },
+    /// Ends a job that may take long, and that so says nothing of whether the disk hangs.
+    WrittenAtLength(Written),
+    Compared(Vec<GroupId>),
+    HistoryRead {
+        group: GroupId,
+        purpose: Purpose,
+        history: History,
+    },
+    Supplied {
+        peer: NodeId,
+        goods: Vec<(GroupId, Goods)>,
+        background: bool,
+    },
+    Surveyed {
+        peer: NodeId,
+        shard: Shard,
+        life: u64,
+        listing: ShardMessage,
+    },
+    Sifted {
+        shard: Shard,
+        token: u64,
+        items: Items,
+    },
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Written {
     pub group: GroupId,
-    /// `None` after a page that was not the last.
-    pub head: Option<Head>,
-    pub outcomes: Vec<(TxnId, Bytes)>,
+    pub change: Change,
+}
+
+/// What a job has done to a group's rows.
+#[derive(Clone, Debug)]
+pub(crate) enum Change {
+    /// It has applied some entries, or none if the next one needs a long apply.
+    Applied {
+        head: Head,
+        digest: Digest,
+        outcomes: Vec<(TxnId, Option<Bytes>)>,
+    },
+    /// It has stored a page that was not the last.
+    Staged,
+    Installed(Head),
 }
 
 impl Written {
-    fn applied(advance: &Advance, outcomes: Vec<Bytes>) -> Written {
+    fn applied(advance: &Advance, Advanced { head, digest, outcomes }: Advanced) -> Written {
         let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
-        Written { group: advance.group, head: Some(advance.head), outcomes: ids.zip(outcomes).collect() }
+        let outcomes = ids.zip(outcomes).collect();
+        Written { group: advance.group, change: Change::Applied { head, digest, outcomes } }
     }
 
     fn installed(group: GroupId, page: &Page) -> Written {
-        Written { group, head: page.next.is_none().then_some(page.head), outcomes: Vec::new() }
+        Written {
+            group,
+            change: if page.next.is_none() { Change::Installed(page.head) } else { Change::Staged },
+        }
     }
 }
 
-/// The jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these show it.
+/// The quick jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these
+/// show it. Long jobs are not counted, or one expensive transaction would silence the whole node.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Jobs {
     running: usize,
@@ -110,11 +168,14 @@ impl Jobs {
 
 impl Env {
     pub fn start(&mut self, work: Work) {
-        if self.jobs.running == 0 {
-            self.jobs.moved = self.now;
+        let job = Job(work);
+        if job.long_for().is_none() {
+            if self.jobs.running == 0 {
+                self.jobs.moved = self.now;
+            }
+            self.jobs.running += 1;
         }
-        self.jobs.running += 1;
-        self.out.jobs.push(Job(work));
+        self.out.jobs.push(job);
     }
 
     /// Joins the job before it if it can: threads that each write one small group mostly wait for each other.
@@ -138,13 +199,28 @@ impl Env {
 }
 
 impl Job {
+    /// Whom it works for, if it may take seconds. It must then run where no other kind of job waits for it.
+    /// Work that no client has asked for is the default tenant's.
+    pub fn long_for(&self) -> Option<Tenant> {
+        match &self.0 {
+            Work::ApplyAtLength { advance, background: false } => {
+                let txns = advance.entries.iter().flat_map(|entry| entry.txns.iter());
+                Some(txns.map(|txn| txn.tenant).max().unwrap_or_default())
+            }
+            Work::ApplyAtLength { .. } | Work::Replace { .. } => Some(Tenant::default()),
+            _ => None,
+        }
+    }
+
     /// No client waits for it, so it should not delay the jobs that one does wait for.
     pub fn is_background(&self) -> bool {
         match self.0 {
             Work::Load { background, .. }
             | Work::Install { background, .. }
+            | Work::ApplyAtLength { background, .. }
             | Work::Supply { background, .. } => background,
             Work::Apply { .. } => false,
+            Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
             Work::ApplyInBulk(_) | Work::Survey { .. } | Work::Sift { .. } => true,
         }
     }
@@ -175,7 +251,7 @@ impl Job {
                 _ => done.push(job.run(disk)?),
             }
         }
-        let outcomes = if advances.is_empty() { Vec::new() } else { disk.apply_in_bulk(&advances, true)? };
+        let outcomes = if advances.is_empty() { Vec::new() } else { disk.advance_in_bulk(&advances, true)? };
         let pages: Vec<_> = pages.iter().map(|(group, page)| (*group, &**page)).collect();
         if !pages.is_empty() {
             disk.install_in_bulk(&pages)?;
@@ -195,11 +271,22 @@ impl Job {
         Ok(Done(match self.0 {
             Work::Load { group, .. } => Finished::Loaded { group, stored: disk.load(group)? },
             Work::Apply { advance, .. } => {
-                let outcomes = disk.apply(advance.group, &advance.entries, advance.head)?;
-                Finished::Written(Written::applied(&advance, outcomes))
+                Finished::Written(Written::applied(&advance, disk.advance(&advance, Effort::Quick)?))
+            }
+            Work::ApplyAtLength { advance, .. } => {
+                Finished::WrittenAtLength(Written::applied(&advance, disk.advance(&advance, Effort::Long)?))
+            }
+            Work::Replace { group, page } => {
+                disk.keep_aside(group)?;
+                disk.install(group, &page)?;
+                Finished::WrittenAtLength(Written::installed(group, &page))
+            }
+            Work::Compare(digests) => Finished::Compared(compare(disk, digests)?),
+            Work::ReadHistory { group, purpose } => {
+                Finished::HistoryRead { group, purpose, history: disk.history(group)? }
             }
             Work::ApplyInBulk(advances) => {
-                let each = advances.iter().zip(disk.apply_in_bulk(&advances, false)?);
+                let each = advances.iter().zip(disk.advance_in_bulk(&advances, false)?);
                 Finished::WrittenInBulk(
                     each.map(|(advance, outcomes)| Written::applied(advance, outcomes)).collect(),
                 )
@@ -221,6 +308,14 @@ impl Job {
     }
 }
 
+fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, D::Error> {
+    let mut different = Vec::new();
+    for (group, slot, theirs) in digests {
+        different.extend(disk.digest(group, slot)?.filter(|&ours| ours != theirs).map(|_| group));
+    }
+    Ok(different)
+}
+
 fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, D::Error> {
     let mut bytes = 0;
     let answer = |want: Want| {
@@ -235,7 +330,7 @@ fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, 
 /// gets the state, which is smaller than its history.
 fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
     let Stored { pledge: Pledge { promise, .. }, head: Head { applied, .. }, .. } = disk.load(want.group)?;
-    if want.page.is_none() {
+    if want.page.is_none() && !want.is_repair {
         if applied <= want.after {
             return Ok(Goods::Nothing);
         }
@@ -250,9 +345,11 @@ fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
             return Ok(Goods::Entries { promise, after: want.after, entries });
         }
     }
-    Ok(disk
-        .export(want.group, want.page.as_ref())?
-        .map_or(Goods::Nothing, |page| Goods::Page { promise, page: Box::new(page) }))
+    Ok(disk.export(want.group, want.page.as_ref())?.map_or(Goods::Nothing, |page| Goods::Page {
+        promise,
+        page: Box::new(page),
+        disputed: None,
+    }))
 }
 
 fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage, D::Error> {

@@ -13,6 +13,7 @@ mod backlog;
 mod cache;
 mod context;
 mod disk;
+mod divergence;
 mod entry;
 mod group;
 mod host;
@@ -29,6 +30,7 @@ mod settings;
 mod writer;
 
 pub use disk::*;
+pub use divergence::{Account, Fork, History, SlotDigest, Stop};
 pub use entry::*;
 pub use host::Host;
 pub use ids::*;

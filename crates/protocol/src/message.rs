@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ballot, Entry, GroupId, Handover, Instant, NodeId, Page, SEATS, Seq, Shard, Slot, Standing, Stored,
-    Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, SEATS, Seq, Shard, Slot,
+    SlotDigest, Standing, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +24,22 @@ pub enum Message {
         goods: Vec<(GroupId, Goods)>,
         background: bool,
     },
+    /// The digests of groups in which the sender has just applied entries, for the listener to compare.
+    Digests(Vec<SlotDigest>),
+    /// Asks for the listener's history of a group, and shows the sender's.
+    AskHistory {
+        group: GroupId,
+        token: u64,
+        history: History,
+    },
+    /// Answers `AskHistory`.
+    History {
+        group: GroupId,
+        token: u64,
+        account: Account,
+    },
+    /// An operator has chosen the sender's copy of the group, to replace the listener's.
+    Overrule(GroupId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -214,20 +230,20 @@ pub struct Want {
     pub after: Slot,
     /// Continues a transfer of state.
     pub page: Option<Bytes>,
+    /// The asker's state is wrong, so it wants a whole one, of the slot `after` or a later one.
+    pub is_repair: bool,
 }
 
 /// A `promise` is the sender's, and tells who leads now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Goods {
     /// Released entries, beginning with the slot after `after`.
-    Entries {
-        promise: Ballot,
-        after: Slot,
-        entries: Vec<Entry>,
-    },
+    Entries { promise: Ballot, after: Slot, entries: Vec<Entry> },
     Page {
         promise: Ballot,
         page: Box<Page>,
+        /// The sender has stopped the group for this difference, and whoever installs its state must too.
+        disputed: Option<Fork>,
     },
     /// The sender is no further on, or the transfer has expired.
     Nothing,
@@ -236,6 +252,16 @@ pub enum Goods {
 }
 
 impl Goods {
+    /// Entries are true whoever sends them. A state that is known to be wrong is not sent, and one that is
+    /// in dispute is sent only with word of that, so that a seat can recover while the group is stopped.
+    pub(crate) fn heed(&mut self, stop: Option<Stop>) {
+        match (&mut *self, stop) {
+            (Goods::Page { disputed, .. }, Some(Stop::Undecided(fork))) => *disputed = Some(fork),
+            (Goods::Page { .. }, Some(_)) => *self = Goods::Nothing,
+            _ => {}
+        }
+    }
+
     /// About how many bytes it takes on the wire.
     pub(crate) fn size(&self) -> usize {
         24 + match self {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Job, Message, NodeId, Seats, Shard, Standing, Ticket};
+use crate::{GroupId, Job, Message, NodeId, Seats, Shard, Standing, Stop, Ticket};
 
 /// A link is one session between two nodes, and loses nothing until it goes down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +55,11 @@ pub enum Notice {
     Shunned {
         peer: NodeId,
         millis: u64,
+    },
+    /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
+    Stop {
+        group: GroupId,
+        stop: Option<Stop>,
     },
 }
 

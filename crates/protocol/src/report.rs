@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId, Seat, Seats, Shard, Standing};
+use crate::{GroupId, NodeId, Seat, Seats, Shard, Standing, Stop};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -17,6 +17,9 @@ pub struct Report {
     /// Groups with something under way: a read, a write or a catch-up.
     pub busy_groups: usize,
     pub fetched_bytes: u64,
+    /// How many groups this node does not serve because their replicas differ, and the first few of them.
+    pub stopped_groups: usize,
+    pub stopped: Vec<(GroupId, Stop)>,
     /// How often each path has been taken.
     pub events: BTreeMap<String, u64>,
 }
@@ -100,6 +103,10 @@ events! {
     Recovered "recovered",
     VoteCopied "vote_copied",
     Superseded "superseded",
+    LongApply "long_apply",
+    Postponed "transaction_postponed",
+    GroupStopped "group_stopped",
+    GroupRepaired "group_repaired",
 }
 
 #[derive(Clone, Debug)]

@@ -76,6 +76,10 @@ rules! {
     ForgetSuperseded,
     /// A seat that sees itself superseded stops.
     StopWhenSuperseded,
+    /// When copies differ, only replicas that executed the slot themselves are counted.
+    OnlyExecutionsCount,
+    /// A repair installs no state that is older than the replica's own, which stands in for its votes.
+    HeadNeverFalls,
 }
 
 #[cfg(feature = "sabotage")]

@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
-    Batch, Disk, Entry, GroupId, Head, Page, Pledge, Record, Saved, SeatRecord, Shard, Slot, Stamp, Stored,
-    Vote,
+    Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Record,
+    Saved, SeatRecord, Shard, Slot, Stamp, Stop, Stored, Vote,
 };
 
-use crate::rows::Rows;
+use crate::rows::{Rows, decided, is_expensive};
 
 #[derive(Clone, Debug, Default)]
 pub struct Group {
@@ -20,11 +20,28 @@ pub struct Group {
     pub head: Head,
     pub rows: Rows,
     pub votes: BTreeMap<Slot, Vote>,
-    /// The last entries up to the head.
-    log: VecDeque<Entry>,
+    /// Zero, unless this copy, or one that it was taken from, has executed an entry wrongly. The rows stay
+    /// right all the same, so that the oracle can go on checking everything else.
+    pub mistake: Mistake,
+    pub installed: Slot,
+    /// The last entries up to the head, each with the digest before it.
+    log: VecDeque<(Entry, Digest)>,
 }
 
+/// No two wrong executions are wrong in the same way.
+pub type Mistake = u32;
+
 impl Group {
+    fn digest(&self) -> Digest {
+        Digest((self.head.applied.0 << 32 | u64::from(self.mistake)).to_be_bytes())
+    }
+
+    fn history(&self) -> History {
+        let earlier = self.log.iter().rev().map(|(_, digest)| *digest);
+        let digests = std::iter::once(self.digest()).chain(earlier).take(History::MAX_DIGESTS).collect();
+        History { applied: self.head.applied, installed: self.installed, digests }
+    }
+
     pub fn undecided(&self) -> impl DoubleEndedIterator<Item = &Vote> {
         self.votes.range(self.head.applied.next()..).map(|(_, vote)| vote)
     }
@@ -34,8 +51,9 @@ impl Group {
 #[derive(Clone, Debug)]
 pub enum Change {
     Batch(Batch),
-    Apply(GroupId, Vec<Entry>, Head),
-    Install(GroupId, Rows, Head),
+    /// With the mistake that it makes in its first entry, if any.
+    Apply(GroupId, Vec<Entry>, Head, Option<Mistake>),
+    Install(GroupId, Rows, Head, Mistake),
 }
 
 /// All that is on a disk at one moment.
@@ -44,35 +62,38 @@ pub struct Image {
     pub stamp: Stamp,
     pub seats: BTreeMap<Shard, SeatRecord>,
     pub groups: BTreeMap<GroupId, Group>,
+    pub stopped: BTreeMap<GroupId, Stop>,
 }
 
 impl Image {
     /// Returns the outcomes of the transactions that it applied.
-    fn change(&mut self, change: &Change, shards: u16) -> Vec<Bytes> {
+    fn change(&mut self, change: &Change, shards: u16) -> Vec<Option<Bytes>> {
         let mut outcomes = Vec::new();
         match change {
             Change::Batch(batch) => {
                 batch.records.iter().for_each(|record| self.record(record, shards));
                 self.stamp = batch.stamp;
             }
-            Change::Apply(group, entries, head) => {
+            Change::Apply(group, entries, head, mistake) => {
                 let group = self.groups.entry(*group).or_default();
                 for entry in entries {
                     let slot = group.head.applied.next();
-                    outcomes.extend(entry.txns.iter().map(|txn| group.rows.apply(slot, txn)));
-                    group.log.push_back(entry.clone());
+                    outcomes.extend(decided(entry).iter().map(|txn| Some(group.rows.apply(slot, txn))));
+                    outcomes.extend(entry.txns[decided(entry).len()..].iter().map(|_| None));
+                    group.log.push_back((entry.clone(), group.digest()));
+                    group.mistake = mistake.unwrap_or(group.mistake);
                     group.head.applied = slot;
                 }
-                assert_eq!(group.head.applied, head.applied, "disk: the entries do not lead to the head");
                 group.head = *head;
             }
-            Change::Install(group, rows, head) => {
+            Change::Install(group, rows, head, mistake) => {
                 let group = self.groups.entry(*group).or_default();
                 assert!(
                     head.applied >= group.head.applied,
                     "disk: an installed state is older than the last"
                 );
                 (group.rows, group.head) = (rows.clone(), *head);
+                (group.mistake, group.installed) = (*mistake, head.applied);
                 group.log.clear();
             }
         }
@@ -95,7 +116,10 @@ impl Image {
                 }
             }
             Record::Seat(shard, seat) => drop(self.seats.insert(*shard, seat.clone())),
+            Record::Stop(group, Some(stop)) => drop(self.stopped.insert(*group, *stop)),
+            Record::Stop(group, None) => drop(self.stopped.remove(group)),
             Record::Forget(shard) => {
+                self.stopped.retain(|group, _| group.shard(shards) != *shard);
                 self.seats.remove(shard);
                 self.groups.retain(|group, _| group.shard(shards) != *shard);
             }
@@ -119,6 +143,7 @@ impl Image {
             stamp: self.stamp,
             counter,
             seats: self.seats.clone().into_iter().collect(),
+            stopped: self.stopped.clone().into_iter().collect(),
             unsettled: self.groups.iter().filter_map(unsettled).collect(),
         }
     }
@@ -134,7 +159,11 @@ pub struct Drive {
     /// What leads from `durable` to `visible`.
     pub unsynced: VecDeque<Change>,
     pub pages_installed: u64,
-    exports: BTreeMap<u64, (GroupId, Head, Rows)>,
+    /// The next entry with a transaction is executed wrongly, in this way.
+    pub next_mistake: Option<Mistake>,
+    /// The copies that were kept aside, by group.
+    pub kept: Vec<(GroupId, Mistake)>,
+    exports: BTreeMap<u64, (GroupId, Head, Rows, Mistake)>,
     next_export: u64,
     /// The rows so far, and the `from` that the next page must have.
     staged: BTreeMap<GroupId, (Rows, Option<Bytes>)>,
@@ -147,7 +176,7 @@ impl Drive {
         Drive { shards, rows_per_page, visible, durable, next_export: first_export, ..Drive::default() }
     }
 
-    pub fn change(&mut self, change: Change) -> Vec<Bytes> {
+    pub fn change(&mut self, change: Change) -> Vec<Option<Bytes>> {
         let outcomes = self.visible.change(&change, self.shards);
         self.unsynced.push_back(change);
         outcomes
@@ -166,7 +195,8 @@ impl Drive {
 
     pub fn restore(&mut self, image: Image) {
         let restored = Drive::new(image, self.shards, self.rows_per_page, self.next_export);
-        *self = Drive { pages_installed: self.pages_installed, ..restored };
+        *self =
+            Drive { pages_installed: self.pages_installed, kept: std::mem::take(&mut self.kept), ..restored };
     }
 
     /// Keeps only the last `keep` entries of each log.
@@ -189,11 +219,12 @@ impl Drive {
             None => {
                 let state = self.visible.groups.get(&group).cloned().unwrap_or_default();
                 self.next_export += 1;
-                self.exports.insert(self.next_export, (group, state.head, state.rows));
+                self.exports.insert(self.next_export, (group, state.head, state.rows, state.mistake));
                 (self.next_export, 0)
             }
         };
-        let (_, head, rows) = self.exports.get(&export).filter(|(exported, ..)| *exported == group)?;
+        let (_, head, rows, mistake) =
+            self.exports.get(&export).filter(|(exported, ..)| *exported == group)?;
         let end = rows.0.len().min(start + self.rows_per_page);
         let next = (end < rows.0.len()).then(|| {
             let mut next = Vec::new();
@@ -201,19 +232,22 @@ impl Drive {
             next.put_u64(end as u64);
             next.into()
         });
-        Some(Page { head: *head, from: from.cloned(), next, rows: Rows::encode(&rows.0[start..end]) })
+        let rows = [&mistake.to_be_bytes()[..], &Rows::encode(&rows.0[start..end])].concat().into();
+        Some(Page { head: *head, from: from.cloned(), next, rows })
     }
 
     fn install(&mut self, group: GroupId, page: &Page) {
         let staged = self.staged.remove(&group).filter(|_| page.from.is_some());
         let (mut rows, expected) = staged.unwrap_or_default();
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
-        rows.extend_from(&page.rows);
+        let mut content = &page.rows[..];
+        let mistake = content.get_u32();
+        rows.extend_from(content);
         self.pages_installed += 1;
         if page.next.is_some() {
             self.staged.insert(group, (rows, page.next.clone()));
         } else {
-            self.change(Change::Install(group, rows, page.head));
+            self.change(Change::Install(group, rows, page.head, mistake));
         }
     }
 }
@@ -245,14 +279,49 @@ impl Disk for Lent<'_> {
         Ok(())
     }
 
-    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Infallible> {
-        Ok(self.0.borrow_mut().change(Change::Apply(group, entries.to_vec(), head)))
+    fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Infallible> {
+        let mut drive = self.0.borrow_mut();
+        let Advance { group, entries, head } = advance;
+        let quick = entries.iter().take_while(|entry| !entry.txns.iter().any(is_expensive)).count();
+        let taken = &entries[..if effort == Effort::Long { quick.max(1) } else { quick }];
+        let stored = |drive: &Drive| drive.visible.groups.get(group).map(|it| (it.head, it.digest()));
+        let (before, _) = stored(&drive).unwrap_or_default();
+        assert_eq!(
+            entries.iter().fold(before, Head::after),
+            *head,
+            "disk: the entries do not lead to the head"
+        );
+        let mut outcomes = Vec::new();
+        if let Some(first) = taken.first() {
+            let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty());
+            let head = taken.iter().fold(before, Head::after);
+            outcomes = drive.change(Change::Apply(*group, taken.to_vec(), head, mistake));
+        }
+        let (head, digest) = stored(&drive).unwrap_or_default();
+        Ok(Advanced { head, digest, outcomes })
+    }
+
+    fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
+        let History { applied, digests, .. } = self.history(group)?;
+        Ok(applied.0.checked_sub(slot.0).and_then(|back| digests.get(back as usize).copied()))
+    }
+
+    fn history(&self, group: GroupId) -> Result<History, Infallible> {
+        Ok(self.0.borrow().visible.groups.get(&group).unwrap_or(&Group::default()).history())
+    }
+
+    fn keep_aside(&self, group: GroupId) -> Result<(), Infallible> {
+        let mut drive = self.0.borrow_mut();
+        let mistake = drive.visible.groups.get(&group).map_or(0, |group| group.mistake);
+        drive.kept.push((group, mistake));
+        drive.exports.retain(|_, (exported, ..)| *exported != group);
+        Ok(())
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Infallible> {
         let entry = |group: &Group| {
             let back = group.head.applied.0.checked_sub(slot.0)?;
-            group.log.iter().nth_back(back as usize).cloned()
+            group.log.iter().nth_back(back as usize).map(|(entry, _)| entry.clone())
         };
         Ok(self.0.borrow().visible.groups.get(&group).and_then(entry))
     }

@@ -7,7 +7,7 @@ use quorate_protocol::{Ballot, Entry, GroupId, Head, Seats, Slot, Vote};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::names::{Node, group_number};
-use crate::rows::{Keys, Rows, Write};
+use crate::rows::{Keys, Rows, Write, decided};
 
 /// A group's log, as the first replica to apply each slot had it.
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl Oracle {
                 continue;
             }
             log.entries.push((entry.clone(), entry.readers.unwrap_or(log.readers_after(log.end()))));
-            for txn in entry.txns.iter() {
+            for txn in decided(entry) {
                 let (write, copy) = Write::of(txn);
                 assert!(
                     !self.refused_copies.contains(&copy),

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes};
-use quorate_protocol::{Footprint, Slot, Txn, TxnId};
+use quorate_protocol::{Entry, Footprint, Slot, Tenant, Txn, TxnId};
 
 /// A set of a group's keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +60,7 @@ impl Write {
         body.put_u64(copy);
         body.put_bytes(0, padding);
         let id = TxnId(u128::from(self.value).to_be_bytes());
-        Txn { id, writes: self.keys.footprint(), body: body.into() }
+        Txn { id, tenant: Tenant::default(), writes: self.keys.footprint(), body: body.into() }
     }
 
     /// The write, and which copy of it this is.
@@ -74,6 +74,16 @@ impl fmt::Display for Write {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}={}", self.keys, self.value)
     }
+}
+
+/// A transaction with padding stands for one that is expensive to apply.
+pub fn is_expensive(txn: &Txn) -> bool {
+    txn.body.len() > 13
+}
+
+/// The transactions that an entry decides. Those after an expensive one are postponed.
+pub fn decided(entry: &Entry) -> &[Txn] {
+    entry.txns.iter().position(is_expensive).map_or(&entry.txns, |last| &entry.txns[..=last])
 }
 
 /// A group's state: the writes that took effect, in order, each with its slot.

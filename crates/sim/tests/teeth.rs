@@ -43,6 +43,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RecoveryWaitsOutAllSeats => ("recovery/a_successor_waits_for_leases_that_the_old_node_helps", STALE),
         TableFirst | IgnoreSuperseded => ("traps/09_pong_of_a_zombie", STALE),
         ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
+        OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),
+        HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

@@ -13,7 +13,7 @@ use build::{Op, filter, int, key, query, scope, text, upsert};
 use clap::Parser;
 use cpu_time::ThreadTime;
 use quorate_entity::{Catalog, Commit, Mutation, Observed, Outcome, Read, Reply, group_of, pb};
-use quorate_protocol::{Disk, Entry, GroupId, Head, Slot, Txn, TxnId};
+use quorate_protocol::{Entry, GroupId, Head, Slot, Txn, TxnId};
 use quorate_storage::{Options, Reach, Store};
 
 #[global_allocator]
@@ -116,7 +116,12 @@ impl<'a> Group<'a> {
         let outcomes =
             self.store.apply(self.id, &[entry], Head { applied: self.applied, ..Head::default() })?;
         let took = began.elapsed();
-        ensure!(outcomes.iter().all(|outcome| matches!(Outcome::decode(outcome), Ok(Outcome::Committed(_)))));
+        ensure!(
+            outcomes
+                .iter()
+                .flatten()
+                .all(|outcome| matches!(Outcome::decode(outcome), Ok(Outcome::Committed(_))))
+        );
         Ok(took)
     }
 

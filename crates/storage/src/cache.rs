@@ -22,6 +22,8 @@ const USUAL_BYTES: usize = 1200;
 pub struct Fronts {
     cached: quick_cache::sync::Cache<GroupId, Front, BySize>,
     stripes: Box<[Stripe]>,
+    /// The groups in which a long apply is under way.
+    reserved: Mutex<Vec<GroupId>>,
 }
 
 #[derive(Default)]
@@ -44,6 +46,7 @@ impl Fronts {
         Fronts {
             cached: quick_cache::sync::Cache::with_weighter(bytes / USUAL_BYTES + 1, bytes as u64, BySize),
             stripes: (0..STRIPES).map(|_| Stripe::default()).collect(),
+            reserved: Mutex::default(),
         }
     }
 
@@ -54,6 +57,19 @@ impl Fronts {
     /// Whoever changes a group's rows or state holds this.
     pub fn lock(&self, group: GroupId) -> MutexGuard<'_, ()> {
         self.stripe(group).lock.lock()
+    }
+
+    /// Keeps the indexer out of a group without holding its lock. The protocol keeps everything else out.
+    pub fn reserve(&self, group: GroupId) -> Reserved<'_> {
+        let _exclusive = self.lock(group);
+        self.reserved.lock().push(group);
+        Reserved { fronts: self, group }
+    }
+
+    /// [`Fronts::lock`], unless the group is reserved.
+    pub fn lock_unreserved(&self, group: GroupId) -> Option<MutexGuard<'_, ()>> {
+        let exclusive = self.lock(group);
+        (!self.reserved.lock().contains(&group)).then_some(exclusive)
     }
 
     /// Takes each stripe once, and in the order that [`Fronts::forget`] does, so that none waits in a circle.
@@ -100,6 +116,18 @@ impl Fronts {
 
 fn stripe_of(group: GroupId) -> usize {
     usize::from(u16::from_le_bytes([group.0[14], group.0[15]])) % STRIPES
+}
+
+/// Ends a group's reservation when it is dropped.
+pub struct Reserved<'a> {
+    fronts: &'a Fronts,
+    group: GroupId,
+}
+
+impl Drop for Reserved<'_> {
+    fn drop(&mut self) {
+        self.fronts.reserved.lock().retain(|&group| group != self.group);
+    }
 }
 
 /// The locks of several groups.

@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Catalog, Index};
@@ -20,11 +20,12 @@ use crate::{Result, groups};
 
 const MOST_WANTED: usize = 1024;
 const GROUPS_PER_STEP: usize = 64;
+const WAIT_FOR_LONG_APPLY: Duration = Duration::from_millis(1);
 
 pub struct Indexer {
     catalog: RwLock<Arc<Catalog>>,
-    /// Indexes that long scans have asked for.
-    wanted: Mutex<VecDeque<(GroupId, Index)>>,
+    /// Groups with indexes that are half built or half deleted, and indexes that long scans have asked for.
+    wanted: Mutex<VecDeque<(GroupId, Option<Index>)>>,
     sweep: Mutex<Sweep>,
 }
 
@@ -66,7 +67,7 @@ impl Indexer {
         Ok(())
     }
 
-    pub fn want(&self, group: GroupId, index: Index) {
+    pub fn want(&self, group: GroupId, index: Option<Index>) {
         let mut wanted = self.wanted.lock();
         let request = (group, index);
         if wanted.len() < MOST_WANTED && !wanted.contains(&request) {
@@ -87,7 +88,7 @@ impl Indexer {
     pub fn step(&self, engine: &Engine) -> Result<bool> {
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return self.sweep_on(engine) };
-        if upkeep(engine, &self.catalog(), group, Some(&index))? {
+        if upkeep(engine, &self.catalog(), group, index.as_ref())? {
             self.want(group, index);
         }
         self.sweep_on(engine).map(|_| true)
@@ -128,27 +129,17 @@ fn sweep_from(engine: &Engine, catalog: &Catalog, first: GroupId) -> Result<Opti
     Ok(found.get(GROUPS_PER_STEP).copied())
 }
 
-/// One turn in one group. Returns whether it changed anything.
-///
-/// A turn is one step, or as long as the wait for it. Writes that hold the lock for long are mostly
-/// scanning for want of this very index, and one step between each two of them would take hours.
+/// One step in one group. Returns whether more may be left to do.
 fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
-    let asked = Instant::now();
-    let _exclusive = engine.fronts.lock(group);
-    let until = Instant::now() + asked.elapsed();
-    let reader = engine.latest(Reach::Sweep);
-    let mut changed = false;
-    loop {
-        let front = engine.front(group, Reach::Sweep)?;
-        let rows = GroupRows { reader, group, front: &front };
-        let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { break };
-        let mut batch = WriteBatch::default();
-        let front = rows.revise(&mut batch, &changes);
-        engine.commit_front(batch, group, &front)?;
-        changed = true;
-        if Instant::now() >= until {
-            break;
-        }
-    }
-    Ok(changed)
+    let Some(_exclusive) = engine.fronts.lock_unreserved(group) else {
+        std::thread::sleep(WAIT_FOR_LONG_APPLY);
+        return Ok(true);
+    };
+    let front = engine.front(group, Reach::Sweep)?;
+    let rows = GroupRows { reader: engine.latest(Reach::Sweep), group, front: &front };
+    let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { return Ok(false) };
+    let mut batch = WriteBatch::default();
+    let front = rows.revise(&mut batch, &changes);
+    engine.commit_front(batch, group, &front)?;
+    Ok(true)
 }

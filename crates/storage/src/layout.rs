@@ -14,11 +14,12 @@
 //! | `meta`   | `sweep`                    | which of those are built                 |
 //! | `meta`   | `seat/`, shard             | `SeatRecord`                             |
 //! | `meta`   | `staged/`, group           | nothing: the spare generation has rows   |
+//! | `meta`   | `stopped/`, group          | `Stop`: why the group is not served      |
 //! | `meta`   | `local/`, name             | whatever the node keeps under that name  |
 
 use std::ops::Range;
 
-use quorate_protocol::{GroupId, Head, Shard, Slot};
+use quorate_protocol::{Digest, GroupId, Head, Shard, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Trail;
@@ -38,6 +39,7 @@ pub const SWEEP: &[u8] = b"sweep";
 pub const SEAT: &[u8] = b"seat/";
 pub const STAGED: &[u8] = b"staged/";
 pub const LOCAL: &[u8] = b"local/";
+pub const STOPPED: &[u8] = b"stopped/";
 
 pub const PLEDGE_TAG: u8 = 0;
 pub const HEAD_TAG: u8 = 1;
@@ -89,7 +91,11 @@ impl Generation {
 pub struct State {
     pub head: Head,
     /// A running hash of every entry applied so far, which outlives the trimming of the log.
-    pub digest: u64,
+    pub log_digest: u64,
+    /// A running hash of those entries and of what they did, which replicas compare all the time.
+    pub digest: Digest,
+    /// The slot of the last state that was installed from a peer.
+    pub installed: Slot,
     pub generation: Generation,
     pub trail: Trail,
 }
@@ -151,6 +157,10 @@ pub fn seat_key(shard: Shard) -> Vec<u8> {
 
 pub fn staged_key(group: GroupId) -> Vec<u8> {
     [STAGED, &group.0].concat()
+}
+
+pub fn stopped_key(group: GroupId) -> Vec<u8> {
+    [STOPPED, &group.0].concat()
 }
 
 pub fn local_key(name: &str) -> Vec<u8> {

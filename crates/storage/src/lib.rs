@@ -7,6 +7,7 @@
 mod apply;
 mod background;
 mod cache;
+mod diverged;
 mod engine;
 mod error;
 mod folder;

@@ -33,6 +33,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
         counter: None,
         seats: seats(&engine)?,
         unsettled: drop_applied_votes(&engine, &mut tidy)?,
+        stopped: crate::diverged::stopped(&engine)?,
     };
     engine.commit(tidy)?;
     engine.sync()?;

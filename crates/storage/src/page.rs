@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use quorate_entity::RowChange;
+use quorate_protocol::Digest;
 use serde::{Deserialize, Serialize};
 
 use crate::layout;
@@ -14,8 +15,9 @@ const MOST_BYTES: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Content<'a> {
-    /// As [`State::digest`](layout::State::digest).
-    pub digest: u64,
+    /// As in [`State`](layout::State).
+    pub log_digest: u64,
+    pub digest: Digest,
     #[serde(borrow)]
     pub rows: Vec<(&'a [u8], &'a [u8])>,
 }

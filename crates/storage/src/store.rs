@@ -5,8 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_entity::{Applied, Catalog, Index};
-use quorate_protocol::{Advance, Batch, Disk, Entry, GroupId, Head, Page, Pledge, Saved, Slot, Stored};
+use quorate_entity::{Catalog, Index};
+use quorate_protocol::{
+    Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Saved, Slot,
+    Stored,
+};
 use rocksdb::WriteBatch;
 
 use crate::apply::Applier;
@@ -17,7 +20,7 @@ use crate::layout::{self, Family};
 use crate::log::Log;
 use crate::shredder::Shredder;
 use crate::tuning::Tuning;
-use crate::{Error, Options, Reach, Result, Sizes, View, groups, open, write};
+use crate::{Error, Options, Reach, Result, Sizes, View, diverged, groups, open, write};
 
 /// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
 pub struct Store {
@@ -94,14 +97,23 @@ impl Store {
 
     /// Asks for an index that a long scan would have liked. Never blocks.
     pub fn want_index(&self, group: GroupId, index: Index) {
-        self.parts.indexer.want(group, index);
+        self.parts.indexer.want(group, Some(index));
     }
 
-    fn outcomes(&self, group: GroupId, applied: Applied) -> Vec<Bytes> {
-        if let Some(index) = applied.wanted {
-            self.want_index(group, index);
+    /// Applies all the entries, which lead to `head`, however long that takes. Returns their outcomes.
+    pub fn apply(&self, group: GroupId, mut entries: &[Entry], head: Head) -> Result<Vec<Option<Bytes>>> {
+        let mut outcomes = Vec::new();
+        while !entries.is_empty() {
+            let advanced = self.advance(&Advance { group, entries: entries.to_vec(), head }, Effort::Long)?;
+            entries = &entries[entries.len() - head.applied.since(advanced.head.applied) as usize..];
+            outcomes.extend(advanced.outcomes);
         }
-        applied.outcomes
+        Ok(outcomes)
+    }
+
+    fn applier(&self) -> Applier<'_> {
+        let Parts { engine, log, indexer, .. } = &*self.parts;
+        Applier { engine, log, indexer }
     }
 
     /// Something that the node keeps for itself.
@@ -149,14 +161,32 @@ impl Disk for Store {
         groups::scan(&self.parts.engine, first, last, visit)
     }
 
-    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>> {
-        Ok(self.apply_in_bulk(&[Advance { group, entries: entries.to_vec(), head }], true)?.remove(0))
+    fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced> {
+        match effort {
+            Effort::Quick => Ok(self.advance_in_bulk(std::slice::from_ref(advance), true)?.remove(0)),
+            Effort::Long => self.applier().apply_at_length(advance),
+        }
     }
 
-    fn apply_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Vec<Bytes>>> {
-        let Parts { engine, log, indexer, .. } = &*self.parts;
-        let all = Applier { engine, log, catalog: &indexer.catalog() }.apply_in_bulk(advances, in_use)?;
-        Ok(advances.iter().zip(all).map(|(advance, applied)| self.outcomes(advance.group, applied)).collect())
+    fn advance_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Advanced>> {
+        self.applier().apply_quickly(advances, in_use)
+    }
+
+    fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>> {
+        let state = self.parts.engine.front(group, Reach::Sweep)?.state;
+        Ok(self.parts.log.digests(group, state, slot).next())
+    }
+
+    fn history(&self, group: GroupId) -> Result<History> {
+        let state = self.parts.engine.front(group, Reach::Disk)?.state;
+        let digests = self.parts.log.digests(group, state, state.head.applied);
+        let digests = digests.take(History::MAX_DIGESTS).collect();
+        Ok(History { applied: state.head.applied, installed: state.installed, digests })
+    }
+
+    fn keep_aside(&self, group: GroupId) -> Result<()> {
+        self.parts.transfers.withdraw(group);
+        diverged::keep_aside(&self.parts.engine, group)
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {

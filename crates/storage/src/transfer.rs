@@ -74,14 +74,14 @@ impl Transfers {
             rows.push((row.to_vec(), value.to_vec()));
             ControlFlow::Continue(())
         })?;
-        let State { head, digest, .. } = view.state();
+        let State { head, log_digest, digest, .. } = view.state();
         if next.is_some() {
             self.pin(start.export, view);
         } else if from.is_some() {
             self.exports.lock().remove(&start.export);
         }
         let rows = rows.iter().map(|(row, value)| (row.as_slice(), value.as_slice())).collect();
-        let rows = Content { digest, rows }.pack();
+        let rows = Content { log_digest, digest, rows }.pack();
         Ok(Some(Page { head, from: from.cloned(), next, rows }))
     }
 
@@ -138,7 +138,16 @@ impl Transfers {
         if page.from.is_none() && expected.is_some() {
             discard_staged(engine, batch, group)?;
         }
-        let state = State { head: page.head, digest: content.digest, trail: Trail::default(), ..old.state };
+        let (head, Content { log_digest, digest, .. }) = (page.head, &content);
+        let (trail, generation) = (Trail::default(), old.state.generation);
+        let state = State {
+            head,
+            log_digest: *log_digest,
+            digest: *digest,
+            installed: head.applied,
+            trail,
+            generation,
+        };
         let rows = GroupRows { reader, group, front: &old };
         let whole = page.from.is_none() && page.next.is_none();
         let replaced = if whole { replace(&rows, batch, state, &content)? } else { None };
@@ -147,6 +156,11 @@ impl Transfers {
             engine.put_front(batch, group, &front);
         }
         Ok(())
+    }
+
+    /// Ends the transfers of a state that is about to be replaced, so that no peer completes a copy of it.
+    pub fn withdraw(&self, group: GroupId) {
+        self.exports.lock().retain(|_, export| export.value.group() != group);
     }
 
     /// What was staged for these groups is gone, so no later page may complete it.

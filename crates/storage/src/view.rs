@@ -92,10 +92,10 @@ impl View {
             }
             ControlFlow::Continue(())
         })?;
-        let State { head, digest, .. } = self.front.state;
+        let State { head, log_digest, .. } = self.front.state;
         Ok(Checksum {
             applied: head.applied,
-            log: layout::chain(digest, &layout::encode(&head)),
+            log: layout::chain(log_digest, &layout::encode(&head)),
             rows: rows.digest(),
         })
     }

@@ -1,22 +1,23 @@
 //! The synced way in: the protocol's batches.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use quorate_protocol::{Batch, Record, Shard};
 use rocksdb::WriteBatch;
 
-use crate::Result;
 use crate::engine::{Engine, sized_batch};
 use crate::layout::{self, Family};
+use crate::{Result, diverged};
 
 /// Commits the batches as one, without syncing. Returns the shards that they forgot.
-pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
+pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
     let records = batches.iter().flat_map(|batch| &batch.records);
     let mut write = sized_batch(records.clone().map(|record| match record {
         Record::Vote(_, vote) => vote.entry.size(),
         _ => 0,
     }));
-    let mut forgotten = Vec::new();
+    let (mut forgotten, mut stopped) = (Vec::new(), Vec::new());
     for record in records {
         match record {
             Record::Pledge(group, pledge) => {
@@ -31,7 +32,20 @@ pub fn commit(engine: &Engine, batches: &[Batch]) -> Result<Vec<Shard>> {
             Record::Seat(shard, seat) => {
                 engine.put(&mut write, Family::Meta, &layout::seat_key(*shard), seat)
             }
+            Record::Stop(group, Some(stop)) => {
+                engine.put(&mut write, Family::Meta, &layout::stopped_key(*group), stop);
+                stopped.push(*group);
+            }
+            Record::Stop(group, None) => {
+                write.delete_cf(engine.family(Family::Meta), layout::stopped_key(*group))
+            }
             Record::Forget(shard) => {
+                let all =
+                    diverged::stopped(engine)?.into_iter().map(|(group, _)| group).chain(stopped.clone());
+                for group in all.filter(|group| group.shard(engine.shards) == *shard) {
+                    diverged::keep_aside(engine, group)?;
+                    write.delete_cf(engine.family(Family::Meta), layout::stopped_key(group));
+                }
                 forget(engine, &mut write, *shard);
                 forgotten.push(*shard);
             }

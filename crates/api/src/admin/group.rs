@@ -9,7 +9,7 @@ use quorate_node::Node;
 use quorate_protocol::{Ballot, Disk, Entry, GroupId, Seats, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, QUICK, Question, Refusal, ask, bad_request, from_store, name_of, region_of};
+use super::{Answer, QUICK, Question, Refusal, ask, from_store, name_of, parse_group, region_of};
 
 const MOST_SLOTS: usize = 1000;
 
@@ -69,8 +69,7 @@ pub async fn log(
     Path(id): Path<String>,
     Query(Parameters { limit }): Query<Parameters>,
 ) -> Result<Json<GroupLog>, Refusal> {
-    let number = u128::from_str_radix(&id, 16).map_err(|_| bad_request("a group's id is 32 hex digits"))?;
-    let group = GroupId(number.to_be_bytes());
+    let group = parse_group(&id)?;
     let shard = node.shard_of(group);
     let (holders, question) = (node.map().holders(shard), Question::Log { group, limit });
     let mut answers = join_all(holders.map(|holder| ask::<Held>(&node, holder, &question, QUICK))).await;

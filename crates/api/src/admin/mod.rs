@@ -1,6 +1,7 @@
 //! The operator's endpoints, under `/admin`. Any node answers for the whole cluster, by asking the others.
 
 mod cluster;
+mod diverged;
 mod group;
 mod index;
 mod status;
@@ -21,6 +22,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+pub use diverged::{KeptCopy, StoppedGroups};
 pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
@@ -42,6 +44,8 @@ pub(crate) type Refusal = (StatusCode, String);
 enum Question {
     Status,
     Log { group: GroupId, limit: usize },
+    Compare { group: GroupId },
+    Overrule { group: GroupId },
     Survey { first: GroupId, last: GroupId },
     Watch { groups: Vec<GroupId>, length: Duration },
 }
@@ -63,6 +67,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
         .route("/admin/vouch", post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))
+        .route("/admin/diverged/{group}/keep", post(diverged::keep))
         .route("/admin/log/{group}", get(group::log))
         .route("/admin/indexes", get(index::list).post(index::change))
         .merge(tokens::routes())
@@ -72,6 +77,11 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
     match question {
         Question::Status => encode(Ok(status::of_node(node).await)),
         Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
+        Question::Compare { group } => {
+            node.compare_replicas(group);
+            encode(Ok(()))
+        }
+        Question::Overrule { group } => encode(diverged::overrule(node, group)),
         Question::Survey { first, last } => {
             // What is still stale after that is reported as behind.
             let _ = timeout(LONGEST_CATCH_UP, node.use_stale_groups(node.shard_of(first))).await;
@@ -122,6 +132,11 @@ fn name_of(node: &Node, id: NodeId) -> String {
 
 fn region_of(node: &Node, seat: quorate_protocol::Seat) -> String {
     node.config().cluster.regions[seat.index()].clone()
+}
+
+fn parse_group(id: &str) -> Result<GroupId, Refusal> {
+    let number = u128::from_str_radix(id, 16).map_err(|_| bad_request("a group's id is 32 hex digits"))?;
+    Ok(GroupId(number.to_be_bytes()))
 }
 
 pub(crate) fn bad_request(why: impl ToString) -> Refusal {

@@ -60,6 +60,7 @@ pub struct NodeStatus {
     /// What its recovering seats are doing or waiting for, and how many of them.
     pub waiting_for: BTreeMap<String, usize>,
     pub stale_groups: usize,
+    pub stopped_groups: super::StoppedGroups,
     pub catch_up: CatchUp,
     pub links: Vec<Link>,
     pub disk_bytes: u64,
@@ -161,6 +162,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         leased_seats: report.seats.iter().filter(|seat| seat.leased).count(),
         waiting_for,
         stale_groups: stale_groups(&report),
+        stopped_groups: super::diverged::stopped_groups(node, &report),
         catch_up,
         links: node.id().seat.others().map(|seat| link(node, &report, seat)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),

@@ -27,6 +27,7 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
     page.seats(&report);
     page.work(&report);
+    page.divergence(&report);
     page.links(&node, &report);
     let _ = prometheus::TextEncoder::new().encode_utf8(&prometheus::gather(), &mut page.0);
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page.0)
@@ -74,6 +75,19 @@ impl Page {
         let queue = report.hot.iter().map(|group| group.waiting).max().unwrap_or(0);
         self.one("hot_group_queue", "The most transactions that wait for a slot in one hot group.", queue);
         self.by("events_total", "How often the protocol has taken each path.", "event", &report.events);
+    }
+
+    fn divergence(&mut self, report: &Report) {
+        let events = |name: &str| report.events.get(name).copied().unwrap_or(0);
+        let help = "Groups that this node has had to stop, because their replicas differed.";
+        self.one("groups_diverged_total", help, events("group_stopped"));
+        let help = "Stopped groups whose copy it has saved aside, and replaced with a peer's.";
+        self.one("groups_repaired_total", help, events("group_repaired"));
+        self.one(
+            "groups_stopped",
+            "Groups that it does not serve now for that reason.",
+            report.stopped_groups,
+        );
     }
 
     fn links(&mut self, node: &Node, report: &Report) {

@@ -63,6 +63,11 @@ pub enum State {
     Unfit,
 }
 
+/// Whether any of a group's indexes is half built or half deleted.
+pub fn needs_upkeep(held: &[Held]) -> bool {
+    held.iter().any(|held| matches!(held.state, State::Building { .. } | State::Clearing { .. }))
+}
+
 /// Whether asking for `index` would lead to anything.
 pub fn has_room_for(held: &[Held], index: &Index) -> bool {
     let columns = index.columns.iter().map(|sort| 16 + sort.property.len());

@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::{Held, Index, State};
 use crate::stored::Stored;
+use crate::write::{Budget, Interrupt, Work};
 use crate::{Changes, Corrupt, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
@@ -11,6 +12,13 @@ const MOST_COVERED_BYTES: usize = 1000;
 /// Arrays multiply: an entity has a row for each combination of its values. Their keys may take
 /// this many times its own size, which keeps the cost of a write in proportion to the request.
 const MOST_GROWTH: usize = 32;
+/// Padding makes an entity large at no cost to its writer, so its keys have an absolute limit too.
+const MAX_KEY_BYTES: usize = 256 << 10;
+/// What a row takes in memory and in a write, beside its key and its value.
+const ROW_OVERHEAD_BYTES: usize = 128;
+const WORK_PER_ROW_BYTE: Work = 4;
+/// For finding a column's values in one byte of an entity.
+const WORK_PER_ENTITY_BYTE: Work = 2;
 
 /// The value of an index row.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -51,28 +59,46 @@ impl Held {
     }
 }
 
-/// Brings the indexes in step with a write of the entity in `row`.
-pub fn revise(
+/// Brings the indexes in step with a write of the entity in `row`, given its value before and after.
+/// An index that would take more than the budget allows is dropped, to be built again in the background.
+pub fn revise<E: From<Corrupt>>(
     indexes: &mut [Held],
     row: &[u8],
-    before: Option<&[u8]>,
-    after: Option<&[u8]>,
+    [before, after]: [Option<&[u8]>; 2],
     changes: &mut Changes,
-) -> Result<(), Corrupt> {
+    budget: &mut Budget,
+) -> Result<(), Interrupt<E>> {
     let (_, path) = layout::split_entity_row(row)?;
+    let bytes = [before, after].into_iter().flatten().map(<[u8]>::len).sum::<usize>();
     for held in indexes.iter_mut().filter(|held| held.follows(row)) {
-        if let Some(before) = before {
-            changes.extend(keys(held, path, before)?.into_iter().flatten().map(|key| (key, None)));
+        let mut rows = Vec::new();
+        let columns = held.index.columns.len() - 1;
+        let can_look = budget.index((bytes * columns) as Work * WORK_PER_ENTITY_BYTE)?;
+        if let Some(before) = before.filter(|_| can_look) {
+            rows.extend(keys(held, path, before)?.into_iter().flatten().map(|key| (key, None)));
         }
-        if let Some(after) = after {
-            add(held, path, after, changes)?;
+        if let Some(after) = after.filter(|_| can_look) {
+            add(held, path, after, &mut rows)?;
+        }
+        let size = |(key, value): &(Vec<u8>, Option<Bytes>)| {
+            (ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as Work
+        };
+        if can_look && budget.index(rows.iter().map(size).sum::<Work>() * WORK_PER_ROW_BYTE)? {
+            changes.extend(rows);
+        } else if held.follows(row) {
+            held.state = State::Clearing { next: Vec::new(), unfit: false };
         }
     }
     Ok(())
 }
 
 /// Puts an entity's rows, or gives the index up if they are too many.
-pub(super) fn add(held: &mut Held, path: &[u8], entity: &[u8], changes: &mut Changes) -> Result<(), Corrupt> {
+pub(super) fn add(
+    held: &mut Held,
+    path: &[u8],
+    entity: &[u8],
+    changes: &mut impl Extend<(Vec<u8>, Option<Bytes>)>,
+) -> Result<(), Corrupt> {
     let Some(keys) = keys(held, path, entity)? else {
         held.state = State::Clearing { next: Vec::new(), unfit: true };
         return Ok(());
@@ -98,7 +124,7 @@ fn keys(held: &Held, path: &[u8], entity: &[u8]) -> Result<Option<Vec<Vec<u8>>>,
         let values = stored.ordered(&sort.property)?;
         let bytes = |parts: &[Vec<u8>]| parts.iter().map(Vec::len).sum::<usize>();
         let grown = (bytes(&keys) + keys.len() * path.len()) * values.len() + keys.len() * bytes(&values);
-        if grown > MOST_GROWTH * entity.len() {
+        if grown > MAX_KEY_BYTES.min(MOST_GROWTH * entity.len()) {
             return Ok(None);
         }
         if values.len() != 1 {

@@ -73,13 +73,9 @@ impl<'q> Matcher<'q> {
     }
 
     /// Offers the entity's positions within the window, each clause's in order. Some may repeat.
-    pub fn positions(&mut self, path: &[u8], entity: Stored, offer: &mut Offer) -> Result<(), Corrupt> {
-        self.metered_positions(path, entity, &Meter::allowing(u64::MAX), offer)
-    }
-
-    /// Like [`Matcher::positions`], but counts its work, and offers nothing more once `meter` has stopped.
+    /// It counts its work, and offers nothing more once `meter` has stopped.
     /// The work depends only on the query, the entity, and where `offer` breaks.
-    pub fn metered_positions(
+    pub fn positions(
         &mut self,
         path: &[u8],
         entity: Stored,

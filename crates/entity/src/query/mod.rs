@@ -12,11 +12,13 @@ mod listing;
 mod matcher;
 mod parse;
 mod plan;
+mod probe;
 mod search;
 
 pub use aggregation::Aggregation;
 use bytes::Bytes;
 pub use listing::Listing;
+pub use probe::Probe;
 pub use search::{Order, Searcher};
 use serde::{Deserialize, Serialize};
 

@@ -138,7 +138,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
                 flow = found(position);
             } else {
                 let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
-                matcher.metered_positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
+                matcher.positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
                     // An entity with an array is met several times, and counts at its own position only.
                     if met.at.is_none_or(|at| at == position.bytes) {
                         flow = found(&position.bytes);
@@ -206,7 +206,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
                 if met.at.is_some_and(|at| best.excludes(at)) {
                     return Ok(ControlFlow::Break(()));
                 }
-                matcher.metered_positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
+                matcher.positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
                     go_on(!best.excludes(&position.bytes))?;
                     meter.spend(best.offer(position, [met.kind, met.path], met.row))
                 })?;

@@ -1,117 +1,163 @@
 //! Deciding transactions in log order.
 //!
-//! Every replica does this, and all must agree. So nothing here may depend on a clock, on which
-//! indexes the replica has, or on how many entries it applies at a time.
+//! Every replica does this, and all must agree. So no outcome and no entity may depend on a clock,
+//! on which indexes the replica has, or on how many entries it applies at a time.
 
 use bytes::Bytes;
-use quorate_protocol::{Entry, Slot, Txn};
+use quorate_protocol::{Effort, Entry, Slot, Txn};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Work};
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::{Committed, Outcome};
+use super::{Committed, Outcome, packing};
 use crate::head::{Head, UNWRITTEN};
-use crate::query::Searcher;
-use crate::{Catalog, Changes, Index, Invalid, Rows, index, layout};
+use crate::{Catalog, Changes, Invalid, Rows, index, layout};
 
+/// What some entries do to a group.
 #[derive(Debug, Default)]
 pub struct Applied {
     pub changes: Changes,
-    /// One encoded [`Outcome`] for each transaction, in order.
-    pub outcomes: Vec<Bytes>,
-    /// As [`Reply::wanted`](crate::Reply::wanted).
-    pub wanted: Option<Index>,
+    /// For each entry that was applied, a hash of its outcomes and of the entities that it wrote and
+    /// deleted. Replicas that execute an entry alike get the same, whatever their indexes.
+    pub effects: Vec<u64>,
+    /// An encoded [`Outcome`] for each transaction of those entries, in order. `None` for one that was
+    /// postponed because its entry had done enough: it has had no effect, and must be proposed again.
+    pub outcomes: Vec<Option<Bytes>>,
+    /// The group has an index that is half built or half deleted: see [`upkeep`](crate::upkeep).
+    pub needs_upkeep: bool,
 }
 
-/// Applies the entries of slots `first` and on. A new group is born with the catalog's indexes.
+/// Applies the entries of slots `first` and on, or as many of them as make a reasonable slice of work.
+/// With [`Effort::Quick`] that may be none. A new group is born with the catalog's indexes.
 pub fn apply<R: Rows>(
     rows: &R,
     catalog: &Catalog,
     first: Slot,
-    entries: &[Entry],
+    mut entries: &[Entry],
+    effort: Effort,
 ) -> Result<Applied, R::Error> {
-    if entries.iter().all(|entry| entry.txns.is_empty()) {
-        return Ok(Applied::default());
-    }
-    let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.at_birth()));
-    let mut group = Group { rows: Overlay::new(rows), head, slot: first, wanted: None };
-    let mut outcomes = Vec::new();
-    for entry in entries {
-        for txn in entry.txns.iter() {
-            outcomes.push(group.once(txn)?);
+    // A slice that turns out too long is begun again, without the entry that made it so.
+    while entries.iter().any(|entry| !entry.txns.is_empty()) {
+        let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.at_birth()));
+        let budget = Budget::new(effort);
+        let mut group = Group { rows: Overlay::new(rows), head, slot: first, budget, hash: 0 };
+        let mut applied = Applied::default();
+        match group.apply(entries, &mut applied) {
+            Ok(()) => return Ok(applied),
+            Err(Interrupt::TooLong) => entries = &entries[..applied.effects.len()],
+            Err(Interrupt::Failed(error)) => return Err(error),
+            Err(Interrupt::Refused(_)) => unreachable!("a refusal is the outcome of one transaction"),
         }
-        group.slot = group.slot.next();
     }
-    let mut changes = group.rows.changes;
-    changes.insert(layout::HEAD.to_vec(), Some(group.head.encode()));
-    Ok(Applied { changes, outcomes, wanted: group.wanted })
+    Ok(Applied { effects: vec![0; entries.len()], ..Applied::default() })
 }
 
 struct Group<'a, R> {
     rows: Overlay<'a, R>,
     head: Head,
     slot: Slot,
-    wanted: Option<Index>,
+    budget: Budget,
+    /// Of the effects of the entry so far.
+    hash: u64,
 }
 
+type Step<T, R> = Result<T, Interrupt<<R as Rows>::Error>>;
+
 impl<R: Rows> Group<'_, R> {
+    fn apply(&mut self, entries: &[Entry], applied: &mut Applied) -> Step<(), R> {
+        for entry in entries {
+            self.budget.begin_entry();
+            for txn in entry.txns.iter() {
+                let outcome = self.once(txn)?;
+                self.digest(outcome.as_deref());
+                applied.outcomes.push(outcome);
+            }
+            applied.effects.push(std::mem::take(&mut self.hash));
+            self.slot = self.slot.next();
+            if !self.budget.has_room_for_an_entry() {
+                break;
+            }
+        }
+        applied.needs_upkeep = index::needs_upkeep(&self.head.indexes);
+        applied.changes = std::mem::take(&mut self.rows.changes);
+        applied.changes.insert(layout::HEAD.to_vec(), Some(self.head.encode()));
+        Ok(())
+    }
+
+    fn digest(&mut self, bytes: Option<&[u8]>) {
+        self.hash = xxh3_64_with_seed(bytes.unwrap_or_default(), self.hash);
+    }
+
     /// Decides the first copy of a transaction, and gives later ones its outcome.
-    fn once(&mut self, txn: &Txn) -> Result<Bytes, R::Error> {
+    fn once(&mut self, txn: &Txn) -> Step<Option<Bytes>, R> {
+        self.budget.decode(packing::unpacked_size(&txn.body))?;
         // Every replica has the same bytes. Were this an error, it would stop them all, for good.
         let Some(Body { begun, work }) = Body::decode(txn) else {
             let why = "the transaction was garbled inside the cluster, which is a bug: nothing was written";
-            return Ok(Outcome::Invalid(Invalid::Argument(why.into())).encode());
+            return Ok(Some(Outcome::Invalid(Invalid::Argument(why.into())).encode()));
         };
-        if let Some(outcome) = self.head.ledger.recall(&self.rows, txn.id, begun)? {
-            return Ok(outcome);
+        if let Some(outcome) =
+            self.head.ledger.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)?
+        {
+            return Ok(Some(outcome));
         }
         let outcome = match work {
-            Some(work) => {
-                self.head.ledger.expire(&mut self.rows, work.now)?;
-                self.decide(&work)?.encode()
-            }
             // Its stamp comes from an id that a client handed in, so it is not taken for the time.
-            None => Outcome::Cancelled.encode(),
-        };
-        self.head.ledger.record(&mut self.rows, txn.id, begun, outcome.clone());
-        Ok(outcome)
-    }
-
-    fn decide(&mut self, work: &Work) -> Result<Outcome, R::Error> {
-        let meter = crate::Meter::allowing(u64::MAX);
-        let mut searcher = Searcher::new(&self.rows, &self.head.indexes, &meter);
-        let overlap = work.observed.overlap(&mut searcher, self.head.written)?;
-        self.wanted = self.wanted.take().or(searcher.wanted);
-        if let Some(why) = overlap {
-            return Ok(Outcome::Aborted { why });
-        }
-        let mut draft = Draft::new(&self.head, work.now);
-        let mut effects = Vec::with_capacity(work.changes.len());
-        for change in &work.changes {
-            match draft.add(&self.rows, &self.head, change)? {
-                Ok(effect) => effects.push(effect),
-                Err(refusal) => return Ok(refusal),
+            None => Outcome::Cancelled,
+            Some(_) if !self.budget.begin_transaction() => return Ok(None),
+            Some(work) => {
+                self.head.ledger.expire(&mut self.rows, work.now).map_err(Interrupt::Failed)?;
+                match self.decide(&work) {
+                    Err(Interrupt::Refused(outcome)) => outcome,
+                    decided => Outcome::Committed(decided?),
+                }
             }
-        }
-        let version = draft.version;
-        self.adopt(draft)?;
-        Ok(Outcome::Committed(Committed { version, effects }))
+        };
+        let outcome = outcome.encode();
+        self.head.ledger.record(&mut self.rows, txn.id, begun, outcome.clone());
+        Ok(Some(outcome))
     }
 
-    fn adopt(&mut self, draft: Draft) -> Result<(), R::Error> {
+    fn decide(&mut self, work: &Work) -> Step<Committed, R> {
+        work.observed.check(&self.rows, &self.head, &mut self.budget)?;
+        let mut draft = Draft::new(&self.head, work.now);
+        let add = |change| draft.add(&self.rows, &self.head, change, &mut self.budget);
+        let effects = work.changes.iter().map(add).collect::<Result<_, _>>()?;
+        let version = draft.version;
+        self.adopt(draft, work.now)?;
+        Ok(Committed { version, effects })
+    }
+
+    /// The transaction has committed, so nothing in here may refuse it.
+    fn adopt(&mut self, draft: Draft, now: u64) -> Step<(), R> {
         let deletes = draft.revisions.values().any(|revision| revision.after.is_none());
         if deletes || self.head.version == UNWRITTEN {
             self.head.missing_since = draft.version;
         }
         self.head.version = draft.version;
+        if !draft.revisions.is_empty() {
+            let rows = Vec::from_iter(draft.revisions.keys().copied());
+            self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
+            self.head.written = self.slot;
+        }
         for (row, revision) in draft.revisions {
             if index::follows(&self.head.indexes, row) {
-                let before = revision.before.map_or_else(|| self.rows.get(row), Ok)?;
-                let (before, after) = (before.as_deref(), revision.after.as_deref());
-                index::revise(&mut self.head.indexes, row, before, after, &mut self.rows.changes)?;
+                let before =
+                    revision.before.map_or_else(|| self.rows.get(row), Ok).map_err(Interrupt::Failed)?;
+                let versions = [before.as_deref(), revision.after.as_deref()];
+                index::revise(
+                    &mut self.head.indexes,
+                    row,
+                    versions,
+                    &mut self.rows.changes,
+                    &mut self.budget,
+                )?;
             }
+            self.digest(Some(row));
+            self.digest(revision.after.as_deref());
             self.rows.changes.insert(row.to_vec(), revision.after);
-            self.head.written = self.slot;
         }
         Ok(())
     }

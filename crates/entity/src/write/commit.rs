@@ -1,6 +1,6 @@
 //! A transaction as the log holds it: what it saw and what it wants, not yet decided.
 
-use quorate_protocol::{Footprint, Txn, TxnId};
+use quorate_protocol::{Footprint, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
@@ -9,12 +9,13 @@ use crate::{Observed, head, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// Stamps are microseconds since 1970.
 #[derive(Clone, Debug)]
 pub struct Commit {
     id: TxnId,
+    tenant: Tenant,
     body: Body,
 }
 
@@ -36,13 +37,14 @@ impl Commit {
     /// Every copy of one `id`, and its cancellation, must have the same `begun`: its outcome is
     /// filed under both. Versions and update times follow `now`. All mutations are in one group.
     pub fn new(id: TxnId, begun: u64, now: u64, observed: Observed, mutations: Vec<Mutation>) -> Commit {
+        let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, body: Body { begun, work: Some(Work { now, observed, changes }) } }
+        Commit { id, tenant, body: Body { begun, work: Some(Work { now, observed, changes }) } }
     }
 
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
-        Commit { id, body: Body { begun, work: None } }
+        Commit { id, tenant: Tenant::default(), body: Body { begun, work: None } }
     }
 
     pub fn into_txn(self) -> Txn {
@@ -54,6 +56,7 @@ impl Commit {
         let size = changes.iter().map(|change| change.entity.len() + 96).sum::<usize>() + 64;
         Txn {
             id: self.id,
+            tenant: self.tenant,
             writes: Footprint::of(touched),
             body: pack(head::encode(FORMAT, &self.body, size)),
         }

@@ -1,6 +1,7 @@
 //! A write, from the request through the log to the rows.
 
 mod apply;
+mod budget;
 mod commit;
 mod draft;
 mod ledger;
@@ -8,10 +9,13 @@ mod mutation;
 mod outcome;
 mod overlay;
 mod packing;
+mod recent;
 mod transform;
 
 pub use apply::{Applied, apply};
+pub use budget::{Budget, Interrupt, Work};
 pub use commit::Commit;
 pub use ledger::Ledger;
 pub use mutation::Mutation;
 pub use outcome::{Committed, Outcome};
+pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};

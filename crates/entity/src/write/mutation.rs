@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 
 use super::transform::Transform;
@@ -26,6 +26,7 @@ pub struct Mutation {
     pub group: GroupId,
     /// The key, if it was completed with an id from `allocate`.
     pub allocated: Option<pb::Key>,
+    pub(super) tenant: Tenant,
     pub(super) change: Change,
 }
 
@@ -128,7 +129,7 @@ impl Mutation {
                 .collect::<Result<_, _>>()?,
             precondition,
         };
-        Ok(Mutation { group, allocated, change })
+        Ok(Mutation { group, allocated, tenant: scope.tenant(), change })
     }
 
     /// Datastore's rules for several mutations of one entity in one request.

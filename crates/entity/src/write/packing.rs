@@ -19,6 +19,12 @@ pub fn pack(plain: Bytes) -> Bytes {
     if packed.len() < plain.len() { packed.into() } else { plain }
 }
 
+/// The most bytes that [`unpack`] can return, found without unpacking.
+pub fn unpacked_size(packed: &[u8]) -> usize {
+    let [LZ4, rest @ ..] = packed else { return packed.len() };
+    postcard::from_bytes::<usize>(rest).map_or(0, |length| length.min(packed.len() * MOST_RATIO))
+}
+
 pub fn unpack(packed: &[u8]) -> Option<Cow<'_, [u8]>> {
     let [LZ4, rest @ ..] = packed else { return Some(Cow::Borrowed(packed)) };
     let ((length, block), _padding) = postcard::take_from_bytes::<(usize, &[u8])>(rest).ok()?;

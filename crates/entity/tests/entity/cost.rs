@@ -80,11 +80,12 @@ fn flagging_a_message_in_a_quiet_group_touches_only_the_head_the_entities_and_on
 }
 
 #[test]
-fn checking_a_limited_query_reads_no_further_than_the_query_did() {
+fn checking_a_query_reads_only_the_entities_that_have_changed() {
     let mut replica = mailbox(BY_FOLDER, 1000);
     let observed = replica.observe(listing(&newest()));
     replica.write([message(1)]);
     replica.cost.take();
     replica.commit(observed, Vec::new());
-    assert_eq!(replica.cost.take().scanned, 20);
+    // The head, the page of the record that the snapshot falls in, and the message.
+    assert_eq!(replica.cost.take(), Cost { gets: 3, writes: 1, ..Cost::default() });
 }

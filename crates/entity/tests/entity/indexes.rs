@@ -66,15 +66,6 @@ fn a_long_scan_asks_for_the_index_that_ends_it() {
 }
 
 #[test]
-fn a_replica_that_only_checks_a_query_asks_for_its_index_too() {
-    let mut replica = mailbox("", 1000);
-    let observed = replica.observe(listing(&newest()));
-    replica.write([message(1)]);
-    replica.commit(observed, Vec::new());
-    assert!(replica.wanted.is_some());
-}
-
-#[test]
 fn an_ancestor_below_the_root_gets_an_index_of_its_own() {
     let mut replica = Replica::default();
     replica.write(

@@ -1,5 +1,6 @@
 //! The entity crate through its public interface, over rows in memory.
 
+mod budgets;
 mod build;
 mod cost;
 mod differential;

@@ -1,7 +1,7 @@
 //! A transaction takes effect at most once, whatever the clocks say.
 
 use quorate_entity::{Commit, Observed, Outcome};
-use quorate_protocol::{Entry, Slot, Txn};
+use quorate_protocol::{Effort, Entry, Slot, Txn};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
@@ -102,9 +102,14 @@ fn random_copies_and_clocks_count_once_however_entries_are_batched() {
         let mut together = Replica::default();
         let entries: Vec<_> =
             sent.chunks(1).map(|txns| Entry { txns: txns.into(), ..Entry::default() }).collect();
-        let applied = quorate_entity::apply(&together, &together.catalog, Slot(1), &entries).unwrap();
-        together.rows.write(applied.changes);
-        assert!(together.rows == singly.rows, "seed {seed}");
+        while let rest @ [_, ..] = &entries[together.effects.len()..] {
+            let first = Slot(together.effects.len() as u64 + 1);
+            let applied =
+                quorate_entity::apply(&together, &together.catalog, first, rest, Effort::Quick).unwrap();
+            together.rows.write(applied.changes);
+            together.effects.extend(applied.effects);
+        }
+        assert!(together.rows == singly.rows && together.effects == singly.effects, "seed {seed}");
     }
 }
 

@@ -10,7 +10,7 @@ use quorate_entity::{
     Catalog, Commit, Committed, Corrupt, Index, MemoryRows, Mutation, Observed, Outcome, Read, Reply, Rows,
     Visit, pb,
 };
-use quorate_protocol::{Entry, Slot, Txn, TxnId};
+use quorate_protocol::{Effort, Entry, Slot, Txn, TxnId};
 
 use crate::build::{key, scope};
 
@@ -31,8 +31,8 @@ pub struct Replica {
     pub catalog: Catalog,
     pub applied: Slot,
     pub cost: Cell<Cost>,
-    /// What the last `apply` asked for.
-    pub wanted: Option<Index>,
+    /// The hash of what each slot did.
+    pub effects: Vec<u64>,
 }
 
 impl Rows for Replica {
@@ -81,13 +81,25 @@ impl Replica {
 
     /// Applies the transactions as one slot.
     pub fn apply(&mut self, txns: &[Txn]) -> Vec<Outcome> {
+        self.try_apply(txns).into_iter().map(|outcome| outcome.expect("none is postponed")).collect()
+    }
+
+    /// The same, where some may be postponed. As a node does, it first tries to be quick.
+    pub fn try_apply(&mut self, txns: &[Txn]) -> Vec<Option<Outcome>> {
         self.applied = self.applied.next();
-        let entry = Entry { txns: txns.into(), ..Entry::default() };
-        let applied = quorate_entity::apply(self, &self.catalog, self.applied, &[entry]).unwrap();
+        let entries = [Entry { txns: txns.into(), ..Entry::default() }];
+        let apply =
+            |effort| quorate_entity::apply(self, &self.catalog, self.applied, &entries, effort).unwrap();
+        let applied = Some(apply(Effort::Quick)).filter(|quick| !quick.effects.is_empty());
+        let applied = applied.unwrap_or_else(|| apply(Effort::Long));
         self.cost.update(|cost| Cost { writes: cost.writes + applied.changes.len(), ..cost });
         self.store(applied.changes);
-        self.wanted = applied.wanted;
-        applied.outcomes.iter().map(|outcome| Outcome::decode(outcome).unwrap()).collect()
+        self.effects.extend(applied.effects);
+        applied
+            .outcomes
+            .iter()
+            .map(|outcome| outcome.as_ref().map(|it| Outcome::decode(it).unwrap()))
+            .collect()
     }
 
     pub fn commit(&mut self, observed: Observed, mutations: Vec<pb::Mutation>) -> Outcome {

@@ -101,3 +101,39 @@ fn footprints_overlap_wherever_a_write_can_change_a_read() {
             .all(|read| !read.footprint().overlaps(&writes))
     );
 }
+
+#[test]
+fn a_query_that_is_a_thousand_changes_old_conflicts_only_with_a_real_overlap() {
+    let mut replica = mailbox("", 100);
+    let observed = replica.observe(listing(&newest()));
+    for number in 0..1024 {
+        replica.write([message(102 + 3 * number), upsert(&format!("User/ada/Event/{}", number + 1), &[])]);
+    }
+    assert!(!aborts(replica.clone(), observed.clone(), message(70)));
+    assert!(aborts(replica.clone(), observed.clone(), message(101)), "a phantom");
+    assert!(aborts(replica, observed, delete("User/ada/Message/71")), "a result that has left");
+}
+
+#[test]
+fn a_query_that_is_older_than_the_record_of_changes_aborts_but_a_key_is_still_checked() {
+    let mut replica = mailbox("", 3);
+    let [query, key] =
+        [listing(&newest()), lookup(&["User/ada/Message/1"])].map(|read| replica.observe(read));
+    replica.write((1..5000).map(|number| upsert(&format!("User/ada/Event/{number}"), &[])));
+    assert!(aborts(replica.clone(), query, message(3)));
+    assert!(!aborts(replica, key, message(3)));
+}
+
+/// The outside audit's first fault needed a plan to be wrong. Now not even a wrong index can change a verdict.
+#[test]
+fn a_verdict_does_not_depend_on_index_rows() {
+    let sound = mailbox(crate::cost::BY_FOLDER, 100);
+    let observed = sound.observe(listing(&newest()));
+    let mut broken = sound.clone();
+    broken.rows.0.retain(|key, value| quorate_entity::replicated_part(key, value).is_some());
+    for (number, expected) in [(101, true), (71, true), (70, false)] {
+        for replica in [&sound, &broken] {
+            assert_eq!(aborts(replica.clone(), observed.clone(), message(number)), expected, "{number}");
+        }
+    }
+}

@@ -11,7 +11,7 @@ fn a_row_of_any_kind_is_refused_if_it_is_cut_short_or_under_a_strange_key() {
     let mut replica = mailbox(BY_FOLDER, 1);
     (2..10).for_each(|number| drop(replica.write([message(number)])));
     let kinds: BTreeSet<u8> = replica.rows.0.keys().map(|key| key[0]).collect();
-    assert_eq!(kinds, BTreeSet::from(*b"ehio"));
+    assert_eq!(kinds, BTreeSet::from(*b"ehior"));
     for (key, value) in &replica.rows.0 {
         assert!((0..value.len()).all(|length| vet_row(key, &value[..length]).is_err()), "{key:?}");
         assert!(vet_row(&[], value).is_err() && vet_row(&[&[0xff], &key[..]].concat(), value).is_err());

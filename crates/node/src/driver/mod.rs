@@ -6,6 +6,7 @@
 
 mod counter;
 mod jobs;
+mod long_jobs;
 mod threads;
 mod warm;
 
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 pub use counter::Counter;
 use jobs::Jobs;
+use long_jobs::LongJobs;
 use parking_lot::{Condvar, Mutex};
 use quorate_protocol::{
     Answer, Done, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, SEATS, Seats, Shard, Ticket,
@@ -41,6 +43,7 @@ pub struct Driver {
     alarm_moved: Notify,
     foreground: Jobs,
     background: Jobs,
+    pub long_jobs: LongJobs,
     sync_delay: StandingDelay,
     /// How often each shard has been released.
     releases: Vec<AtomicU32>,
@@ -91,6 +94,7 @@ impl Driver {
             alarm_moved: Notify::new(),
             foreground: Jobs::new(beat.clone(), Duration::ZERO),
             background: Jobs::new(beat.clone(), BULK_TURN),
+            long_jobs: LongJobs::new(),
             beat,
             sync_delay: StandingDelay::default(),
             releases: (0..shards).map(|_| AtomicU32::new(0)).collect(),
@@ -241,7 +245,9 @@ impl Driver {
     fn dispatch(&self, jobs: Vec<Job>) -> Vec<Done> {
         let mut loaded = Vec::new();
         for job in jobs.into_iter().filter(|_| !self.is_halted()) {
-            if job.is_background() {
+            if let Some(tenant) = job.long_for() {
+                self.long_jobs.add(tenant, job, std::time::Instant::now());
+            } else if job.is_background() {
                 self.background.add(job);
             } else if let Some(Ok(done)) = job.is_load().then(|| job.clone().run(&Warm(&self.store))) {
                 loaded.push(done);

@@ -22,6 +22,7 @@ impl Driver {
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
         self.staff("quorate-jobs", (2 * width).min(MOST_JOB_THREADS), |driver| &driver.foreground)?;
         self.staff("quorate-bulk", width.min(MOST_JOB_THREADS), |driver| &driver.background)?;
+        self.start_long_jobs(width.div_ceil(MOST_JOB_THREADS).min(2))?;
         tokio::spawn(self.clone().keep_time());
         Ok(())
     }

@@ -3,7 +3,9 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use quorate_protocol::{Disk, Entry, GroupId, Head, Page, Pledge, Slot, Stored};
+use quorate_protocol::{
+    Advance, Advanced, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Slot, Stored,
+};
 use quorate_storage::{Error, Reach, Result, Store};
 
 pub struct Warm<'a>(pub &'a Store);
@@ -24,7 +26,19 @@ impl Disk for Warm<'_> {
         Err(Error::WouldBlock)
     }
 
-    fn apply(&self, _: GroupId, _: &[Entry], _: Head) -> Result<Vec<Bytes>> {
+    fn digest(&self, _: GroupId, _: Slot) -> Result<Option<Digest>> {
+        Err(Error::WouldBlock)
+    }
+
+    fn history(&self, _: GroupId) -> Result<History> {
+        Err(Error::WouldBlock)
+    }
+
+    fn keep_aside(&self, _: GroupId) -> Result<()> {
+        Err(Error::WouldBlock)
+    }
+
+    fn advance(&self, _: &Advance, _: Effort) -> Result<Advanced> {
         Err(Error::WouldBlock)
     }
 

@@ -1,4 +1,6 @@
 //! Takes a peer's word for slots that votes will not release here: their entries, or the state after them.
+//!
+//! A repair fetches a state in the same way, to replace one that is wrong. It may be of the seat's own slot.
 
 use std::time::Duration;
 
@@ -6,8 +8,10 @@ use bytes::Bytes;
 
 use super::Group;
 use crate::context::Cx;
+use crate::job::Work;
 use crate::report::Event;
-use crate::{Goods, Instant, Message, NodeId, Page, Seats, Slot, Want};
+use crate::rules::Rule;
+use crate::{Fork, Goods, Instant, Message, NodeId, Page, SEATS, Seats, Slot, Stop, Want};
 
 /// Votes should have released a slot well within this.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -15,7 +19,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing, they are asked no more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
-const PEERS: u32 = 4;
+const PEERS: u32 = SEATS as u32 - 1;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
@@ -30,6 +34,10 @@ pub(super) struct CatchUp {
     transfer: Option<Transfer>,
     /// Waits for the disk.
     page: Option<Box<Page>>,
+    /// The sender of the last page had stopped the group.
+    is_disputed: bool,
+    /// While this seat's copy is being replaced: the seats that have a sound one.
+    repair_sources: Seats,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +59,24 @@ impl CatchUp {
     pub fn is_transferring(&self) -> bool {
         self.transfer.is_some()
     }
+
+    pub fn is_repairing(&self) -> bool {
+        self.repair_sources != Seats::NONE
+    }
+
+    /// A repair begins and ends with nothing under way, since it takes pages that catching up would not.
+    pub fn repair_from(&mut self, sources: Seats) {
+        let peer = self.transfer.as_ref().map(|transfer| transfer.peer.seat);
+        let has_lost_source = self.is_repairing() && peer.is_some_and(|seat| !sources.contains(seat));
+        if self.is_repairing() != (sources != Seats::NONE) || has_lost_source {
+            *self = CatchUp { is_disputed: self.is_disputed, ..CatchUp::default() };
+        }
+        self.repair_sources = sources;
+    }
+
+    fn may_ask(&self, peer: NodeId) -> bool {
+        !self.is_repairing() || self.repair_sources.contains(peer.seat)
+    }
 }
 
 impl Group {
@@ -67,8 +93,19 @@ impl Group {
         self.catch_up.misses = 0;
         self.catch_up.mute = Seats::NONE;
         self.catch_up.not_before = Instant::default();
-        let released = self.learner.released.applied;
-        self.catch_up.transfer.take_if(|transfer| transfer.upto <= released);
+        let least = self.least_useful_state();
+        self.catch_up.transfer.take_if(|transfer| transfer.upto < least);
+    }
+
+    /// Votes are deleted once their slot is applied, and the head then stands in for them. So even a wrong
+    /// state is replaced only by one of its own slot or a later one.
+    /// Script: divergence/a_repair_never_lowers_the_head
+    fn least_useful_state(&self) -> Slot {
+        match self.catch_up.is_repairing() {
+            true if Rule::HeadNeverFalls.is_off() => Slot(0),
+            true => self.applied(),
+            false => self.learner.released.applied.next(),
+        }
     }
 
     /// Whether the group is only part of the backlog, with no client waiting for it.
@@ -77,8 +114,14 @@ impl Group {
     }
 
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
+        if self.catch_up.is_repairing() {
+            return self.fetch(cx, self.catch_up.is_transferring());
+        }
         if self.learner.heard <= self.learner.released.applied {
             self.catch_up.asked = None;
+            return;
+        }
+        if self.learner.is_backlogged() {
             return;
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
@@ -96,7 +139,15 @@ impl Group {
         if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
             cx.env.backlog.admit(self.id, self.learner.heard);
         }
-        let background = self.is_background(cx) || self.catch_up.is_transferring();
+        self.fetch(cx, self.is_background(cx) || self.catch_up.is_transferring());
+    }
+
+    fn fetch(&mut self, cx: &mut Cx, background: bool) {
+        let is_repair = self.catch_up.is_repairing();
+        // The job may be installing the last page, and the repair would then begin all over again.
+        if is_repair && self.learner.is_writing && !self.catch_up.is_transferring() {
+            return;
+        }
         if self.is_answer_coming(cx, background)
             || self.catch_up.page.is_some()
             || cx.now() < self.catch_up.not_before
@@ -105,7 +156,7 @@ impl Group {
         }
         let Some(peer) = self.choose_source(cx) else { return };
         let page = self.catch_up.transfer.as_ref().map(|transfer| transfer.next.clone());
-        let want = Want { group: self.id, after: self.learner.released.applied, page };
+        let want = Want { group: self.id, after: self.learner.released.applied, page, is_repair };
         self.catch_up.asked = Some(Asked { peer, at: cx.now(), background });
         if background {
             cx.env.backlog.want(peer, want);
@@ -137,9 +188,11 @@ impl Group {
         let hint = catch_up
             .hint
             .take()
-            .filter(|&peer| cx.env.is_reachable(peer) && !catch_up.mute.contains(peer.seat));
+            .filter(|&peer| cx.env.is_reachable(peer) && !catch_up.mute.contains(peer.seat))
+            .filter(|&peer| catch_up.may_ask(peer));
         catch_up.transfer.as_ref().map(|transfer| transfer.peer).or(hint).or_else(|| {
-            let sources = cx.replica.sources(cx.env);
+            let mut sources = cx.replica.sources(cx.env);
+            sources.retain(|&peer| catch_up.may_ask(peer));
             sources.get(catch_up.misses as usize % sources.len().max(1)).copied()
         })
     }
@@ -160,24 +213,38 @@ impl Group {
                     self.note_progress(cx);
                 }
             }
-            Goods::Page { promise, page } => {
+            Goods::Page { promise, page, disputed } => {
                 self.adopt_promise(cx, promise);
-                self.on_page(cx, peer, page);
+                let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
+                if self.catch_up.is_repairing() && is_useless {
+                    self.note_miss(cx, was_asked);
+                } else {
+                    self.on_page(cx, peer, page, disputed);
+                }
             }
-            Goods::Nothing if was_asked => {
-                let catch_up = &mut self.catch_up;
-                catch_up.transfer = None;
-                catch_up.misses += 1;
-                catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + PAUSE } else { cx.now() };
-            }
-            Goods::Nothing | Goods::Later => {}
+            Goods::Nothing => self.note_miss(cx, was_asked),
+            Goods::Later => {}
         }
     }
 
-    fn on_page(&mut self, cx: &mut Cx, peer: NodeId, page: Box<Page>) {
+    fn note_miss(&mut self, cx: &Cx, was_asked: bool) {
+        if was_asked {
+            let catch_up = &mut self.catch_up;
+            catch_up.transfer = None;
+            catch_up.misses += 1;
+            catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + PAUSE } else { cx.now() };
+        }
+    }
+
+    fn on_page(&mut self, cx: &mut Cx, peer: NodeId, page: Box<Page>, disputed: Option<Fork>) {
         let expected = self.catch_up.transfer.as_ref().map(|transfer| (transfer.peer, &transfer.next));
         let is_expected = expected == page.from.as_ref().map(|from| (peer, from));
-        if is_expected && self.catch_up.page.is_none() && page.head.applied > self.learner.released.applied {
+        let is_useful = page.head.applied >= self.least_useful_state() && self.catch_up.may_ask(peer);
+        if is_expected && self.catch_up.page.is_none() && is_useful {
+            if let Some(fork) = disputed.filter(|_| !self.is_stopped(cx)) {
+                cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
+            }
+            self.catch_up.is_disputed = disputed.is_some();
             cx.env.count(Event::PageFetched);
             self.learner.hear_say(page.head.applied);
             self.catch_up.transfer =
@@ -192,14 +259,33 @@ impl Group {
         }
     }
 
-    /// The page to install next, unless entries have overtaken it.
-    pub(super) fn take_page(&mut self, cx: &mut Cx) -> Option<Box<Page>> {
-        let page =
-            self.catch_up.page.take().filter(|page| page.head.applied > self.learner.released.applied)?;
+    /// The job that installs the next page, unless entries have overtaken it. A disputed state must not
+    /// reach the disk before the record that stops the group, and a stopped copy is kept aside first.
+    pub(super) fn take_page(&mut self, cx: &mut Cx) -> Option<Work> {
+        if self.catch_up.page.is_none() || !cx.env.disputes.is_saved(self.id, cx.env.writer.synced()) {
+            return None;
+        }
+        let least = self.least_useful_state();
+        let Some(page) = self.catch_up.page.take().filter(|page| page.head.applied >= least) else {
+            self.catch_up.transfer = None;
+            return None;
+        };
         if page.next.is_none() {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
+            if self.is_stopped(cx) {
+                return Some(Work::Replace { group: self.id, page });
+            }
         }
-        Some(page)
+        Some(Work::Install { group: self.id, page, background: !self.has_clients() })
+    }
+
+    /// A stopped seat that now has the copy of a peer that serves the group may serve it too.
+    pub(super) fn on_installed(&mut self, cx: &mut Cx) {
+        if self.is_stopped(cx) && !self.catch_up.is_disputed {
+            cx.env.count(Event::GroupRepaired);
+            cx.env.set_stop(self.id, None);
+            cx.env.dispute(cx.replica, self.id);
+        }
     }
 }

@@ -1,21 +1,23 @@
 //! Counts votes, releases slots in order, and hands them to the disk.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Group;
 use crate::context::Cx;
-use crate::job::Work;
+use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Record, SEATS,
-    Seat, Seats, Slot, TxnId, Vote,
+    Seat, Seats, Slot, Vote,
 };
 
 /// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
 const MOST_SLOTS: usize = 1024;
+/// Nor does a seat take on more slots while released entries of this size wait to be applied.
+const MAX_READY_BYTES: usize = 32 << 20;
+/// An apply seldom gets through more entries than this, so it is offered no more.
+const MAX_OFFERED: usize = 256;
 
 #[derive(Clone, Debug)]
 pub(super) struct Learner {
@@ -25,8 +27,11 @@ pub(super) struct Learner {
     pub hearsay: Slot,
     /// The head as it will be once all that is released has been applied.
     pub released: Head,
-    /// Released, and not yet handed to the disk.
-    ready: Vec<Entry>,
+    /// The entries that lead from the applied state to `released`.
+    ready: VecDeque<Entry>,
+    ready_bytes: usize,
+    /// A quick apply has declined the first of them.
+    needs_long_apply: bool,
     /// A job is changing the group's rows.
     pub is_writing: bool,
     /// The slots after the applied one.
@@ -83,7 +88,9 @@ impl Learner {
             heard: head.applied,
             hearsay: head.applied,
             released: head,
-            ready: Vec::new(),
+            ready: VecDeque::new(),
+            ready_bytes: 0,
+            needs_long_apply: false,
             is_writing: false,
             slots: BTreeMap::new(),
         }
@@ -98,13 +105,18 @@ impl Learner {
         if slot <= self.released.applied {
             return None;
         }
-        if self.slots.len() >= MOST_SLOTS && self.slots.last_key_value().is_some_and(|(&last, _)| last < slot)
-        {
+        let is_full = self.slots.len() >= MOST_SLOTS || self.is_backlogged();
+        if is_full && self.slots.last_key_value().is_none_or(|(&last, _)| last < slot) {
             self.hear_say(slot);
             return None;
         }
         self.heard = self.heard.max(slot);
         Some(self.slots.entry(slot).or_default())
+    }
+
+    /// Whether the disk is so far behind that more entries would only pile up in memory.
+    pub fn is_backlogged(&self) -> bool {
+        self.ready_bytes >= MAX_READY_BYTES || self.ready.len() >= 4 * MOST_SLOTS
     }
 
     pub fn count(&mut self, now: Instant, voter: Seat, slot: Slot, ballot: Ballot, grants: Grants) {
@@ -183,17 +195,23 @@ impl Learner {
 
     /// Takes the entry of the next slot as released.
     pub fn push_released(&mut self, entry: Entry) {
-        self.released = Head {
-            applied: self.released.applied.next(),
-            readers: entry.readers.unwrap_or(self.released.readers),
-        };
-        self.ready.push(entry);
+        self.released = self.released.after(&entry);
+        self.ready_bytes += entry.size();
+        self.ready.push_back(entry);
     }
 
     /// Takes a whole state as released, in place of the entries before it.
     pub fn leap(&mut self, head: Head) {
-        self.released = head;
-        self.ready.clear();
+        if head.applied > self.released.applied {
+            self.released = head;
+            self.note_applied(head.applied);
+        }
+    }
+
+    /// Drops the ready entries up to that slot.
+    fn note_applied(&mut self, slot: Slot) {
+        let done = self.ready.len().saturating_sub(self.released.applied.since(slot) as usize);
+        self.ready_bytes -= self.ready.drain(..done).map(|entry| entry.size()).sum::<usize>();
     }
 }
 
@@ -267,32 +285,53 @@ impl Group {
         }
     }
 
-    /// One job at a time changes a group's rows, and takes all that is ready.
+    /// One job at a time changes a group's rows. A repair holds the entries back, or in a busy group every
+    /// state that arrived would be older than this seat's own.
     pub(super) fn write_next(&mut self, cx: &mut Cx) {
         if self.learner.is_writing {
             return;
         }
-        if let Some(page) = self.take_page(cx) {
-            cx.env.start(Work::Install { group: self.id, page, background: !self.has_clients() });
-        } else if !self.learner.ready.is_empty() {
-            let (entries, head) = (std::mem::take(&mut self.learner.ready), self.learner.released);
-            let advance = Advance { group: self.id, entries, head };
-            if self.is_background(cx) {
-                cx.env.apply_in_bulk(advance);
-            } else {
-                let can_wait = !self.has_clients() && !head.readers.contains(cx.seat());
-                cx.env.start(Work::Apply { advance, can_wait });
-            }
+        if let Some(work) = self.take_page(cx) {
+            cx.env.start(work);
+        } else if !self.learner.ready.is_empty() && !self.catch_up.is_repairing() {
+            self.apply_ready(cx);
         } else {
             return;
         }
         self.learner.is_writing = true;
     }
 
-    pub(super) fn on_written(&mut self, cx: &mut Cx, head: Option<Head>, outcomes: Vec<(TxnId, Bytes)>) {
+    fn apply_ready(&mut self, cx: &mut Cx) {
+        let is_long = std::mem::take(&mut self.learner.needs_long_apply);
+        let offered = self.learner.ready.iter().take(if is_long { 1 } else { MAX_OFFERED });
+        let head = offered.clone().fold(self.state.head, Head::after);
+        let advance = Advance { group: self.id, entries: offered.cloned().collect(), head };
+        if is_long {
+            cx.env.count(Event::LongApply);
+            cx.env.start(Work::ApplyAtLength { advance, background: self.is_background(cx) });
+        } else if self.is_background(cx) {
+            cx.env.apply_in_bulk(advance);
+        } else {
+            let can_wait = !self.has_clients() && !head.readers.contains(cx.seat());
+            cx.env.start(Work::Apply { advance, can_wait });
+        }
+    }
+
+    pub(super) fn on_written(&mut self, cx: &mut Cx, change: Change) {
         self.learner.is_writing = false;
-        let Some(head) = head else { return };
-        assert!(head.applied > self.applied(), "a group's state never goes back");
+        let (head, outcomes) = match change {
+            Change::Staged => return,
+            Change::Applied { head, .. } if head.applied == self.applied() => {
+                return self.learner.needs_long_apply = true;
+            }
+            Change::Applied { head, outcomes, .. } => (head, outcomes),
+            Change::Installed(head) => {
+                self.on_installed(cx);
+                (head, Vec::new())
+            }
+        };
+        assert!(head.applied >= self.applied(), "a group's state never goes back");
+        self.learner.note_applied(head.applied);
         self.state.head = head;
         while let Some(first) = self.learner.slots.first_entry().filter(|first| *first.key() <= head.applied)
         {
@@ -307,7 +346,11 @@ impl Group {
             self.lead_again(cx);
         }
         for (id, outcome) in outcomes {
-            self.on_outcome(cx, id, outcome);
+            match outcome {
+                Some(outcome) => self.on_outcome(cx, id, outcome),
+                // It stays in the queue, which sends again whatever an applied slot has left unanswered.
+                None => cx.env.count(Event::Postponed),
+            }
         }
     }
 }

@@ -12,7 +12,6 @@ mod turns;
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use catch_up::CatchUp;
 use learner::Learner;
 use placement::Usage;
@@ -23,10 +22,11 @@ use route::Route;
 use turns::Turns;
 
 use crate::context::Cx;
+use crate::job::Change;
 use crate::rules::Rule;
 use crate::{
     Ballot, Footprint, Freshness, Goods, Grants, GroupId, GroupMessage, Head, HotGroup, Instant, NodeId,
-    Pledge, Seats, Seq, Slot, Standing, Stored, Ticket, Txn, TxnId,
+    Pledge, Seats, Seq, Slot, Standing, Stored, Ticket, Txn,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -47,7 +47,7 @@ pub(crate) enum Input {
     /// What a peer holds of the group, for recovery.
     Copy(Stored),
     Goods(NodeId, Goods),
-    Written(Option<Head>, Vec<(TxnId, Bytes)>),
+    Written(Change),
     /// Time has passed, or a barrier has.
     Poll,
 }
@@ -131,7 +131,8 @@ impl Group {
     /// What to remember of it, if nothing is under way.
     pub fn rest(&self) -> Option<Resting> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
-        (is_settled && !self.has_clients() && !self.proposer.is_campaigning()).then_some(self.state)
+        let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
+        (is_settled && is_idle).then_some(self.state)
     }
 
     /// Whether it can be dropped from memory without a later load missing something.
@@ -149,6 +150,11 @@ impl Group {
 
     pub fn has_clients(&self) -> bool {
         !self.queue.is_empty() || !self.reads.is_empty()
+    }
+
+    /// The replicas differ, so this one votes and applies, but tells nobody what it has.
+    fn is_stopped(&self, cx: &Cx) -> bool {
+        cx.env.disputes.stop(self.id).is_some()
     }
 
     fn is_leading(&self, cx: &Cx) -> bool {
@@ -180,7 +186,7 @@ impl Group {
             Input::Mark(slot) => self.learner.hear_say(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
             Input::Goods(peer, goods) => self.on_goods(cx, peer, goods),
-            Input::Written(head, outcomes) => self.on_written(cx, head, outcomes),
+            Input::Written(change) => self.on_written(cx, change),
             Input::Message(..) | Input::Copy(_) | Input::Poll => {}
         }
     }
@@ -237,6 +243,7 @@ impl Group {
             self.expire_reads(cx);
             self.expire_txns(cx);
         }
+        self.catch_up.repair_from(cx.env.disputes.sources(self.id));
         self.release(cx);
         self.write_next(cx);
         if cx.replica.is_good() {

@@ -134,7 +134,9 @@ impl Group {
 
     /// The origin often learns it first, by counting votes and applying the entry itself.
     pub(super) fn on_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: Bytes) {
-        if let Some(pending) = self.queue.remove(id) {
+        if self.is_stopped(cx) {
+            self.give_up(cx, |pending| pending.txn.id == id);
+        } else if let Some(pending) = self.queue.remove(id) {
             self.progressed = cx.now();
             pending.askers.into_iter().for_each(|asker| asker.reply(cx, self.id, id, Some(outcome.clone())));
         }

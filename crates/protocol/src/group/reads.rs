@@ -59,7 +59,7 @@ impl Group {
         freshness: Freshness,
         footprint: Footprint,
     ) {
-        if !cx.replica.can_read(cx.env) {
+        if !cx.replica.can_read(cx.env) || self.is_stopped(cx) {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
@@ -116,7 +116,7 @@ impl Group {
     }
 
     pub(super) fn advance_reads(&mut self, cx: &mut Cx) {
-        if self.catch_up.is_transferring() {
+        if self.catch_up.is_transferring() || self.is_stopped(cx) {
             return self.reads.send_elsewhere(cx);
         }
         self.reads.turn.take_if(|&mut (round, leader)| {

@@ -7,7 +7,7 @@ use super::seats::LEAST_WINDOW;
 use crate::cache::Cache;
 use crate::context::Cx;
 use crate::group::{Group, Input};
-use crate::job::{Work, Written};
+use crate::job::{Change, Work, Written};
 use crate::report::Event;
 use crate::{Answer, GroupId, GroupMessage, Instant, NodeId, Report, Seats, Shard, Slot, Standing, Stored};
 
@@ -135,8 +135,14 @@ impl Host {
         self.enter(id, Input::Poll);
     }
 
-    pub(super) fn on_written(&mut self, Written { group, head, outcomes }: Written) {
-        self.enter(group, Input::Written(head, outcomes));
+    pub(super) fn on_written(&mut self, Written { group, change }: Written) {
+        if let Change::Applied { head, digest, outcomes } = &change
+            && !outcomes.is_empty()
+        {
+            let is_background = self.env.backlog.admitted.contains_key(&group);
+            self.note_digest((group, head.applied, *digest), is_background);
+        }
+        self.enter(group, Input::Written(change));
     }
 
     /// Nothing has been done yet for a client whose group is being loaded, so another region can serve it.

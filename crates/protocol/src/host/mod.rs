@@ -1,15 +1,18 @@
 //! One node's part of the protocol, and the only way in.
 
+mod digests;
 mod groups;
 mod seats;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use digests::Digests;
 use groups::Groups;
 
 use crate::backlog::Backlog;
 use crate::context::{Env, Random};
+use crate::divergence::{Disputes, Purpose};
 use crate::group::Input;
 use crate::job::{Finished, Jobs, Work};
 use crate::link::Links;
@@ -19,7 +22,8 @@ use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
     Answer, Batch, Done, Footprint, Freshness, Goods, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
-    LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Ticket, Txn,
+    LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Stop, Ticket,
+    Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -27,6 +31,7 @@ const POLL_SEATS_EVERY: Duration = Duration::from_millis(10);
 const CHORES_EVERY: Duration = Duration::from_secs(1);
 /// Each change of a group's readers or leader is a write, so a node makes only so many a second.
 const CHANGES_PER_SECOND: u32 = 2000;
+const STOPPED_REPORTED: usize = 10;
 
 /// All the seats of one node. No call blocks, and every call may add to [`Host::output`], make a
 /// [`Batch`] and bring the [`Host::deadline`] forward.
@@ -37,6 +42,7 @@ pub struct Host {
     env: Env,
     replicas: BTreeMap<Shard, Replica>,
     groups: Groups,
+    digests: Digests,
     /// The shards that are recovering, filling a gap or catching up.
     restless: BTreeSet<Shard>,
     /// The shards that have reads at a barrier.
@@ -66,6 +72,7 @@ impl Host {
             writer: Writer::new(life, saved.stamp.seq, now),
             jobs: Jobs::default(),
             backlog: Backlog::default(),
+            disputes: Disputes::resuming(saved.stopped),
             out: Output::default(),
             counts: Counts::ZERO,
             random,
@@ -75,6 +82,7 @@ impl Host {
             env,
             replicas: BTreeMap::new(),
             groups: Groups::default(),
+            digests: Digests::default(),
             restless: BTreeSet::new(),
             at_barrier: BTreeSet::new(),
             groups_due: now,
@@ -115,6 +123,7 @@ impl Host {
             self.replicas.values_mut().for_each(|replica| replica.link_down(&self.env, peer));
             self.env.links.down(peer);
             self.env.backlog.link_down(peer);
+            self.digests.link_down(now, peer);
         }
     }
 
@@ -133,6 +142,19 @@ impl Host {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))
             }
             Message::Group(group, message) => self.hear(peer, group, message),
+            Message::Digests(digests) => self.on_digests(digests),
+            Message::AskHistory { group, token, history } => self.hear_dispute(peer, group, |env, _| {
+                env.start(Work::ReadHistory {
+                    group,
+                    purpose: Purpose::Answer { peer, token, theirs: history },
+                })
+            }),
+            Message::History { group, token, account } => self.hear_dispute(peer, group, |env, replica| {
+                env.on_account(replica, group, peer, token, account)
+            }),
+            Message::Overrule(group) => {
+                self.hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.seat))))
+            }
             Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
             Message::Supply { goods, background } => {
                 self.env.backlog.on_supply(now, peer, size_of_all(&goods), background);
@@ -192,6 +214,9 @@ impl Host {
         else {
             return Some(Event::Elsewhere);
         };
+        if env.disputes.stop(group).is_some() {
+            return Some(Event::Elsewhere);
+        }
         let is_stale = replica.marks.contains(group) || env.backlog.admitted.contains_key(&group);
         (is_stale && !env.backlog.demand(group, env.settings.demand_window)).then_some(Event::StaleElsewhere)
     }
@@ -218,12 +243,19 @@ impl Host {
 
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
-        self.env.jobs.finish(now);
+        if !matches!(done.0, Finished::WrittenAtLength(_)) {
+            self.env.jobs.finish(now);
+        }
         match done.0 {
             Finished::Loaded { group, stored } => self.on_loaded(group, stored),
-            Finished::Written(written) => self.on_written(written),
+            Finished::Written(written) | Finished::WrittenAtLength(written) => self.on_written(written),
             Finished::WrittenInBulk(all) => all.into_iter().for_each(|written| self.on_written(written)),
-            Finished::Supplied { peer, goods, background } => {
+            Finished::Compared(different) => self.on_compared(different),
+            Finished::HistoryRead { group, purpose, history } => {
+                self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
+            }
+            Finished::Supplied { peer, mut goods, background } => {
+                goods.iter_mut().for_each(|(group, goods)| goods.heed(self.env.disputes.stop(*group)));
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&goods)) };
                 self.env.send_on(lane, peer, Message::Supply { goods, background });
             }
@@ -263,6 +295,9 @@ impl Host {
             self.env.changes_left = CHANGES_PER_SECOND;
             self.env.links.age();
             self.save_cursors();
+            self.send_digests();
+            self.resend_missed_digests();
+            self.pursue_disputes();
             self.age_cache();
             self.env.backlog.give_up_on_mute_peers(now);
             self.env.writer.flush(now);
@@ -300,6 +335,8 @@ impl Host {
             links: self.env.links.all.iter().map(link).collect(),
             seats: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
             fetched_bytes: self.env.backlog.fetched_bytes,
+            stopped_groups: self.env.disputes.stopped().count(),
+            stopped: self.env.disputes.stopped().take(STOPPED_REPORTED).collect(),
             events: self.env.counts.by_name(),
             ..self.groups.report(now)
         }

@@ -50,6 +50,7 @@ impl Host {
         let is_quiet = self.groups.heard().all(|(group, _)| group.shard(shards) != shard);
         if is_quiet {
             self.groups.uncache(|group| group.shard(shards) == shard);
+            self.env.disputes.forget(|group| group.shard(shards) == shard);
             self.replicas.remove(&shard);
             self.env.writer.withdraw(shard, shards);
             self.env.writer.write(now, Record::Forget(shard));

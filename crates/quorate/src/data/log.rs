@@ -3,7 +3,7 @@
 use anyhow::Result;
 use quorate_api::admin::{GroupLog, GroupReplica, LoggedSlot};
 
-use super::{Common, parse_key};
+use super::Common;
 use crate::output::{print_json, print_table};
 
 /// Show a group's latest slots, its leader and readers, and how far each replica has got.
@@ -19,10 +19,7 @@ pub struct Args {
 }
 
 pub fn run(Args { group, limit, common }: Args) -> Result<()> {
-    let id = match group.len() == 32 && group.bytes().all(|byte| byte.is_ascii_hexdigit()) {
-        true => group,
-        false => quorate_entity::group_of(&parse_key(&group, &common.partition())?)?.to_string(),
-    };
+    let id = common.group_id(&group)?;
     let log: GroupLog = common.target.connect()?.get(&format!("/admin/log/{id}?limit={limit}"))?;
     if common.json {
         return print_json(&log);

@@ -1,5 +1,6 @@
 //! `quorate get`, `put`, `delete` and `query`.
 
+pub mod diverged;
 pub mod log;
 mod notation;
 
@@ -116,6 +117,14 @@ impl Common {
             database_id: self.database.clone().unwrap_or_default(),
             namespace_id: self.namespace.clone().unwrap_or_default(),
         }
+    }
+
+    /// The id of a group, given either that or any of its keys.
+    fn group_id(&self, group: &str) -> Result<String> {
+        if group.len() == 32 && group.bytes().all(|byte| byte.is_ascii_hexdigit()) {
+            return Ok(group.into());
+        }
+        Ok(quorate_entity::group_of(&parse_key(group, &self.partition())?)?.to_string())
     }
 
     fn keys(&self, texts: &[String]) -> Result<Vec<pb::Key>> {

@@ -99,6 +99,10 @@ fn notes(Member { name, status, error }: &Member) -> Vec<String> {
     if let Some(status) = status {
         notes.extend(status.waiting_for.iter().map(|(what, seats)| format!("{seats} seats: {what}")));
         notes.extend(status.not_ready.clone().filter(|_| status.waiting_for.is_empty()));
+        let stopped = &status.stopped_groups;
+        notes.extend(stopped.some.iter().map(|(group, why)| format!("group {group} is stopped: {why}")));
+        let advice = format!("{} groups are stopped; see `quorate diverged --help`", stopped.count);
+        notes.extend((stopped.count > 0).then_some(advice));
         let building = status.indexes.iter().filter(|(_, built)| **built < 1.0);
         notes.extend(building.map(|(index, built)| format!("building {index}, {:.0}% done", built * 100.0)));
     }

@@ -35,7 +35,9 @@ pub fn run(args: &Args) -> Result<()> {
     }
     ensure!(
         verdict.different == 0,
-        "replicas differ. If one node stands alone, stop it and empty its folder: it will recover from the others"
+        "replicas differ. Do not empty any node's folder: a copy that stands alone may be the only one of a write. \
+         Replicas that can repair themselves do so within seconds, so run this again. If a group still differs, \
+         choose a copy with `quorate diverged keep`, which saves the others"
     );
     ensure!(
         verdict.behind == 0 && verdict.absent.is_empty(),

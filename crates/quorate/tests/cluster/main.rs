@@ -7,6 +7,7 @@ mod bench;
 mod client;
 mod demo;
 mod disks;
+mod divergence;
 mod leases;
 mod load;
 mod majority;

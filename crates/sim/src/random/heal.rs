@@ -20,6 +20,9 @@ const LOOK_EVERY: Micros = 50 * MILLIS;
 /// With no requests, disks and bulk lanes must fall silent for this long.
 const SILENCE: Micros = 1500 * MILLIS;
 
+/// Replicas that can settle a difference by themselves have done so long before.
+const OPERATOR_AFTER: Micros = 8 * SECOND;
+
 /// It is put off only by pages that really arrive, and by no more of them than there are.
 struct Limit {
     began: Micros,
@@ -43,11 +46,18 @@ struct Healing<'a> {
     world: &'a mut World,
     groups: Vec<GroupId>,
     last_value: u32,
+    /// When an operator next looks for groups that have stayed stopped, once all regions are back.
+    operator_due: Option<Micros>,
 }
 
 pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
     let mut random = Rng::with_seed(plan.setup.seed.rotate_left(1));
-    let mut healing = Healing { world, groups: (0..plan.groups).map(names::group).collect(), last_value };
+    let mut healing = Healing {
+        world,
+        groups: (0..plan.groups).map(names::group).collect(),
+        last_value,
+        operator_due: None,
+    };
     if plan.heal_majority_first {
         let mut seats = Seat::ALL;
         random.shuffle(&mut seats);
@@ -61,7 +71,8 @@ impl Healing<'_> {
     fn majority(&mut self, seats: Seats) {
         self.repair(Nodes::of_regions(seats));
         // Three regions owe progress only while they have all their seats.
-        let lacking = |world: &World| unsettled(world, seats).is_some();
+        // Nor do they for a group whose replicas differ.
+        let lacking = |world: &World| unsettled(world, seats).is_some() || stopped(world).is_some();
         if self.serve(seats, lacking) {
             self.world.count("run: progress with three regions");
         }
@@ -69,6 +80,8 @@ impl Healing<'_> {
 
     fn everything(&mut self) {
         self.repair(Nodes::ALL);
+        self.world.stop_misapplying();
+        self.operator_due = Some(self.world.now() + OPERATOR_AFTER);
         let limit = Limit::from_now(self.world);
         while !self.settle() {
             assert!(limit.allows(self.world), "no rest: seats go on asking for summaries");
@@ -85,7 +98,11 @@ impl Healing<'_> {
         }
         self.serve(Seats::ALL, |_| false);
         let unrest = |world: &World| {
-            unsettled(world, Seats::ALL).or_else(|| behind(world, &groups)).or_else(|| busy(world))
+            let unequal = || stopped(world).or_else(|| different(world, &groups));
+            unsettled(world, Seats::ALL)
+                .or_else(|| behind(world, &groups))
+                .or_else(unequal)
+                .or_else(|| busy(world))
         };
         self.wait("rest", |world| unrest(world).filter(|_| world.last_survey == settled));
         self.wait("lease", unleased);
@@ -106,6 +123,28 @@ impl Healing<'_> {
         let until = self.world.now() + LOOK_EVERY;
         while self.world.step(until) {}
         self.world.cues.clear();
+        if self.operator_due.is_some_and(|due| due <= self.world.now()) {
+            self.operator_due = Some(self.world.now() + OPERATOR_AFTER);
+            self.choose_copies();
+        }
+    }
+
+    /// Where every replica that has stopped a group is still undecided, only an operator can end that.
+    fn choose_copies(&mut self) {
+        for group in self.groups.clone() {
+            let holders = Seat::ALL.map(|seat| self.world.node_for(self.world.shard_of(group), seat));
+            let stops: Vec<_> =
+                holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
+            let has_source =
+                holders.iter().any(|&node| self.world.host(node).is_some_and(|it| it.stop(group).is_none()));
+            if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
+                let mistake =
+                    |node: &&Node| self.world.disk(**node).groups.get(&group).map_or(0, |it| it.mistake);
+                let chosen = *holders.iter().min_by_key(mistake).expect("a shard has holders");
+                self.world.count("run: an operator chose a copy");
+                self.world.inject(Fault::Overrule(chosen, group_number(group)));
+            }
+        }
     }
 
     fn wait(&mut self, what: &str, obstacle: impl Fn(&World) -> Option<String>) {
@@ -196,6 +235,21 @@ fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
         |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
     let (group, node) = groups.iter().copied().flat_map(holders).find(is_behind)?;
     Some(format!("{node} is behind in group {}", group_number(group)))
+}
+
+fn stopped(world: &World) -> Option<String> {
+    let node =
+        world.mapped().iter().find(|&node| world.report(node).is_some_and(|it| it.stopped_groups > 0))?;
+    Some(format!("{node} has stopped a group"))
+}
+
+/// Every group has just been written, so a difference cannot have gone unnoticed.
+fn different(world: &World, groups: &[GroupId]) -> Option<String> {
+    let is_split = |group: &&GroupId| {
+        let copy = |seat| world.disk(world.node_for(world.shard_of(**group), seat)).groups.get(group);
+        Seat::ALL.map(|seat| copy(seat).map(|copy| copy.mistake)).windows(2).any(|pair| pair[0] != pair[1])
+    };
+    Some(format!("the replicas of group {} differ", group_number(*groups.iter().find(is_split)?)))
 }
 
 fn busy(world: &World) -> Option<String> {

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 
-use quorate_protocol::Shard;
+use quorate_protocol::{SEATS, Seat, Shard};
 
 use self::episode::Episode;
 pub use self::plan::Plan;
@@ -33,7 +33,7 @@ impl Plan {
         let mut world = World::new(self.setup.clone(), trace);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             let mut users = Users::new(self);
-            Storm { world: &mut world, waiting: self.episodes.clone(), due: BTreeMap::new() }
+            Storm { world: &mut world, waiting: self.episodes.clone(), due: self.mistakes() }
                 .blow(self, &mut users);
             heal::heal(&mut world, self, users.last_value);
             world.counts()
@@ -45,6 +45,17 @@ impl Plan {
                 Outcome { failure: Some(crate::panic_message(&*panic)), counts: BTreeMap::new(), trace }
             }
         }
+    }
+
+    /// In one run of four, a few nodes each execute a transaction wrongly.
+    fn mistakes(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(2));
+        let count = if random.u8(..4) == 0 { random.usize(1..4) } else { 0 };
+        let mut mistake = |_| {
+            let node = Node::new(Seat::ALL[random.usize(..SEATS)], random.usize(..self.setup.nodes));
+            (random.u64(..=self.length), vec![Fault::Misapply([node].into_iter().collect())])
+        };
+        (0..count).map(&mut mistake).collect()
     }
 
     /// Drops episodes, and then time, for as long as the same promise is broken.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{mem, panic};
 
 use goldenscript::Context;
-use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing};
+use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing, Stop};
 
 pub use self::shake::Shaken;
 use crate::names::{self, Node, Nodes, letters};
@@ -63,6 +63,8 @@ pub enum Command {
     /// Who leads the group and who reads it.
     Roles,
     Status(Nodes),
+    /// Whether each node's copy of the group is right, whether it serves it, and what it has kept aside.
+    Copies(Nodes),
     /// How often these paths have been taken.
     Count(Vec<String>),
     #[command(other)]
@@ -204,6 +206,7 @@ impl Stage {
             Command::Log => return Ok(self.log()),
             Command::Roles => return Ok(self.roles()),
             Command::Status(nodes) => return Ok(nodes.iter().filter_map(|node| self.status(node)).collect()),
+            Command::Copies(nodes) => return Ok(nodes.iter().map(|node| self.copy(node)).collect()),
             Command::Count(ref paths) => {
                 let counts = self.world.counts();
                 let line =
@@ -331,6 +334,22 @@ impl Stage {
             letters(ballot.iter().map(|ballot| ballot.seat).collect()),
             letters(readers)
         )
+    }
+
+    fn copy(&self, node: Node) -> String {
+        let quality = |mistake| if mistake == 0 { "right" } else { "wrong" };
+        let disk = self.world.disk(node);
+        let copy = disk.groups.get(&self.group).cloned().unwrap_or_default();
+        let stop = match disk.stopped.get(&self.group) {
+            None => "",
+            Some(Stop::Undecided(_)) => ", stopped",
+            Some(Stop::Outvoted(_)) => ", outvoted",
+            Some(Stop::Overruled(_)) => ", overruled",
+        };
+        let kept = self.world.kept(node, self.group).into_iter();
+        let kept: String =
+            kept.map(|mistake| format!(", has kept a {} copy aside", quality(mistake))).collect();
+        format!("{node}: {} at slot {}{stop}{kept}\n", quality(copy.mistake), copy.head.applied.0)
     }
 
     fn status(&self, node: Node) -> Option<String> {

@@ -76,6 +76,9 @@ impl World {
             panic!("one answer: {node} answered {ticket:?} twice");
         };
         let group = request.group;
+        let is_stopped = self.process(node).host.stop(group).is_some();
+        let is_served = matches!(answer, Answer::Readable | Answer::Decided(_));
+        assert!(!(is_stopped && is_served), "repair: {node} serves a group that it has stopped");
         match (request.ask, &answer) {
             (Ask::Read(_, Freshness::Optimistic), Answer::Readable) => {}
             (Ask::Read(keys, _), Answer::Readable) => {

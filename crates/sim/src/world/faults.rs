@@ -5,7 +5,7 @@ use quorate_protocol::{Mandate, Shard};
 use super::time::Clock;
 use super::{MILLIS, World};
 use crate::disk::Image;
-use crate::names::{Node, Nodes};
+use crate::names::{self, Node, Nodes};
 
 #[derive(Clone, Copy, Debug, goldenscript::Command)]
 pub enum Fault {
@@ -55,6 +55,10 @@ pub enum Fault {
     Replace(Node, Node),
     /// The map moves a shard's seat to another node of its region.
     Move(u16, Node),
+    /// Each of these nodes executes its next transaction wrongly, and no two in the same way.
+    Misapply(Nodes),
+    /// An operator chooses this node's copy of the group with that number.
+    Overrule(Node, u8),
 }
 
 impl World {
@@ -68,12 +72,18 @@ impl World {
         allowed
     }
 
+    /// Takes back every [`Fault::Misapply`] that has not struck yet.
+    pub fn stop_misapplying(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.drive.next_mistake = None);
+    }
+
     fn allows(&self, fault: Fault) -> bool {
         match fault {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
             Fault::Wipe(node) => self.can_lose_disk(node),
             Fault::Replace(old, new) => old.seat() == new.seat() && self.can_lose_disk(old),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
+            Fault::Overrule(node, _) => self.is_awake(node),
             _ => true,
         }
     }
@@ -130,6 +140,14 @@ impl World {
                         self.reassign(shard, new, Mandate::Replace);
                     }
                 }
+            }
+            Fault::Misapply(nodes) => {
+                for node in nodes.iter() {
+                    self.machine(node).drive.next_mistake = Some(self.random.u32(1..));
+                }
+            }
+            Fault::Overrule(node, group) => {
+                self.call(node, |host, now| host.overrule(now, names::group(group)));
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
         }

@@ -14,7 +14,7 @@ mod time;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use quorate_protocol::{Done, GroupId, Job, NodeId, Notice, SEATS, SeatRecord, Settings, Shard};
+use quorate_protocol::{Done, GroupId, Job, NodeId, Notice, SEATS, SeatRecord, Settings, Shard, Slot, Stop};
 
 pub use self::clients::{Ask, Reply, Request};
 pub use self::cue::Cue;
@@ -25,7 +25,7 @@ use self::seats::Placement;
 use self::storage::Stage;
 use self::time::Agenda;
 pub use self::time::{MILLIS, Micros, Pace, SECOND};
-use crate::disk::Image;
+use crate::disk::{Group, Image};
 use crate::names::{Node, Nodes};
 use crate::oracle::Oracle;
 
@@ -169,6 +169,14 @@ impl World {
 
     fn noticed(&mut self, node: Node, notice: Notice) {
         self.note(format_args!("{node} notes {notice:?}"));
+        if let Notice::Stop { group, stop: Some(Stop::Outvoted(_)) } = notice {
+            // An install may have put a right copy in the place of the one that was judged.
+            let is_right = |copy: &Group| copy.mistake == 0 && copy.installed == Slot(0);
+            assert!(
+                !self.disk(node).groups.get(&group).is_some_and(is_right),
+                "repair: {node} was right, and is outvoted"
+            );
+        }
         if let Notice::Health { healthy: false, .. } | Notice::Shunned { .. } = notice {
             self.cues.push((Cue::Suspects, node, None));
         }

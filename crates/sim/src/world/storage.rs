@@ -7,7 +7,7 @@ use quorate_protocol::{
 };
 
 use super::{Cue, Local, World};
-use crate::disk::{Change, Image, Lent};
+use crate::disk::{Change, Image, Lent, Mistake};
 use crate::names::{Node, group_number};
 
 /// What the writer does next.
@@ -65,6 +65,12 @@ impl World {
                 group.votes.into_values().for_each(|vote| self.hold_to(node, &Record::Vote(id, vote)));
             }
         }
+    }
+
+    /// The mistakes of the copies of a group that this node has kept aside.
+    pub fn kept(&self, node: Node, group: GroupId) -> Vec<Mistake> {
+        let kept = self.machines[node.index()].drive.kept.iter();
+        kept.filter(|(of, _)| *of == group).map(|(_, mistake)| *mistake).collect()
     }
 
     pub fn pages_installed(&self) -> u64 {
@@ -131,7 +137,7 @@ impl World {
         let Ok(done) = job.run(&Lent(RefCell::new(drive)));
         for change in drive.unsynced.range(before..).cloned().collect::<Vec<_>>() {
             match change {
-                Change::Apply(group, entries, head) => {
+                Change::Apply(group, entries, head, _) => {
                     let end = self.oracle.end(group);
                     self.oracle.applied(node, group, &entries, head);
                     self.changed(node, group, asked);

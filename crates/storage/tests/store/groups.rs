@@ -191,9 +191,10 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
         let outcomes: Vec<_> = advances.iter().map(apply).collect();
 
         advances.push(Advance { head: head(9), ..advance(301) });
-        assert!(in_bulk.store.apply_in_bulk(&advances, true).is_err());
+        assert!(in_bulk.store.advance_in_bulk(&advances, true).is_err());
         advances.pop();
-        assert_eq!(in_bulk.store.apply_in_bulk(&advances, true).unwrap(), outcomes);
+        let advanced = in_bulk.store.advance_in_bulk(&advances, true).unwrap();
+        assert!(advanced.into_iter().map(|advanced| advanced.outcomes).eq(outcomes));
         for (user, advance) in users.clone().zip(&advances) {
             assert_eq!(in_bulk.checksum(user), one_by_one.checksum(user));
             let logged = in_bulk.store.entry(advance.group, advance.head.applied).unwrap();

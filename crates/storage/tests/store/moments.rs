@@ -30,7 +30,7 @@ fn a_view_is_one_moment_and_no_older_than_any_before_it() {
             let entry = delivery(1, message as i64, 10);
             if message % 3 == 0 {
                 let advance = Advance { group: group(1), entries: vec![entry], head: head(message) };
-                disk.store.apply_in_bulk(&[advance], message % 2 == 0).unwrap();
+                disk.store.advance_in_bulk(&[advance], message % 2 == 0).unwrap();
             } else {
                 disk.apply(1, entry);
             }

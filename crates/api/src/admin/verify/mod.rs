@@ -156,6 +156,8 @@ impl Inquiry {
                     let camps = camps.iter().map(names).collect::<Vec<_>>().join(" against ");
                     let what = if in_log { "logs" } else { "rows" };
                     self.verdict.different += 1;
+                    // If the digests differ too, and word of that was lost with a link, this begins the repair.
+                    self.ask_all::<()>(&Question::Compare { group }).await;
                     self.note(group, true, format!("the {what} differ at slot {}: {camps}", slot.0)).await;
                 }
             }

@@ -1,0 +1,63 @@
+//! `/admin/diverged/GROUP/keep`: an operator settles a group whose replicas differ.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use http::StatusCode;
+use quorate_node::Node;
+use quorate_protocol::{GroupId, Report, Stop};
+use serde::{Deserialize, Serialize};
+
+use super::{Answer, QUICK, Question, Refusal, ask, bad_request, name_of, parse_group, region_of};
+
+/// The groups that one node does not serve, because their replicas differ.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct StoppedGroups {
+    pub count: usize,
+    /// The ids of the first few, each with a sentence that says why.
+    pub some: Vec<(String, String)>,
+}
+
+/// What came of choosing one region's copy of a group.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeptCopy {
+    /// The node that has the chosen copy.
+    pub node: String,
+    /// The regions that were told to replace theirs.
+    pub told: Vec<String>,
+}
+
+pub fn stopped_groups(node: &Node, report: &Report) -> StoppedGroups {
+    let why = |stop| match stop {
+        Stop::Undecided(fork) => {
+            format!("its replicas differ from slot {} on, and no majority agrees", fork.differed.0)
+        }
+        Stop::Outvoted(slot) => format!("this copy is wrong from slot {} on, and is being replaced", slot.0),
+        Stop::Overruled(seat) => {
+            format!("this copy is being replaced with that of {}", region_of(node, seat))
+        }
+    };
+    let some = report.stopped.iter().map(|&(group, stop)| (group.to_string(), why(stop)));
+    StoppedGroups { count: report.stopped_groups, some: some.collect() }
+}
+
+pub async fn keep(
+    State(node): State<Arc<Node>>,
+    Path(id): Path<String>,
+    Json(region): Json<String>,
+) -> Result<Json<KeptCopy>, Refusal> {
+    let group = parse_group(&id)?;
+    let seat = node.config().cluster.seat(&region).map_err(bad_request)?;
+    let holder = node.map().holders(node.shard_of(group))[seat.index()];
+    let name = name_of(&node, holder);
+    match ask(&node, holder, &Question::Overrule { group }, QUICK).await {
+        Ok(told) => Ok(Json(KeptCopy { node: name, told })),
+        Err(why) => Err((StatusCode::CONFLICT, format!("{name} could not impose its copy: {why}"))),
+    }
+}
+
+pub fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
+    let told = node.overrule(group).ok_or("it is not in good standing for that group's shard")?;
+    Ok(told.iter().map(|seat| region_of(node, seat)).collect())
+}

@@ -1,0 +1,186 @@
+//! The limits on what deciding transactions may cost.
+//!
+//! A request of a few bytes can name gigabytes of stored entities, so its size says nothing about
+//! its cost. Every step is therefore charged here.
+//!
+//! There are two kinds of limit, and they must never be mixed up.
+//!
+//! - The limits on a transaction and on an entry decide outcomes. They count only entities and
+//!   bytes that every replica has, so they are part of the log's format, and are not settings.
+//! - The limits on index upkeep and on a quick apply count what only this replica does. They decide
+//!   whether it keeps an index and on which thread it works, and never an outcome.
+
+use quorate_protocol::Effort;
+
+use super::Outcome;
+use crate::{Corrupt, Invalid};
+
+/// How many bytes of stored entities one transaction may look at. That is 500 of the largest.
+const MAX_LOADED_BYTES: u64 = 512 << 20;
+/// How many bytes of entities one transaction's masks and transforms may rewrite.
+const MAX_EDITED_BYTES: u64 = 64 << 20;
+/// How much work it may take to try one transaction's queries on the entities that have changed.
+const MAX_COMPARISON_WORK: Work = 256 << 20;
+/// An entry decides no further transaction once it has done this much. It postpones the rest.
+const MAX_ENTRY_WORK: Work = 64 << 20;
+/// An apply gives up the indexes that would take more than this to keep up. They are built again.
+const MAX_INDEX_WORK: Work = 128 << 20;
+/// An apply that would take more than this is not [`Effort::Quick`].
+const MAX_QUICK_WORK: Work = 1 << 20;
+
+const WORK_PER_ENTITY: Work = 512;
+const WORK_PER_DECODED_BYTE: Work = 8;
+const LOADED_BYTES_PER_WORK: u64 = 8;
+
+/// An estimate of processor time, in units of a few nanoseconds. No clock is involved.
+pub type Work = u64;
+
+/// Why deciding a transaction ended early.
+pub enum Interrupt<E> {
+    /// The transaction has this outcome, and changes nothing.
+    Refused(Outcome),
+    /// The apply was to be quick, and would not be. Nothing has been decided.
+    TooLong,
+    /// The rows could not be read.
+    Failed(E),
+}
+
+impl<E: From<Corrupt>> From<Corrupt> for Interrupt<E> {
+    fn from(corrupt: Corrupt) -> Self {
+        Interrupt::Failed(corrupt.into())
+    }
+}
+
+/// What one apply has spent so far.
+pub struct Budget {
+    effort: Effort,
+    transaction: TransactionCost,
+    entry: Work,
+    indexes: Work,
+    total: Work,
+}
+
+#[derive(Default)]
+struct TransactionCost {
+    loaded_bytes: u64,
+    edited_bytes: u64,
+    comparisons: Work,
+}
+
+impl Budget {
+    pub fn new(effort: Effort) -> Budget {
+        Budget { effort, transaction: TransactionCost::default(), entry: 0, indexes: 0, total: 0 }
+    }
+
+    /// Whether one more entry is likely to fit in a quick apply. A long one does not go on either,
+    /// so that it holds one entry's changes in memory and other groups get the thread in between.
+    pub fn has_room_for_an_entry(&self) -> bool {
+        self.total < MAX_QUICK_WORK / 2
+    }
+
+    pub fn begin_entry(&mut self) {
+        self.entry = 0;
+    }
+
+    /// Returns false if the entry has done enough, so that the transaction must be postponed.
+    pub fn begin_transaction(&mut self) -> bool {
+        self.transaction = TransactionCost::default();
+        self.entry < MAX_ENTRY_WORK
+    }
+
+    /// Charges for decoding a transaction. The size of an entry bounds that already.
+    pub fn decode<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.spend_locally(WORK_PER_ENTITY + bytes as u64 * WORK_PER_DECODED_BYTE)
+    }
+
+    /// Charges for an entity that a mutation names, whether it exists or not.
+    pub fn load_to_write<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.load(bytes, || {
+            invalid(format!(
+                "the entities that this commit replaces or deletes, with those that its transaction read, \
+                 have more than {} MiB. Nothing was written. Split the commit.",
+                MAX_LOADED_BYTES >> 20
+            ))
+        })
+    }
+
+    /// Charges for a row that is looked at to see whether the transaction's reads still hold.
+    pub fn load_to_check<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.load(bytes, || Outcome::Aborted {
+            why: format!(
+                "the group was written after this transaction read it, and checking its reads would take \
+                 more than the limit of {} MiB of entities",
+                MAX_LOADED_BYTES >> 20
+            ),
+        })
+    }
+
+    fn load<E>(&mut self, bytes: usize, refusal: impl FnOnce() -> Outcome) -> Result<(), Interrupt<E>> {
+        self.transaction.loaded_bytes += bytes as u64;
+        self.spend(WORK_PER_ENTITY + bytes as u64 / LOADED_BYTES_PER_WORK)?;
+        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, refusal)
+    }
+
+    /// Charges for decoding, changing and encoding that many bytes of an entity.
+    pub fn edit<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.transaction.edited_bytes += bytes as u64;
+        refuse_if(self.transaction.edited_bytes > MAX_EDITED_BYTES, || {
+            invalid(format!(
+                "the commit's masks and transforms would rewrite more than {} MiB. Nothing was written. \
+                 Split the commit.",
+                MAX_EDITED_BYTES >> 20
+            ))
+        })?;
+        self.spend(bytes as u64 * WORK_PER_DECODED_BYTE)
+    }
+
+    /// The most that [`Budget::compare`] would accept now.
+    pub fn left_to_compare(&self) -> Work {
+        match self.effort {
+            Effort::Quick => MAX_QUICK_WORK - self.total,
+            Effort::Long => MAX_COMPARISON_WORK - self.transaction.comparisons,
+        }
+    }
+
+    /// Charges for trying a query on a changed entity. A quick apply gives up before it could refuse.
+    pub fn compare<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        self.spend(work)?;
+        self.transaction.comparisons += work;
+        refuse_if(self.transaction.comparisons > MAX_COMPARISON_WORK, || Outcome::Aborted {
+            why:
+                "other transactions changed entities after this one ran its queries, and trying the queries \
+                  on them would exceed the limit on the work of one transaction"
+                    .into(),
+        })
+    }
+
+    /// Charges for index upkeep. Returns false if the index must be given up instead.
+    pub fn index<E>(&mut self, work: Work) -> Result<bool, Interrupt<E>> {
+        if self.indexes + work > MAX_INDEX_WORK {
+            return Ok(false);
+        }
+        self.indexes += work;
+        self.spend_locally(work).map(|()| true)
+    }
+
+    fn spend<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        self.entry += work;
+        self.spend_locally(work)
+    }
+
+    fn spend_locally<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        self.total += work;
+        if self.effort == Effort::Quick && self.total > MAX_QUICK_WORK {
+            return Err(Interrupt::TooLong);
+        }
+        Ok(())
+    }
+}
+
+fn invalid(why: String) -> Outcome {
+    Outcome::Invalid(Invalid::Argument(why))
+}
+
+fn refuse_if<E>(is_over: bool, refusal: impl FnOnce() -> Outcome) -> Result<(), Interrupt<E>> {
+    if is_over { Err(Interrupt::Refused(refusal())) } else { Ok(()) }
+}

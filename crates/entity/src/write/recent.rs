@@ -1,0 +1,192 @@
+//! A group's record of which entities have changed lately, by which queries are checked at commit.
+//!
+//! The record is replicated: only `apply` writes and trims it, by the transactions' own stamps. So a
+//! replica that has restarted, or has installed a peer's state, has the same record as the others.
+//!
+//! The newest changes are in the head, where they cost no write of their own. Older ones are in
+//! numbered rows, called pages. The pages form two generations. When the newer is full or old, the
+//! older is deleted, so trimming reads nothing.
+
+use std::collections::BTreeSet;
+
+use quorate_protocol::Slot;
+use serde::{Deserialize, Serialize};
+
+use super::budget::{Budget, Interrupt};
+use crate::{Changes, Corrupt, Rows, head, layout};
+
+const FORMAT: u8 = 1;
+/// At least this many changes are remembered, and usually up to twice as many.
+pub const KEPT_CHANGES: usize = 2048;
+/// Changes may be forgotten after this many microseconds, which is longer than a transaction lives.
+const KEPT_FOR: u64 = 300_000_000;
+const MAX_INLINE_BYTES: usize = 192;
+const MAX_PAGE_BYTES: usize = 32 << 10;
+
+/// The key of an entity's row, and the slot that wrote or deleted it.
+type Change = (Slot, Vec<u8>);
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct RecentChanges {
+    /// Every change in a later slot than this is in the record.
+    floor: Slot,
+    /// Oldest first, with each entity once.
+    inline: Vec<Change>,
+    /// The stamp of the newest change.
+    last_stamp: u64,
+    /// The number of the oldest page.
+    first_page: u64,
+    /// The generation that is deleted next, and the one that pages are added to.
+    older: Generation,
+    newer: Generation,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Generation {
+    pages: u64,
+    changes: usize,
+    /// The stamp of the transaction that wrote its first page.
+    began: u64,
+    last_slot: Slot,
+}
+
+impl RecentChanges {
+    /// Notes that a transaction in `slot`, stamped `now`, has written or deleted these entities.
+    pub(super) fn record(&mut self, changes: &mut Changes, slot: Slot, now: u64, rows: &[&[u8]]) {
+        if rows.len() > KEPT_CHANGES {
+            return self.forget_all(changes, slot);
+        }
+        if now.saturating_sub(self.last_stamp) > KEPT_FOR {
+            self.forget_all(changes, self.last_slot());
+        }
+        self.last_stamp = now;
+        self.inline.retain(|(_, row)| rows.binary_search(&&row[..]).is_err());
+        self.inline.extend(rows.iter().map(|row| (slot, row.to_vec())));
+        if self.inline.iter().map(size).sum::<usize>() <= MAX_INLINE_BYTES {
+            return;
+        }
+        let is_old = self.newer.pages > 0 && now.saturating_sub(self.newer.began) > KEPT_FOR;
+        if self.newer.changes >= KEPT_CHANGES || is_old {
+            self.forget_older_generation(changes);
+        }
+        if self.newer.pages == 0 {
+            self.newer.began = now;
+        }
+        while !self.inline.is_empty() {
+            self.write_page(changes);
+        }
+    }
+
+    /// The rows of the entities that have changed after `slot`, or `None` if those are not all remembered.
+    pub(crate) fn since<R: Rows>(
+        &self,
+        rows: &R,
+        slot: Slot,
+        budget: &mut Budget,
+    ) -> Result<Option<BTreeSet<Vec<u8>>>, Interrupt<R::Error>> {
+        if slot < self.floor {
+            return Ok(None);
+        }
+        let (mut changed, mut list) = (BTreeSet::new(), self.inline.clone());
+        let mut pages = (self.first_page..self.next_page()).rev();
+        loop {
+            let is_far_enough = list.first().is_some_and(|(oldest, _)| *oldest <= slot);
+            changed.extend(list.into_iter().filter(|(written, _)| *written > slot).map(|(_, row)| row));
+            let Some(number) = pages.next().filter(|_| !is_far_enough) else { return Ok(Some(changed)) };
+            let page = rows.get(&layout::recent_row(number)).map_err(Interrupt::Failed)?.ok_or(DAMAGED)?;
+            budget.load_to_check(page.len())?;
+            list = decode_page(&page)?;
+        }
+    }
+
+    fn next_page(&self) -> u64 {
+        self.first_page + self.older.pages + self.newer.pages
+    }
+
+    fn last_slot(&self) -> Slot {
+        let inline = self.inline.last().map(|(slot, _)| *slot);
+        inline.unwrap_or(self.floor.max(self.older.last_slot).max(self.newer.last_slot))
+    }
+
+    /// Moves the oldest of the inline changes to a page.
+    fn write_page(&mut self, changes: &mut Changes) {
+        let mut bytes = 0;
+        let fits = |change: &&Change| {
+            bytes += size(change);
+            bytes <= MAX_PAGE_BYTES
+        };
+        let count = self.inline.iter().take_while(fits).count().max(1);
+        let page: Vec<Change> = self.inline.drain(..count).collect();
+        changes.insert(layout::recent_row(self.next_page()), Some(head::encode(FORMAT, &page, bytes + 8)));
+        self.newer.pages += 1;
+        self.newer.changes += count;
+        self.newer.last_slot = page[count - 1].0;
+    }
+
+    fn forget_older_generation(&mut self, changes: &mut Changes) {
+        let gone = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
+        let pages = self.first_page..self.first_page + gone.pages;
+        self.first_page = pages.end;
+        self.floor = self.floor.max(gone.last_slot);
+        changes.extend(pages.map(|number| (layout::recent_row(number), None)));
+    }
+
+    fn forget_all(&mut self, changes: &mut Changes, up_to: Slot) {
+        self.forget_older_generation(changes);
+        self.forget_older_generation(changes);
+        self.inline.clear();
+        self.floor = up_to;
+    }
+}
+
+const DAMAGED: Corrupt = Corrupt("the record of recent changes");
+
+fn size((_, row): &Change) -> usize {
+    row.len() + 4
+}
+
+pub fn decode_page(page: &[u8]) -> Result<Vec<Change>, Corrupt> {
+    head::decode(FORMAT, page, DAMAGED.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::Effort;
+
+    use super::*;
+    use crate::MemoryRows;
+
+    /// Compares the record with a complete history, under commits of every size and pauses of every length.
+    #[test]
+    fn it_lists_exactly_what_has_changed_or_says_that_it_has_forgotten() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let (mut record, mut rows, mut history) =
+            (RecentChanges::default(), MemoryRows::default(), Vec::new());
+        let (mut slot, mut now, mut forgotten) = (Slot(0), 0, 0);
+        for _ in 0..6000 {
+            slot = Slot(slot.0 + rng.u64(..2)).max(Slot(1));
+            now += if rng.u16(..2000) == 0 { KEPT_FOR + 1 } else { rng.u64(..100_000) };
+            let count = if rng.u16(..500) == 0 { rng.usize(..2 * KEPT_CHANGES) } else { rng.usize(1..4) };
+            let written: BTreeSet<Vec<u8>> =
+                (0..count).map(|_| rng.u16(..).to_be_bytes().repeat(9)).collect();
+            let mut changes = Changes::new();
+            record.record(&mut changes, slot, now, &Vec::from_iter(written.iter().map(Vec::as_slice)));
+            rows.write(changes);
+            history.extend(written.into_iter().map(|row| (slot, now, row)));
+
+            let since = Slot(slot.0.saturating_sub(rng.choice([1, 5, 200, 2000]).unwrap()));
+            let later = &history[history.partition_point(|(written, ..)| *written <= since)..];
+            match record.since(&rows, since, &mut Budget::new(Effort::Long)) {
+                Ok(Some(changed)) => assert!(changed == later.iter().map(|(.., row)| row.clone()).collect()),
+                Ok(None) => {
+                    forgotten += 1;
+                    assert!(later.len() > KEPT_CHANGES || now - later[0].1 > KEPT_FOR, "it forgot too soon");
+                }
+                Err(_) => panic!("the record cannot be read"),
+            }
+            assert!(rows.0.len() as u64 == record.older.pages + record.newer.pages, "a page was left behind");
+            assert!(record.older.changes + record.newer.changes < 5 * KEPT_CHANGES);
+        }
+        assert!((100..3000).contains(&forgotten), "{forgotten}");
+    }
+}

@@ -1,0 +1,145 @@
+//! What a transaction may cost, and that every replica counts it alike.
+
+use quorate_entity::{Invalid, Observed, Outcome, pb};
+use quorate_protocol::{Effort, Entry, Slot};
+
+use crate::build::*;
+use crate::cost::{BY_FOLDER, mailbox, message, newest};
+use crate::replica::{Replica, listing, txn};
+
+fn large(number: i64) -> pb::Mutation {
+    upsert(&format!("User/ada/Message/{number}"), &[("time", int(number)), ("body", filler(1_040_000))])
+}
+
+fn refusal(outcome: Outcome) -> String {
+    let Outcome::Invalid(Invalid::Argument(why)) = outcome else { panic!("{outcome:?}") };
+    why
+}
+
+/// The query of the outside audit's second fault, which once took half a minute for each entity.
+fn expensive_query() -> pb::Query {
+    let not_in = |first: i64| filter("tags", Op::NotIn, array((first..first + 8).map(|n| int(-n))));
+    let mut filters: Vec<_> = (1..97).step_by(8).map(not_in).collect();
+    filters.push(filter("tags", Op::GreaterThanOrEqual, int(19_998)));
+    filters.push(filter("zone", Op::In, array((0..30).map(int))));
+    query("User/ada", "Doc", filters, &[])
+}
+
+#[test]
+fn queries_that_are_too_expensive_to_check_abort_their_transaction() {
+    let mut replica = mailbox("", 0);
+    let mut observed = Observed::default();
+    (0..50).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
+    replica.write(
+        (1..=30).map(|n| upsert(&format!("User/ada/Doc/{n}"), &[("tags", array((0..19_999).map(int)))])),
+    );
+    let Outcome::Aborted { why } = replica.commit(observed, vec![message(1)]) else {
+        panic!("it was checked")
+    };
+    assert!(why.contains("limit on the work"), "{why}");
+}
+
+/// The matcher's costs decide outcomes. If this fails, the log's format has changed.
+#[test]
+fn the_limit_on_checking_queries_is_met_at_the_same_entity_in_every_release() {
+    let commits_after = |entities: i64| {
+        let mut replica = mailbox("", 0);
+        let mut observed = Observed::default();
+        (0..10).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
+        let doc = |n| upsert(&format!("User/ada/Doc/{n}"), &[("tags", array((0..19_999).map(int)))]);
+        replica.write((1..=entities).map(doc));
+        matches!(replica.commit(observed, Vec::new()), Outcome::Committed(_))
+    };
+    assert!(commits_after(21) && !commits_after(22));
+}
+
+#[test]
+fn a_small_commit_cannot_make_a_replica_read_gigabytes() {
+    let mut replica = mailbox("", 0);
+    replica.write([large(1)]);
+    let miss = |_| pb::Mutation {
+        conflict_detection_strategy: Some(pb::mutation::ConflictDetectionStrategy::BaseVersion(1)),
+        ..delete("User/ada/Message/1")
+    };
+    assert!(matches!(
+        replica.commit(Observed::default(), (0..500).map(miss).collect()),
+        Outcome::Committed(_)
+    ));
+    assert!(refusal(replica.commit(Observed::default(), (0..600).map(miss).collect())).contains("512 MiB"));
+}
+
+#[test]
+fn an_entry_that_has_done_enough_postpones_the_rest_and_they_apply_once_later() {
+    let mut replica = mailbox("", 0);
+    replica.write((1..=10).map(large));
+    let edit = |n: u64| {
+        txn(100 + n, Observed::default(), vec![increment(&format!("User/ada/Message/{}", n % 10 + 1), "n")])
+    };
+    let all: Vec<_> = (0..40).map(edit).collect();
+    let decided = replica.try_apply(&all).iter().flatten().count();
+    assert!((2..12).contains(&decided), "{decided}");
+    while replica.try_apply(&all).contains(&None) {}
+    assert_eq!(replica.entity("User/ada/Message/1").unwrap().properties["n"], int(4));
+}
+
+#[test]
+fn a_quick_apply_stops_before_an_expensive_entry_and_a_long_one_after_it() {
+    let mut replica = mailbox("", 0);
+    replica.write([large(1)]);
+    let writes = [message(2), increment("User/ada/Message/1", "n"), message(3)];
+    let entry = |(write, n)| Entry { txns: [txn(n, Observed::default(), vec![write])].into(), readers: None };
+    let entries: Vec<_> = writes.into_iter().zip(100..).map(entry).collect();
+    let count = |entries, effort| {
+        quorate_entity::apply(&replica, &replica.catalog, Slot(9), entries, effort).unwrap().outcomes.len()
+    };
+    assert_eq!(count(&entries, Effort::Quick), 1);
+    assert_eq!(count(&entries[1..], Effort::Quick), 0);
+    assert_eq!(count(&entries[1..], Effort::Long), 1);
+}
+
+/// The outside audit's third fault: padding let one entity have over a million index rows.
+#[test]
+fn padding_buys_an_entity_no_index_rows() {
+    let mut replica = mailbox(BY_FOLDER, 0);
+    let values = || array((0..1100).map(int));
+    let properties = [("folder", values()), ("time", values()), ("body", filler(1_000_000))];
+    replica.write([upsert("User/ada/Message/1", &properties)]);
+    assert!(replica.cost.take().writes < 10);
+}
+
+#[test]
+fn an_index_that_a_commit_would_overwhelm_is_built_again_and_changes_no_outcome() {
+    let mut replicas = [mailbox(BY_FOLDER, 30), mailbox("", 30)];
+    let many = |n: i64| {
+        let properties =
+            [("folder", array((0..30).map(int))), ("time", array((0..30).map(int))), ("body", filler(2000))];
+        upsert(&format!("User/ada/Message/{}", 100 + n), &properties)
+    };
+    for replica in &mut replicas {
+        (0..10).for_each(|commit| drop(replica.write((0..50).map(|n| many(50 * commit + n)))));
+    }
+    assert_eq!(replicas[0].index_rows(), 30 + 500 * 900, "small commits keep the index up");
+    for replica in &mut replicas {
+        replica.cost.take();
+        replica.write((0..500).map(|n| delete(&format!("User/ada/Message/{}", 100 + n))));
+        assert!(replica.cost.take().writes < 250_000);
+        while replica.upkeep(None) {}
+    }
+    assert_eq!(replicas[0].index_rows(), 30);
+    assert_eq!(replicas[0].keys(&newest()), replicas[1].keys(&newest()));
+    assert!(
+        replicas[0].effects == replicas[1].effects && replicas[0].replicated() == replicas[1].replicated()
+    );
+}
+
+#[test]
+fn the_hash_of_a_slot_shows_different_rows_with_the_same_outcome() {
+    let [one, other] = [1, 2].map(|unread| {
+        let mut replica = Replica::default();
+        replica.write([upsert("User/ada", &[("unread", int(unread))])]);
+        let masked =
+            pb::Mutation { property_mask: mask(&["name"]), ..upsert("User/ada", &[("name", text("Ada"))]) };
+        (replica.write([masked]), replica.effects[1])
+    });
+    assert!(one.0 == other.0 && one.1 != other.1);
+}

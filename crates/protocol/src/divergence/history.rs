@@ -1,0 +1,144 @@
+//! Deciding, from the replicas' digests of recent slots, whose copy of a group is wrong.
+//!
+//! Counting equal copies is not enough, because a copy may be another's: if two replicas install the
+//! state of one that executed a slot wrongly, the mistake has three votes. So only independent
+//! executions count. The slots in question are those between the last at which two replicas are known
+//! to agree and the first at which they are known to differ. A replica is a witness if it executed
+//! all of those itself. With full histories that is a single slot.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rules::Rule;
+use crate::{Digest, MAJORITY, SEATS, Seat, Seats, Slot};
+
+/// What one replica knows about how its copy of a group came to be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    pub applied: Slot,
+    /// The slot of the last state that it installed from a peer. It executed all later slots itself.
+    pub installed: Slot,
+    /// The digest after `applied`, and then after each slot before it, as far back as they are kept.
+    pub digests: Vec<Digest>,
+}
+
+/// Two copies were the same after `agreed`, and were not after `differed`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fork {
+    pub agreed: Slot,
+    pub differed: Slot,
+}
+
+/// Why a replica does not serve a group. It goes on voting, so no write is lost by that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Stop {
+    /// The replicas differ, and no majority of independent executions is known to agree.
+    Undecided(Fork),
+    /// Such a majority disagrees with this copy from that slot on.
+    Outvoted(Slot),
+    /// An operator has chosen the copy of that seat.
+    Overruled(Seat),
+}
+
+impl Stop {
+    /// Whether the copy is to be replaced.
+    pub fn is_condemned(self) -> bool {
+        !matches!(self, Stop::Undecided(_))
+    }
+}
+
+/// A replica's history, and whether it serves the group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Account {
+    pub history: History,
+    pub stop: Option<Stop>,
+}
+
+impl History {
+    /// How many digests a history holds at most. The hottest group takes over ten seconds for so many slots.
+    pub const MAX_DIGESTS: usize = 4096;
+
+    fn after(&self, slot: Slot) -> Option<Digest> {
+        self.digests.get(usize::try_from(self.applied.0.checked_sub(slot.0)?).ok()?).copied()
+    }
+
+    /// Each slot that both know the digest of, newest first, and whether they agree on it.
+    fn beside<'a>(&'a self, other: &'a History) -> impl Iterator<Item = (Slot, bool)> + 'a {
+        let slots = (0..=self.applied.min(other.applied).0).rev().map(Slot);
+        slots.map_while(|slot| Some((slot, self.after(slot)? == other.after(slot)?)))
+    }
+
+    /// Where the two copies part, if they are known to differ. Lag alone is no difference.
+    pub(super) fn fork(&self, other: &History) -> Option<Fork> {
+        let (differed, _) = self.beside(other).take_while(|(_, agree)| !agree).last()?;
+        // Digests are running hashes, so all copies agree before the first slot, and never again once they differ.
+        let agreed = self.beside(other).find(|(_, agree)| *agree).map_or(Slot(0), |(slot, _)| slot);
+        Some(Fork { agreed, differed })
+    }
+
+    /// Whether the other copy shares this one's past up to `slot`, or further.
+    fn agrees_from(&self, other: &History, slot: Slot) -> bool {
+        self.beside(other).take_while(|(common, _)| *common >= slot).any(|(_, agree)| agree)
+    }
+}
+
+/// The accounts that one round of questions has gathered, by seat. Silence counts for nothing.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Accounts(pub [Option<Account>; SEATS]);
+
+impl Accounts {
+    fn all(&self) -> impl Iterator<Item = (Seat, &Account)> {
+        Seat::ALL.into_iter().zip(&self.0).filter_map(|(seat, account)| Some((seat, account.as_ref()?)))
+    }
+
+    /// Whether a majority of replicas executed the slots of the fork themselves, and got what `side` has.
+    /// Script: divergence/copies_do_not_outvote_the_truth
+    pub fn confirm(&self, side: &History, fork: Fork) -> bool {
+        let is_witness = |history: &History| {
+            (history.installed <= fork.agreed || Rule::OnlyExecutionsCount.is_off())
+                && history
+                    .after(fork.differed)
+                    .is_some_and(|digest| Some(digest) == side.after(fork.differed))
+        };
+        self.all().filter(|(_, account)| is_witness(&account.history)).count() >= MAJORITY
+    }
+
+    /// The slot from which a copy is proved wrong, by witnesses or by being a copy of one that is.
+    pub fn refute(&self, copy: &History) -> Option<Slot> {
+        self.outvote(copy).or_else(|| {
+            self.all().find_map(|(_, Account { history, stop })| {
+                let wrong_from = match stop {
+                    // After an install, that no longer speaks of the copy which the replica holds.
+                    Some(Stop::Outvoted(slot)) if history.installed < *slot => *slot,
+                    _ => self.outvote(history)?,
+                };
+                history.agrees_from(copy, wrong_from).then_some(wrong_from)
+            })
+        })
+    }
+
+    fn outvote(&self, copy: &History) -> Option<Slot> {
+        self.all().find_map(|(_, Account { history, .. })| {
+            history.fork(copy).filter(|&fork| self.confirm(history, fork)).map(|fork| fork.differed)
+        })
+    }
+
+    /// The earliest fork between `own` and a copy that is not known to be wrong.
+    pub fn open_fork(&self, own: &History) -> Option<Fork> {
+        let forks = self.all().filter_map(|(_, account)| Some((own.fork(&account.history)?, account)));
+        let open = forks.filter(|(_, Account { history, stop })| {
+            !stop.is_some_and(Stop::is_condemned) && self.refute(history).is_none()
+        });
+        open.map(|(fork, _)| fork).min_by_key(|fork| fork.differed)
+    }
+
+    /// Whether every seat has answered, and has been in the very state that `own` is in.
+    pub fn are_unanimous(&self, own: &History) -> bool {
+        self.all().filter(|(_, account)| own.agrees_from(&account.history, own.applied)).count() == SEATS
+    }
+
+    /// The seats that serve the group from a copy which nothing speaks against.
+    pub fn sound(&self) -> Seats {
+        let is_sound = |account: &Account| account.stop.is_none() && self.refute(&account.history).is_none();
+        self.all().filter(|(_, account)| is_sound(account)).map(|(seat, _)| seat).collect()
+    }
+}

@@ -1,0 +1,223 @@
+//! Noticing that the replicas of a group have executed its log differently, and mending that.
+//!
+//! Paxos makes the replicas agree on the entries. Only the determinism of the code that applies them
+//! makes them agree on the rows, and a bug or a bad processor can break that. So each replica keeps a
+//! running digest of what its entries did, and tells its peers the newest about once a second.
+//!
+//! A replica that is told a digest other than its own opens a dispute, and asks all peers for their
+//! [`History`], in rounds. It rules on its own copy only:
+//!
+//! - If a majority of independent executions disagrees with it, it stops serving the group, keeps its
+//!   copy aside, and installs a peer's state (`group/catch_up.rs`). Its votes and promises stay.
+//! - If it differs from a copy that is not proved wrong, it stops serving, and replaces nothing.
+//! - It serves again once it has the majority's copy, the majority has confirmed its own, or all agree.
+//!
+//! A stopped replica goes on voting and applying, so it holds up neither cursors nor recovery.
+
+mod history;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use history::Accounts;
+pub use history::{Account, Fork, History, Stop};
+
+use crate::context::Env;
+use crate::job::Work;
+use crate::replica::Replica;
+use crate::report::Event;
+use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, Notice, Record, Seats, Seq, Slot};
+
+/// A round ends with the answers that have come by then.
+const ROUND: Duration = Duration::from_millis(900);
+/// One faulty node can differ in every group, and that must not take all of its peers' time.
+const MAX_ROUNDS_PER_SECOND: usize = 256;
+
+/// A group's digest after one slot.
+pub type SlotDigest = (GroupId, Slot, Digest);
+
+/// The groups whose replicas may differ.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Disputes {
+    open: BTreeMap<GroupId, Dispute>,
+    rounds_this_second: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Dispute {
+    stop: Option<Stop>,
+    /// The batch that makes `stop` durable.
+    saved_by: Seq,
+    /// The seats that this replica may take a state from, in place of its own.
+    sources: Seats,
+    round: Option<Round>,
+    /// When the last round began.
+    asked: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct Round {
+    /// Tells its answers from late ones, which may speak of copies that have since been replaced.
+    token: u64,
+    accounts: Accounts,
+    /// The replica was condemned before this round, so its peers have had time to see its history.
+    may_repair: bool,
+}
+
+/// What to do with a history once it has been read from the disk.
+#[derive(Clone, Debug)]
+pub(crate) enum Purpose {
+    Ask { token: u64 },
+    Answer { peer: NodeId, token: u64, theirs: History },
+}
+
+impl Disputes {
+    pub fn resuming(stopped: Vec<(GroupId, Stop)>) -> Disputes {
+        let dispute = |(group, stop)| (group, Dispute { stop: Some(stop), ..Dispute::default() });
+        Disputes { open: stopped.into_iter().map(dispute).collect(), rounds_this_second: 0 }
+    }
+
+    /// Why this replica does not serve the group, if it does not.
+    pub fn stop(&self, group: GroupId) -> Option<Stop> {
+        self.open.get(&group)?.stop
+    }
+
+    pub fn stopped(&self) -> impl Iterator<Item = (GroupId, Stop)> {
+        self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)))
+    }
+
+    /// Whether a crash could not take back the group's stop.
+    pub fn is_saved(&self, group: GroupId, synced: Seq) -> bool {
+        self.open.get(&group).is_none_or(|dispute| dispute.saved_by <= synced)
+    }
+
+    /// The seats whose state may replace this replica's. It is empty unless a repair is under way.
+    pub fn sources(&self, group: GroupId) -> Seats {
+        self.open.get(&group).map_or(Seats::NONE, |dispute| dispute.sources)
+    }
+
+    pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {
+        self.open.retain(|&group, _| !is_gone(group));
+    }
+
+    /// Begins a new second. Returns the groups whose next round is due, the longest waiting first.
+    pub fn due(&mut self, now: Instant) -> Vec<GroupId> {
+        self.rounds_this_second = 0;
+        let due = self.open.iter().filter(|(_, dispute)| now.since(dispute.asked) >= ROUND);
+        let mut due: Vec<_> = due.map(|(&group, dispute)| (dispute.asked, group)).collect();
+        due.sort_unstable();
+        due.into_iter().take(MAX_ROUNDS_PER_SECOND).map(|(_, group)| group).collect()
+    }
+}
+
+impl Env {
+    /// Has the group's replicas compared, unless that is under way.
+    pub fn dispute(&mut self, replica: &Replica, group: GroupId) {
+        if !self.disputes.open.contains_key(&group) {
+            self.disputes.open.insert(group, Dispute::default());
+            if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
+                self.next_round(replica, group);
+            }
+        }
+    }
+
+    /// Rules on the round that is under way with the answers that it has, and begins another if need be.
+    pub fn next_round(&mut self, replica: &Replica, group: GroupId) {
+        self.rule(replica, group, true);
+        let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
+        dispute.asked = self.now;
+        dispute.round = None;
+        if !replica.is_good() {
+            // A recovery waits until the group has caught up, which it does not during a repair.
+            dispute.sources = Seats::NONE;
+            return;
+        }
+        let (token, may_repair) = (self.random.draw(), dispute.stop.is_some_and(Stop::is_condemned));
+        dispute.round = Some(Round { token, accounts: Accounts::default(), may_repair });
+        self.disputes.rounds_this_second += 1;
+        self.start(Work::ReadHistory { group, purpose: Purpose::Ask { token } });
+    }
+
+    pub fn on_history_read(&mut self, replica: &Replica, group: GroupId, purpose: Purpose, history: History) {
+        let account = Account { history, stop: self.disputes.stop(group) };
+        match purpose {
+            Purpose::Ask { token } => {
+                for peer in replica.peers() {
+                    let history = account.history.clone();
+                    self.send_on(Lane::Stream, peer, Message::AskHistory { group, token, history });
+                }
+                self.on_account(replica, group, self.me, token, account);
+            }
+            Purpose::Answer { peer, token, theirs } => {
+                if account.history.fork(&theirs).is_some() {
+                    self.dispute(replica, group);
+                }
+                self.send(peer, Message::History { group, token, account });
+            }
+        }
+    }
+
+    pub fn on_account(
+        &mut self,
+        replica: &Replica,
+        group: GroupId,
+        from: NodeId,
+        token: u64,
+        account: Account,
+    ) {
+        let round = self.disputes.open.get_mut(&group).and_then(|dispute| dispute.round.as_mut());
+        if let Some(round) = round.filter(|round| round.token == token) {
+            round.accounts.0[from.seat.index()] = Some(account);
+            self.rule(replica, group, false);
+        }
+    }
+
+    /// Decides what the answers so far mean for this replica's copy. A difference stops a replica that may
+    /// be right only once no more answers are expected.
+    fn rule(&mut self, replica: &Replica, group: GroupId, is_time_up: bool) {
+        let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
+        let Some(Round { accounts, may_repair, .. }) = &dispute.round else { return };
+        let Some(Account { history: own, .. }) = &accounts.0[self.me.seat.index()] else { return };
+        let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.seat.index()].is_some());
+        let stop = match (dispute.stop, accounts.refute(own)) {
+            (Some(stop), _) if stop.is_condemned() => {
+                if is_over && *may_repair {
+                    let is_allowed = |seat| !matches!(stop, Stop::Overruled(chosen) if chosen != seat);
+                    dispute.sources = accounts.sound().iter().filter(|&seat| is_allowed(seat)).collect();
+                }
+                return;
+            }
+            (_, Some(slot)) => Some(Stop::Outvoted(slot)),
+            _ if !is_over => return,
+            (Some(Stop::Undecided(fork)), None) => {
+                let is_right = accounts.confirm(own, fork) || accounts.are_unanimous(own);
+                if !is_right || accounts.open_fork(own).is_some() {
+                    return;
+                }
+                None
+            }
+            (_, None) => accounts.open_fork(own).map(Stop::Undecided),
+        };
+        self.set_stop(group, stop);
+    }
+
+    /// Stops the group at this replica, or with `None` serves it again and closes its dispute.
+    pub fn set_stop(&mut self, group: GroupId, stop: Option<Stop>) {
+        let before = self.disputes.stop(group);
+        if stop.is_none() {
+            self.disputes.open.remove(&group);
+        }
+        if stop == before {
+            return;
+        }
+        if stop.is_some() {
+            let dispute = self.disputes.open.entry(group).or_default();
+            (dispute.stop, dispute.saved_by, dispute.sources) = (stop, self.writer.open(), Seats::NONE);
+            if before.is_none() {
+                self.count(Event::GroupStopped);
+            }
+        }
+        self.writer.write(self.now, Record::Stop(group, stop));
+        self.out.notices.push(Notice::Stop { group, stop });
+    }
+}

@@ -1,0 +1,167 @@
+//! Sends the digests of what this node applies to its peers, and hands what follows to `divergence`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Host;
+use crate::context::Env;
+use crate::group::Input;
+use crate::job::Work;
+use crate::replica::Replica;
+use crate::{GroupId, Instant, Lane, Message, NodeId, Seats, SlotDigest, Stop};
+
+/// Digests leave once a second, or as soon as this many wait, so that sending them is always quick.
+const MAX_UNSENT: usize = 256;
+/// A node whose disk cannot keep up drops the digests beyond this many messages. Its own still go out.
+const MAX_COMPARING: usize = 1024;
+
+/// A link that breaks may have lost what was sent for this long before, and so that is sent again.
+const KEEP_SENT: Duration = Duration::from_secs(15);
+const MAX_SENT: usize = 65_536;
+/// A slot that a peer applied before its link broke has been applied here this much later.
+const SETTLE_AFTER_BREAK: Duration = Duration::from_millis(1500);
+
+/// Digests on their way out, and on their way to being compared.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Digests {
+    /// With each, whether it comes from catching up in the background.
+    unsent: Vec<(SlotDigest, bool)>,
+    sent: VecDeque<(Instant, SlotDigest)>,
+    /// When the link to each of these peers broke, until what it may have missed has been set aside for it.
+    broken: BTreeMap<NodeId, Instant>,
+    missed: BTreeMap<NodeId, Vec<SlotDigest>>,
+    comparing: usize,
+}
+
+impl Digests {
+    pub fn link_down(&mut self, now: Instant, peer: NodeId) {
+        self.broken.entry(peer).or_insert(now);
+    }
+}
+
+impl Host {
+    /// Why this node does not serve the group, if its replicas have been found to differ.
+    pub fn stop(&self, group: GroupId) -> Option<Stop> {
+        self.env.disputes.stop(group)
+    }
+
+    /// Has the replicas of a group compare their histories, as they do when their digests differ.
+    pub fn compare(&mut self, now: Instant, group: GroupId) {
+        self.begin(now);
+        self.with_dispute(group, |env, replica| env.dispute(replica, group));
+        self.finish();
+    }
+
+    /// An operator chooses this node's copy of the group. Each peer keeps its own aside, and takes this one.
+    /// Returns the seats that were told, or `None` if this seat is not in good standing.
+    pub fn overrule(&mut self, now: Instant, group: GroupId) -> Option<Seats> {
+        self.begin(now);
+        let mut told = None;
+        self.with_dispute(group, |env, replica| {
+            if replica.is_good() {
+                env.set_stop(group, None);
+                replica.peers().for_each(|peer| env.send(peer, Message::Overrule(group)));
+                told = Some(replica.peers().map(|peer| peer.seat).collect());
+            }
+        });
+        self.finish();
+        told
+    }
+
+    pub(super) fn note_digest(&mut self, digest: SlotDigest, is_background: bool) {
+        self.digests.unsent.push((digest, is_background));
+        if self.digests.unsent.len() >= MAX_UNSENT {
+            self.send_digests();
+        }
+    }
+
+    /// Of any two replicas, the later to apply a slot tells the earlier, so every pair is compared. A replica
+    /// that catches up on millions of groups tells only one peer, which has to read each from its disk.
+    pub(super) fn send_digests(&mut self) {
+        let mut unsent = std::mem::take(&mut self.digests.unsent);
+        unsent.sort_unstable_by_key(|&((group, slot, _), _)| (group, std::cmp::Reverse(slot)));
+        unsent.dedup_by_key(|((group, ..), _)| *group);
+        let mut messages: BTreeMap<NodeId, Vec<SlotDigest>> = BTreeMap::new();
+        for (digest @ (group, ..), is_background) in unsent {
+            let Some(replica) = self.replicas.get(&group.shard(self.env.settings.shards)) else { continue };
+            if !is_background {
+                self.digests.sent.push_back((self.env.now, digest));
+            }
+            let count = replica.peers().count().max(1);
+            let (skipped, told) =
+                if is_background { (usize::from(group.0[15]) % count, 1) } else { (0, count) };
+            for peer in replica.peers().skip(skipped).take(told) {
+                messages.entry(peer).or_default().push(digest);
+            }
+        }
+        messages.into_iter().for_each(|(peer, digests)| self.env.send(peer, Message::Digests(digests)));
+    }
+
+    /// Without this, a difference that arose just before a cut or a crash would show only at the next write.
+    /// Script: divergence/copies_do_not_outvote_the_truth
+    pub(super) fn resend_missed_digests(&mut self) {
+        let (now, Digests { sent, broken, missed, .. }) = (self.env.now, &mut self.digests);
+        for (peer, _) in broken.extract_if(.., |_, at| now.since(*at) >= SETTLE_AFTER_BREAK) {
+            let missed = missed.entry(peer).or_default();
+            missed.extend(sent.iter().map(|(_, digest)| *digest).take(MAX_SENT - missed.len()));
+        }
+        sent.drain(
+            ..sent
+                .partition_point(|(at, _)| now.since(*at) > KEEP_SENT)
+                .max(sent.len().saturating_sub(MAX_SENT)),
+        );
+        let (env, replicas) = (&mut self.env, &self.replicas);
+        missed.retain(|&peer, digests| {
+            let is_back = env.is_healthy(peer);
+            for digests in digests.chunks(MAX_UNSENT).filter(|_| is_back) {
+                env.send_on(Lane::Bulk, peer, Message::Digests(digests.to_vec()));
+            }
+            !is_back && replicas.values().any(|replica| replica.holder(peer.seat) == Some(peer))
+        });
+    }
+
+    pub(super) fn on_digests(&mut self, digests: Vec<SlotDigest>) {
+        if self.digests.comparing < MAX_COMPARING {
+            self.digests.comparing += 1;
+            self.env.start(Work::Compare(digests));
+        }
+    }
+
+    pub(super) fn on_compared(&mut self, different: Vec<GroupId>) {
+        self.digests.comparing -= 1;
+        for group in different {
+            self.with_dispute(group, |env, replica| env.dispute(replica, group));
+        }
+    }
+
+    pub(super) fn pursue_disputes(&mut self) {
+        for group in self.env.disputes.due(self.env.now) {
+            self.with_dispute(group, |env, replica| env.next_round(replica, group));
+        }
+    }
+
+    /// Like [`Host::with_dispute`], for a message, which counts only from a peer in good standing.
+    pub(super) fn hear_dispute(
+        &mut self,
+        peer: NodeId,
+        group: GroupId,
+        act: impl FnOnce(&mut Env, &Replica),
+    ) {
+        self.with_dispute(group, |env, replica| {
+            if replica.peer(peer.seat) == Some(peer) {
+                act(env, replica);
+            }
+        });
+    }
+
+    /// Acts on a group's dispute, and lets the group follow if that stops it, or begins or ends its repair.
+    pub(super) fn with_dispute(&mut self, group: GroupId, act: impl FnOnce(&mut Env, &Replica)) {
+        let Some(replica) = self.replicas.get(&group.shard(self.env.settings.shards)) else { return };
+        let state = |env: &Env| (env.disputes.stop(group), env.disputes.sources(group));
+        let before = state(&self.env);
+        act(&mut self.env, replica);
+        if state(&self.env) != before {
+            self.enter(group, Input::Poll);
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Replicas that come to differ notice it, and repair themselves or stop.
+
+use std::path::PathBuf;
+use std::time::Instant;
+
+use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
+use quorate_lab::{Fault, Region};
+use quorate_protocol::{Disk, GroupId};
+use quorate_storage::{Options, Store};
+use tokio::task::JoinSet;
+
+use crate::client::{key, pb, put_noise};
+use crate::rig::{Rig, eventually, metric};
+
+const TALLY: i64 = 7;
+
+fn group() -> GroupId {
+    let partition_id = Some(pb::PartitionId { project_id: "test".into(), ..Default::default() });
+    quorate_entity::group_of(&pb::Key { partition_id, ..key(&[("Tally", TALLY)]) }).unwrap()
+}
+
+/// A cluster in which all five replicas have counted one mark.
+async fn with_one_mark() -> Rig {
+    let rig = Rig::with_few_shards().await;
+    // Applied entries become durable with the next vote, which the second group is for.
+    for tally in [TALLY, TALLY + 2] {
+        assert_eq!(rig.client(UsEast).mark(tally, 1).await.unwrap(), 1);
+        eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+    }
+    rig
+}
+
+/// Changes the count on one node's disk and nothing else, so that its next increment is executed wrongly.
+async fn plant(rig: &Rig, region: Region, count: u8) {
+    rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
+    let options = Options { shards: config.cluster.shards, cache_bytes: 16 << 20 };
+    let (store, _) = Store::open(&config.data, &options).unwrap();
+    let mut page = store.export(group(), None).unwrap().unwrap();
+    // A page is a version and a length, and then its rows, compressed.
+    let ((_, length), block): ((u32, usize), _) = postcard::take_from_bytes(&page.rows).unwrap();
+    let mut rows = lz4_flex::block::decompress(block, length).unwrap();
+    let value = b"count\x12\x02\x10\x01";
+    let place = rows.windows(value.len()).position(|window| window == value).unwrap();
+    rows[place + value.len() - 1] = count;
+    page.rows =
+        [&page.rows[..page.rows.len() - block.len()], &lz4_flex::block::compress(&rows)].concat().into();
+    store.install(group(), &page).unwrap();
+    store.write(&[]).unwrap();
+    drop(store);
+    rig.mend().await;
+}
+
+fn kept_copies(rig: &Rig, region: Region) -> Vec<PathBuf> {
+    let folder = quorate_node::Config::load(&rig.node(region).config).unwrap().data.join("diverged");
+    std::fs::read_dir(folder).into_iter().flatten().map(|file| file.unwrap().path()).collect()
+}
+
+async fn all_count(rig: &Rig, count: i64) {
+    eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+    for region in Region::ALL {
+        eventually("no group is stopped", async || {
+            metric(rig.node(region), "quorate_groups_stopped").await == 0
+        })
+        .await;
+        assert_eq!(rig.client(region).count(TALLY).await.unwrap(), count);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_executes_a_slot_wrongly_repairs_itself_and_keeps_its_copy() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    assert_eq!(rig.client(UsEast).mark(TALLY, 2).await.unwrap(), 2);
+    let began = Instant::now();
+    eventually("it is repaired", async || {
+        metric(rig.node(EuWest), "quorate_groups_repaired_total").await == 1
+    })
+    .await;
+    println!("repaired after {:?}", began.elapsed());
+    all_count(&rig, 2).await;
+    let [copy] = &kept_copies(&rig, EuWest)[..] else { panic!("exactly one copy is kept") };
+    assert!(rig.command(&format!("diverged show {}", copy.display())).contains("42"));
+    assert!([UsEast, UsCentral, UsWest, EuEast].iter().all(|&region| kept_copies(&rig, region).is_empty()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_majority_the_group_stops_through_restarts_until_an_operator_chooses() {
+    let rig = with_one_mark().await;
+    for (region, count) in [(UsWest, 11), (EuWest, 21), (EuEast, 31)] {
+        plant(&rig, region, count).await;
+    }
+    assert_eq!(rig.client(UsEast).mark(TALLY, 2).await.unwrap(), 2);
+    for region in Region::ALL {
+        eventually("it stops", async || metric(rig.node(region), "quorate_groups_stopped").await == 1).await;
+    }
+    for region in Region::ALL {
+        rig.inject(Fault::Kill { node: rig.name(region) }).await;
+    }
+    rig.mend().await;
+    for region in Region::ALL {
+        let refusal = rig.client(region).count(TALLY).await.unwrap_err();
+        assert!(refusal.message().contains("its replicas differ"), "{refusal}");
+        assert!(kept_copies(&rig, region).is_empty());
+    }
+    assert_eq!(rig.client(UsEast).mark(TALLY + 1, 1).await.unwrap(), 1, "other groups go on");
+    assert!(
+        String::from_utf8_lossy(&rig.try_command("status").stdout)
+            .contains(&format!("group {} is stopped", group()))
+    );
+
+    rig.command("diverged keep Tally/7 --project test --region us-east");
+    all_count(&rig, 2).await;
+    assert_eq!(kept_copies(&rig, EuEast).len(), 1);
+}
+
+/// Each of these small commits rewrites a megabyte, so an entry that has many of them postpones most.
+#[tokio::test(flavor = "multi_thread")]
+async fn postponed_transactions_are_proposed_again_and_apply_once() {
+    let rig = Rig::with_few_shards().await;
+    let client = rig.client(UsEast);
+    let mut ballast = put_noise(0, 1, 1_000_000);
+    let Some(pb::mutation::Operation::Upsert(entity)) = &mut ballast.operation else { unreachable!() };
+    entity.key = Some(key(&[("Tally", TALLY)]));
+    client.commit(None, vec![ballast]).await.unwrap();
+    let mut marked = 0;
+    let series = "quorate_events_total{event=\"transaction_postponed\"}";
+    eventually("a transaction is postponed", async || {
+        let mark = |mark| {
+            let client = client.clone();
+            async move { client.mark(TALLY, mark).await.unwrap() }
+        };
+        let mut counts = JoinSet::from_iter((marked + 1..=marked + 40).map(mark)).join_all().await;
+        counts.sort_unstable();
+        assert!(counts.into_iter().eq(marked + 1..=marked + 40));
+        marked += 40;
+        metric(rig.node(UsEast), series).await > 0
+    })
+    .await;
+    all_count(&rig, marked).await;
+}
