@@ -13,7 +13,7 @@ const metricsInterval = 500 * time.Millisecond
 // watchMetrics reads the nodes' metrics until ctx ends, and once more then.
 // It reports the first page of each node that shows a difference among replicas.
 func (e *Exam) watchMetrics(ctx context.Context) {
-	reported, pages := map[string]bool{}, 0
+	reported, pages := map[string]judge.Promise{}, 0
 	for last := false; !last; {
 		select {
 		case <-ctx.Done():
@@ -22,8 +22,8 @@ func (e *Exam) watchMetrics(ctx context.Context) {
 		}
 		for node, page := range e.Metrics() {
 			pages++
-			if violation := judge.Metrics(node, page); violation != nil && !reported[node] {
-				reported[node] = true
+			if violation := judge.Metrics(node, page); violation != nil && reported[node] != violation.Promise {
+				reported[node] = violation.Promise
 				e.add(Finding{Violation: violation})
 			}
 		}
