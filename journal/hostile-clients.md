@@ -11,7 +11,7 @@ and 17 million operations. We had varied what happens to machines, and had hardl
 | Faults | Why our checks missed them |
 |---|---|
 | 1: a truncated cursor splits the replicas | The check never sent a cursor, and the differential test of queries sent only sound ones. The check's groups had eight items, so no replica ever built an index by itself, and all five always ran the same plan. The simulator has no entities. |
-| 2, 3, 4, 5, 14: requests that take hours or gigabytes | The check's largest commit was 600 kB, and its queries had one condition. Its entities had no indexed arrays. The fuzzers looked for panics in small inputs, and small inputs finish soon. |
+| 2, 3, 4, 5, 14: requests that take hours or gigabytes | The check's largest commit was 600 kB, and its queries had one condition. Its entities had no indexed arrays. The fuzzers report only an input that takes 20 s, and never grew one. |
 | 2, 4: other projects suffer | There was one project. Faults were nearly always active, and a retryable error was always an acceptable answer, so nothing could tell a cluster stopped by a request from one stopped by a partition. |
 | 8, 11: wrong and unequal aggregations | The check sent no aggregation. The differential test copied the store's rule into its model, and so agreed with it. Nothing compared two replicas' answers to one query. |
 | 9: a commit after `ABORTED` and `Rollback` | The check's clients stopped at a failed read, as official clients do, and never read a second group. The judge did not look at what a transaction's reads were told. |
