@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, NodeId, Seat, Seats, Shard, Standing, Stop};
+use crate::{GroupId, Handover, Holder, NodeId, Seat, Seats, Shard, Standing, Stop};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
@@ -43,6 +43,22 @@ pub struct SeatReport {
     pub stale_groups: usize,
     /// What a recovery is doing, or why it cannot go on.
     pub waiting_for: Option<String>,
+}
+
+/// What decisions about membership need to know of one node's seat in one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SeatState {
+    /// Whether the node believes that it may act in the seat.
+    pub standing: Standing,
+    /// The node's part in a move of the seat that has not ended.
+    pub handover: Option<Handover>,
+    /// The newest holder of the seat that the node has heard of, which may be another node.
+    pub occupant: Option<Holder>,
+    /// The seat is in good standing, and so are enough linked peers to make a majority with it. A node that
+    /// was superseded while it was away believes in its own standing, but is never confirmed in it.
+    pub is_confirmed: bool,
+    /// The seat refuses to recover because a majority of the shard's disks are empty.
+    pub needs_salvage: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -52,6 +52,13 @@ rules! {
     MoveNeedsFourGood,
     /// Recovery from all four also copies from a node that a seat is moving away from.
     AskThePredecessor,
+    /// And from that node's own predecessor, if it was displaced before it had copied the votes.
+    FollowEveryPredecessor,
+    /// A rebuild that no operator has ordered is a move: it needs a majority in good standing, and the
+    /// silent node's disk goes on counting as a copy.
+    RebuildWritesNothingOff,
+    /// An operator's consent to salvage a shard ends as soon as one of its nodes starts again.
+    SalvageCoversOneLoss,
     /// An incarnation has a random part.
     IncarnationNonce,
     /// Recovery copies only once its incarnation is recorded everywhere that it copies from.

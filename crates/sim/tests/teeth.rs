@@ -34,6 +34,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         // It only keeps a margin: without it the move goes ahead, and no promise is broken yet.
         MoveNeedsFourGood => ("recovery/a_move_waits_for_the_other_four", None),
         AskThePredecessor => ("recovery/a_move_is_no_lost_disk", LOST),
+        FollowEveryPredecessor => ("recovery/an_interrupted_rebuild_still_leads_to_the_votes", LOST),
+        RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
+        SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
         CopyPromises => ("recovery/a_recovered_seat_speaks_for_its_lost_votes", LOST),

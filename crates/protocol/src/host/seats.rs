@@ -6,7 +6,9 @@ use super::Host;
 use crate::context::Env;
 use crate::group::Input;
 use crate::replica::{PageBudget, Replica};
-use crate::{GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, Shard, Slot, Standing, Table};
+use crate::{
+    GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, SeatState, Shard, Slot, Standing, Table,
+};
 
 /// Keeps one call short, however large the window is.
 const ADMITTED_PER_POLL: usize = 1024;
@@ -20,6 +22,30 @@ impl Host {
 
     pub fn table(&self, shard: Shard) -> Option<Table> {
         self.replicas.get(&shard).map(|replica| replica.table)
+    }
+
+    /// `None` if this node has nothing of the shard.
+    pub fn seat(&self, shard: Shard) -> Option<SeatState> {
+        self.replicas.get(&shard).map(|replica| replica.state(&self.env))
+    }
+
+    /// Makes a seat that this node has, in any standing, known to the nodes that the shard map names.
+    pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; SEATS]) {
+        self.begin(now);
+        self.replicas.entry(shard).and_modify(|replica| replica.introduce(&mut self.env, nodes));
+        self.finish();
+    }
+
+    /// Withdraws the mandate that [`Host::acquire`] was given, if it has not been used. Nothing is deleted.
+    pub fn renounce(&mut self, shard: Shard) {
+        self.replicas.entry(shard).and_modify(Replica::renounce);
+    }
+
+    /// The operator accepts that writes may be missing: a seat that refuses to recover because a majority of the
+    /// disks are empty goes ahead with the copies that are left. Returns whether the seat was refusing.
+    pub fn salvage(&mut self, now: Instant, shard: Shard) -> bool {
+        self.begin(now);
+        self.replicas.get_mut(&shard).is_some_and(|replica| replica.accept_loss(&self.env))
     }
 
     /// Recovers into this region's seat of a shard, unless it is in good standing there already.
@@ -44,7 +70,7 @@ impl Host {
         match self.standing(shard) {
             None => return true,
             Some(Standing::Good) => return false,
-            Some(_) => self.with_replica(shard, Replica::retire),
+            Some(_) => self.with_replica(shard, Replica::leave),
         }
         let shards = self.env.settings.shards;
         let is_quiet = self.groups.heard().all(|(group, _)| group.shard(shards) != shard);

@@ -1,16 +1,18 @@
 //! One node's seat in one shard: its standing, and which nodes count as the other four.
 
 mod handover;
+mod mandate;
 mod marks;
 mod pull;
+mod quorum;
 mod recovery;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+pub use mandate::Mandate;
 use marks::Marks;
 pub(crate) use pull::PageBudget;
-pub use recovery::Mandate;
 use recovery::Recovery;
 use stream::{Checkpoint, Stream};
 
@@ -20,9 +22,9 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, Message,
-    NodeId, Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, Seats, Seq, Shard, ShardMessage,
-    Standing, Stored, Survey, Table,
+    Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, MAJORITY,
+    Message, NodeId, Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, SeatState, Seats, Seq,
+    Shard, ShardMessage, Standing, Stored, Survey, Table,
 };
 
 #[derive(Clone, Debug)]
@@ -253,7 +255,7 @@ impl Replica {
     }
 
     /// Tells the peers that this node is about to delete the shard.
-    pub fn retire(&mut self, env: &mut Env) {
+    pub fn leave(&mut self, env: &mut Env) {
         if self.standing != Standing::Superseded {
             self.stand(env, Standing::Superseded, None);
         }
@@ -360,6 +362,16 @@ impl Replica {
         self.advance_recovery(env);
         self.advance_pulls(env, budget);
         self.recovery.is_some() || self.pulls().next().is_some() || !self.marks.is_empty()
+    }
+
+    pub fn state(&self, env: &Env) -> SeatState {
+        SeatState {
+            standing: self.standing,
+            handover: self.handover,
+            occupant: self.table[env.me.seat.index()],
+            is_confirmed: self.is_good() && self.peers().count() + 1 >= MAJORITY,
+            needs_salvage: self.unaccepted_loss(env).is_some(),
+        }
     }
 
     pub fn report(&self, env: &Env) -> SeatReport {

@@ -5,44 +5,24 @@
 //! incarnation was part of has a member among them. That member either acted before the record, and
 //! the copy shows it, or after, and then told its listeners first not to count the old incarnation.
 
-use super::Replica;
 use super::pull::Pull;
+use super::quorum::{Counted, Loss, Obstacle};
+use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::lease::with_margin;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Grants, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, SEATS, Scope,
-    Seat, Seq, ShardMessage, Standing,
+    Claim, Grants, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, SEATS, Scope, Seat, Seq,
+    ShardMessage, Standing,
 };
-
-/// Why a node may take a seat. Without one, two nodes could fence each other for ever.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mandate {
-    /// Only if the peers' tables name this very node. It is safe to give from a stale shard map.
-    Resume,
-    /// A current read of the shard map gives this node the seat of that dead one. If the table names
-    /// yet another, such as one whose own move was abandoned, the next such call displaces that.
-    Replace(NodeId),
-    /// The same, for one that lives. The move waits until the other four seats are in good standing.
-    /// That does not keep two moves apart: the shard map must allow a shard only one at a time.
-    Move(NodeId),
-}
-
-impl Mandate {
-    fn against(self, holder: NodeId) -> Mandate {
-        match self {
-            Mandate::Resume => Mandate::Resume,
-            Mandate::Move(node) if node == holder => self,
-            Mandate::Move(_) | Mandate::Replace(_) => Mandate::Replace(holder),
-        }
-    }
-}
 
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
-    mandate: Mandate,
+    pub mandate: Mandate,
+    /// The loss of a majority of the disks that an operator has accepted. It is never saved.
+    pub accepted: Option<Loss>,
     /// Until this write is durable, the disk may show a shard that was deleted, or lack a handover.
     begins_after: Seq,
     /// The first, long copy is behind it.
@@ -72,35 +52,11 @@ enum Step {
     Ending,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Counted {
-    node: NodeId,
-    life: u64,
-    good: bool,
-    handover: Option<Handover>,
-    /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
-    recorded: Option<Instant>,
-    /// The link has been down, so a request or its answer may be lost.
-    interrupted: bool,
-}
-
-impl Counted {
-    fn new(node: NodeId, claim: &Claim) -> Counted {
-        let good = claim.standing == Standing::Good;
-        let &Claim { life, handover, .. } = claim;
-        Counted { node, life, good, handover, recorded: None, interrupted: false }
-    }
-
-    /// It has no seat any more, and stands behind a counted node that is moving in.
-    fn is_predecessor(&self) -> bool {
-        self.handover == Some(Handover::Left)
-    }
-}
-
 impl Recovery {
     pub fn new(env: &mut Env, mandate: Mandate) -> Recovery {
         Recovery {
             mandate,
+            accepted: None,
             begins_after: env.writer.open(),
             warm: false,
             token: env.random.draw(),
@@ -116,7 +72,7 @@ impl Recovery {
     }
 
     fn may_replace(&self, holder: NodeId, me: NodeId) -> bool {
-        holder == me || matches!(self.mandate, Mandate::Replace(node) | Mandate::Move(node) if node == holder)
+        holder == me || self.mandate.displaces() == Some(holder)
     }
 
     /// Two leases can outlast the record: the old incarnation's own, and one that a seat which has not heard
@@ -138,13 +94,13 @@ impl Recovery {
 impl Replica {
     pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
         let has_new_hints = self.hints.replace(nodes) != Some(nodes);
-        if let Some(Handover::From(node)) = self.handover
-            && !(mandate == Mandate::Move(node) || (mandate == Mandate::Resume && nodes.contains(&node)))
-        {
-            // It has died, or this disk is from before the end of the move. Nobody must wait for it.
-            self.set_handover(env, None);
-        }
-        let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder));
+        // Script: recovery/a_rebuild_does_not_write_off_the_last_copy
+        let mandate = match mandate {
+            Mandate::Rebuild(node) if Rule::RebuildWritesNothingOff.is_off() => Mandate::Replace(node),
+            mandate => mandate,
+        };
+        self.review_predecessor(env, nodes, mandate);
+        let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder, env.me));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
             (None, Standing::Superseded) if mandate != Mandate::Resume => self.revive(env, mandate, true),
@@ -153,6 +109,19 @@ impl Replica {
         if has_new_hints && self.recovery.is_some() {
             self.announce(env);
         }
+    }
+
+    /// Tells the nodes that the shard map names where this one stands. Their answers tell a node that has been
+    /// away that it is superseded, even if all the peers that it remembers have gone.
+    pub fn introduce(&mut self, env: &mut Env, nodes: [NodeId; SEATS]) {
+        if self.hints.replace(nodes) != Some(nodes) {
+            self.announce(env);
+        }
+    }
+
+    /// Gives up a mandate that has not been used yet.
+    pub fn renounce(&mut self) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.mandate = Mandate::Resume);
     }
 
     /// Takes a superseded seat into recovery. `blank`: another node has had it, and may have voted.
@@ -203,8 +172,8 @@ impl Replica {
         if !recovery.is_ending() && !self.still_stands(env, &recovery) {
             env.count(Event::RecoveryRestarted);
             self.drop_goals(env);
-            let Recovery { mandate, begins_after, warm, .. } = recovery;
-            recovery = Recovery { begins_after, warm, ..Recovery::new(env, mandate) };
+            let Recovery { mandate, accepted, begins_after, warm, .. } = recovery;
+            recovery = Recovery { accepted, begins_after, warm, ..Recovery::new(env, mandate) };
         }
         let was_ending = recovery.is_ending();
         self.step(env, &mut recovery);
@@ -249,14 +218,14 @@ impl Replica {
             recovery.step = Step::Warming;
         } else {
             // An old disk has little to copy, and a peer that is recovering itself is a poor source.
-            recovery.warm = self.choose_counted(env, recovery.mandate).is_ok();
+            recovery.warm = self.choose_counted(env, recovery).is_ok();
         }
     }
 
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
-        let Ok(counted) = self.choose_counted(env, recovery.mandate) else { return };
+        let Ok(counted) = self.choose_counted(env, recovery) else { return };
         if let Some(holder) = self.holder(env.me.seat).filter(|&holder| holder != env.me) {
-            let handover = (recovery.mandate == Mandate::Move(holder)).then_some(Handover::From(holder));
+            let handover = recovery.mandate.predecessor().filter(|&node| node == holder).map(Handover::From);
             if self.set_handover(env, handover) {
                 recovery.begins_after = env.writer.open();
                 return;
@@ -285,70 +254,6 @@ impl Replica {
             recovery.pull_inventories();
         }
         recovery.step = Step::Recording;
-    }
-
-    /// The node to ask for a seat: its holder, or else one that is recovering into it.
-    fn candidate(&self, env: &Env, seat: Seat) -> Option<(NodeId, &Claim)> {
-        let claims = self.claims.iter().filter(|(node, _)| node.seat == seat && env.is_reachable(**node));
-        let usable = claims.filter(|(node, claim)| {
-            self.is_good_peer(**node, claim) || matches!(claim.standing, Standing::Recovering { .. })
-        });
-        usable.max_by_key(|(node, claim)| self.is_current(**node, claim)).map(|(&node, claim)| (node, claim))
-    }
-
-    /// Three peers in good standing have every chosen value between them. So do all four in any
-    /// state, as long as no more than two disks are lost.
-    fn choose_counted(&self, env: &Env, mandate: Mandate) -> Result<Vec<Counted>, String> {
-        let candidates: Vec<_> = env.me.seat.others().filter_map(|seat| self.candidate(env, seat)).collect();
-        let all: Vec<Counted> = candidates.iter().map(|&(node, claim)| Counted::new(node, claim)).collect();
-        let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
-        let is_fencing_a_live_node =
-            matches!(mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
-        if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
-            Err(format!("a move needs the other four seats in good standing, and {} are", good.len()))
-        } else if good.len() >= MAJORITY {
-            good.sort_by_key(|peer| {
-                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.seat))
-            });
-            good.truncate(MAJORITY);
-            Ok(good)
-        } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= MAJORITY - 1 {
-            Ok(all)
-        } else if all.len() < SEATS - 1 {
-            Err(format!(
-                "three other seats in good standing, or all four in any state: {} answer, {} in good standing",
-                all.len(),
-                good.len()
-            ))
-        } else if self.is_moving_in() {
-            Err(format!("three other seats in good standing, since it is moving in: {} are", good.len()))
-        } else {
-            self.with_enough_disks(env, all)
-        }
-    }
-
-    /// Adds to all four peers the predecessors of those that are moving in.
-    fn with_enough_disks(&self, env: &Env, mut counted: Vec<Counted>) -> Result<Vec<Counted>, String> {
-        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
-        let claims: Vec<&Claim> = counted.iter().map(|peer| &self.claims[&peer.node]).collect();
-        let mut blank = usize::from(is_blank(self.standing));
-        for claim in claims.into_iter().filter(|claim| is_blank(claim.standing)) {
-            let Some(node) = claim.predecessor() else {
-                blank += 1;
-                continue;
-            };
-            match self.claims.get(&node).filter(|_| env.is_reachable(node)) {
-                Some(left) if self.is_predecessor(node, left) => counted.push(Counted::new(node, left)),
-                Some(emptied) if emptied.standing == Standing::Superseded => blank += 1,
-                _ => return Err("a node that another seat is moving away from, which has its votes".into()),
-            }
-        }
-        if blank >= MAJORITY && !Rule::RefuseThreeBlank.is_off() {
-            let why =
-                "a disk with the data: three of the five are empty, so some of it may be on none of them";
-            return Err(why.into());
-        }
-        Ok(counted)
     }
 
     fn claim_of(&self, peer: &Counted) -> Option<&Claim> {
@@ -395,9 +300,16 @@ impl Replica {
     pub(super) fn recovery_status(&self, env: &Env) -> Option<String> {
         let recovery = self.recovery.as_ref()?;
         Some(match recovery.step {
-            Step::Gathering => self.choose_counted(env, recovery.mandate).err().unwrap_or("its disk".into()),
+            Step::Gathering => self
+                .choose_counted(env, recovery)
+                .err()
+                .as_ref()
+                .map_or("its disk".into(), Obstacle::to_string),
             Step::Warming => "a first copy from the nearest peer".into(),
             Step::Recording => "its peers to record its new incarnation".into(),
+            Step::Copying { .. } if !self.counts_only_holders(recovery) => {
+                "the holder of another seat, or the node that is to take that seat from it".into()
+            }
             Step::Copying { .. } => "a copy of its peers' votes, and old leases to run out".into(),
             Step::Ending => "its disk".into(),
         })

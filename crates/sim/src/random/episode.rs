@@ -34,6 +34,7 @@ listed! {
     Wipe,
     Replace,
     Move,
+    Rebuild,
 }
 
 impl Kind {
@@ -103,7 +104,8 @@ impl Episode {
                 vec![(0, Backup(one)), (end, lost), (end, Restore(node)), (end + start, Start(one))]
             }
             Kind::Wipe => between(Wipe(node), Start(one)),
-            Kind::Replace => replace(random, node, start, end),
+            Kind::Replace => displace(random, node, Replace, start, end),
+            Kind::Rebuild => displace(random, node, Rebuild, start, end),
             Kind::Move => {
                 let to = neighbour(random, node);
                 vec![(0, Start(to.into())), (0, Move(shard.0, to))]
@@ -128,7 +130,13 @@ fn bare_majority(random: &mut Rng) -> Vec<Fault> {
 }
 
 /// The old node is dead, or only seems so: cut off with a friend, paused, or not even that.
-fn replace(random: &mut Rng, old: Node, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
+fn displace(
+    random: &mut Rng,
+    old: Node,
+    order: fn(Node, Node) -> Fault,
+    start: Micros,
+    end: Micros,
+) -> Vec<(Micros, Fault)> {
     use Fault::*;
     let new = neighbour(random, old);
     let zombie = Nodes::from(old);
@@ -140,7 +148,7 @@ fn replace(random: &mut Rng, old: Node, start: Micros, end: Micros) -> Vec<(Micr
         (Isolate(island), Join(island, Nodes::ALL)),
         (Resume(zombie), Resume(zombie)),
     ]);
-    vec![(start, fall), (start, Start(new.into())), (start, Replace(old, new)), (end + SECOND, rise)]
+    vec![(start, fall), (start, Start(new.into())), (start, order(old, new)), (end + SECOND, rise)]
 }
 
 /// Another machine of the same region.

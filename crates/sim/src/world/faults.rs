@@ -1,6 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{Mandate, Shard};
+use quorate_protocol::{Mandate, NodeId, Shard};
 
 use super::time::Clock;
 use super::{MILLIS, World};
@@ -59,6 +59,13 @@ pub enum Fault {
     Misapply(Nodes),
     /// An operator chooses this node's copy of the group with that number.
     Overrule(Node, u8),
+    /// The map gives all of the first node's seats to the second, because it is silent. Nothing is written off.
+    Rebuild(Node, Node),
+    /// Wipes disks however many are lost already, which is outside the fault model. The checks still fail if a
+    /// seat then recovers without a write, so the disks that are left must have them all.
+    Destroy(Nodes),
+    /// An operator accepts, at these nodes, the loss that keeps their seats from recovering.
+    Salvage(Nodes),
 }
 
 impl World {
@@ -82,6 +89,7 @@ impl World {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
             Fault::Wipe(node) => self.can_lose_disk(node),
             Fault::Replace(old, new) => old.seat() == new.seat() && self.can_lose_disk(old),
+            Fault::Rebuild(old, new) => old.seat() == new.seat() && self.may_rebuild(old),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
             Fault::Overrule(node, _) => self.is_awake(node),
             _ => true,
@@ -134,10 +142,13 @@ impl World {
             Fault::Restore(node) => self.swap_disk(node, self.machines[node.index()].backup.clone()),
             Fault::Wipe(node) => self.swap_disk(node, None),
             Fault::Vouch(node) => drop(self.call(node, |host, now| host.vouch(now))),
-            Fault::Replace(old, new) => {
-                for shard in self.shards() {
-                    if self.node_for(shard, old.seat()) == old {
-                        self.reassign(shard, new, Mandate::Replace);
+            Fault::Replace(old, new) => self.reassign_all(old, new, Mandate::Replace),
+            Fault::Rebuild(old, new) => self.reassign_all(old, new, Mandate::Rebuild),
+            Fault::Destroy(nodes) => nodes.iter().for_each(|node| self.swap_disk(node, None)),
+            Fault::Salvage(nodes) => {
+                for node in (nodes & self.awake()).iter() {
+                    for shard in self.shards() {
+                        self.call(node, |host, now| host.salvage(now, shard));
                     }
                 }
             }
@@ -150,6 +161,14 @@ impl World {
                 self.call(node, |host, now| host.overrule(now, names::group(group)));
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
+        }
+    }
+
+    fn reassign_all(&mut self, old: Node, new: Node, mandate: fn(NodeId) -> Mandate) {
+        for shard in self.shards() {
+            if self.node_for(shard, old.seat()) == old {
+                self.reassign(shard, new, mandate);
+            }
         }
     }
 

@@ -23,6 +23,8 @@ pub struct Placement {
     intact: bool,
     /// The seat is moving away from the tenant, and nothing else has happened to either node's disk.
     handing_over: bool,
+    /// The nodes that the map has named since the seat began to move. Each may lead to the tenant's votes.
+    heirs: Nodes,
     /// The highest incarnation that has been sent to anybody. It may outlive every disk that knew it.
     announced: Holder,
 }
@@ -38,8 +40,13 @@ impl Placement {
             tenant: node,
             intact: true,
             handing_over: false,
+            heirs: Nodes::default(),
             announced,
         }
+    }
+
+    fn depends_on(&self, node: Node) -> bool {
+        self.tenant == node || self.mapped == node || (self.handing_over && self.heirs.contains(node))
     }
 }
 
@@ -65,9 +72,11 @@ impl World {
         self.placements.iter().flatten().map(|placement| placement.mapped).collect()
     }
 
-    /// Those that have a seat, or were the last to have it.
+    /// Those that have a seat, were the last to have it, or have been on their way into it.
     pub fn tenants(&self) -> Nodes {
-        self.placements.iter().flatten().map(|placement| placement.tenant).collect()
+        let moving = self.placements.iter().flatten().filter(|placement| placement.handing_over);
+        let tenants = self.placements.iter().flatten().map(|placement| placement.tenant);
+        tenants.chain(moving.flat_map(|placement| placement.heirs.iter())).collect()
     }
 
     /// Whether the node that the map names has the seat, and no other node that it names doubts that.
@@ -124,17 +133,27 @@ impl World {
         self.can_spare(shard, seat) && !seat.others().any(|other| self.is_contested(shard, other))
     }
 
+    /// A rebuild waits for other moves, but may be ordered however many disks are lost. Only a seat that is
+    /// in doubt already makes it count as a loss.
+    pub(super) fn may_rebuild(&self, node: Node) -> bool {
+        let seat = node.seat();
+        self.shards().filter(|&shard| self.node_for(shard, seat) == node).all(|shard| {
+            !seat.others().any(|other| self.is_contested(shard, other))
+                && (!self.is_lost(shard, seat) || self.can_spare(shard, seat))
+        })
+    }
+
     pub(super) fn can_lose_disk(&self, node: Node) -> bool {
         self.shards().all(|shard| {
             let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
-            (placement.tenant != node && placement.mapped != node) || self.can_spare(shard, node.seat())
+            !placement.depends_on(node) || self.can_spare(shard, node.seat())
         })
     }
 
     pub(super) fn lose_disk(&mut self, node: Node) {
         for placement in self.placements.iter_mut().flatten() {
             placement.intact &= placement.tenant != node;
-            placement.handing_over &= placement.tenant != node && placement.mapped != node;
+            placement.handing_over &= !placement.depends_on(node);
         }
     }
 
@@ -152,13 +171,24 @@ impl World {
             return;
         }
         let mandate = mandate(from.id());
-        let is_move = matches!(mandate, Mandate::Move(_));
-        let is_plain = is_move && self.may_move(shard, to.seat()) && !self.is_vacant(shard, to.seat());
+        let is_move = mandate.predecessor().is_some();
+        let is_plain = match mandate {
+            Mandate::Move(_) => self.may_move(shard, to.seat()) && !self.is_vacant(shard, to.seat()),
+            Mandate::Rebuild(_) => !self.is_lost(shard, to.seat()) && !self.has_held(shard, to),
+            Mandate::Resume | Mandate::Replace(_) => false,
+        };
+        let placement = self.placement(shard, to.seat());
+        placement.heirs = if placement.handing_over { placement.heirs | to.into() } else { to.into() };
         for other in &mut self.placements[usize::from(shard.0)] {
             other.handing_over &= !is_move;
         }
         let placement = self.placement(shard, to.seat());
         (placement.mandate, placement.mapped, placement.handing_over) = (mandate, to, is_plain);
+    }
+
+    /// Whether the node is the tenant of a seat that is moving, or one of its heirs.
+    fn has_held(&self, shard: Shard, node: Node) -> bool {
+        self.placements[usize::from(shard.0)][node.seat().index()].depends_on(node)
     }
 
     /// Nodes take the seats that the map gives them, and delete the shards that others have taken over.
@@ -189,7 +219,9 @@ impl World {
         };
         let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][seat.index()];
         match mandate {
-            Mandate::Move(node) if !handing_over && !has_seat(node) => Mandate::Replace(node),
+            Mandate::Move(node) | Mandate::Rebuild(node) if !handing_over && !has_seat(node) => {
+                Mandate::Replace(node)
+            }
             mandate => mandate,
         }
     }

@@ -1,0 +1,163 @@
+//! Which peers a recovering seat may rely on.
+//!
+//! A majority of peers in good standing has every chosen value between them. So have all the peers
+//! in any state, as long as only a minority of the disks are lost. Beyond that a seat refuses to
+//! recover, until an operator accepts the loss.
+
+use std::fmt;
+
+use super::recovery::Recovery;
+use super::{Mandate, Replica};
+use crate::context::Env;
+use crate::rules::Rule;
+use crate::{Claim, Handover, Instant, MAJORITY, NodeId, SEATS, Seat, Standing};
+
+/// A peer that one attempt at recovery relies on.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Counted {
+    pub node: NodeId,
+    pub life: u64,
+    pub good: bool,
+    pub handover: Option<Handover>,
+    /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
+    pub recorded: Option<Instant>,
+    /// The link has been down, so a request or its answer may be lost.
+    pub interrupted: bool,
+}
+
+impl Counted {
+    pub fn new(node: NodeId, claim: &Claim) -> Counted {
+        let good = claim.standing == Standing::Good;
+        let &Claim { life, handover, .. } = claim;
+        Counted { node, life, good, handover, recorded: None, interrupted: false }
+    }
+
+    /// It has no seat any more, and stands behind a counted node that is moving in.
+    pub fn is_predecessor(&self) -> bool {
+        self.handover == Some(Handover::Left)
+    }
+}
+
+/// One loss of a majority of a shard's disks, named by the lives of the peers that remain or have started empty.
+/// A disk loses nothing within a life, so a further loss always has another name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Loss(Vec<u64>);
+
+/// Why a seat cannot begin to recover. It is shown after the words "waits for".
+#[derive(Debug)]
+pub(super) enum Obstacle {
+    MoveLacksPeers { good: usize },
+    TooFewPeers { answering: usize, good: usize },
+    MovingIn { good: usize },
+    SilentPredecessor,
+    TooManyEmpty(Loss),
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Obstacle::MoveLacksPeers { good } => {
+                write!(f, "a move needs the other four seats in good standing, and {good} are")
+            }
+            Obstacle::TooFewPeers { answering, good } => write!(
+                f,
+                "three other seats in good standing, or all four in any state: {answering} answer, {good} in \
+                 good standing"
+            ),
+            Obstacle::MovingIn { good } => {
+                write!(f, "three other seats in good standing, since it is moving in: {good} are")
+            }
+            Obstacle::SilentPredecessor => {
+                f.write_str("a node that another seat is moving away from, which has its votes")
+            }
+            Obstacle::TooManyEmpty(_) => f.write_str(
+                "a disk with the data: three of the five are empty, so some of it may be on none of them \
+                 (see `quorate cluster salvage`)",
+            ),
+        }
+    }
+}
+
+impl Replica {
+    /// The node to ask for a seat: its holder, or else one that is recovering into it.
+    pub(super) fn candidate(&self, env: &Env, seat: Seat) -> Option<(NodeId, &Claim)> {
+        let claims = self.claims.iter().filter(|(node, _)| node.seat == seat && env.is_reachable(**node));
+        let usable = claims.filter(|(node, claim)| {
+            self.is_good_peer(**node, claim) || matches!(claim.standing, Standing::Recovering { .. })
+        });
+        usable.max_by_key(|(node, claim)| self.is_current(**node, claim)).map(|(&node, claim)| (node, claim))
+    }
+
+    /// The peers that an attempt which began now would record its incarnation at, and copy from.
+    pub(super) fn choose_counted(&self, env: &Env, recovery: &Recovery) -> Result<Vec<Counted>, Obstacle> {
+        let candidates = env.me.seat.others().filter_map(|seat| self.candidate(env, seat));
+        let all: Vec<Counted> = candidates.map(|(node, claim)| Counted::new(node, claim)).collect();
+        let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
+        let is_fencing_a_live_node =
+            matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
+        let is_rebuild = matches!(recovery.mandate, Mandate::Rebuild(_));
+        if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
+            Err(Obstacle::MoveLacksPeers { good: good.len() })
+        } else if good.len() >= MAJORITY {
+            good.sort_by_key(|peer| {
+                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.seat))
+            });
+            good.truncate(MAJORITY);
+            Ok(good)
+        } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= MAJORITY - 1 {
+            Ok(all)
+        } else if is_rebuild {
+            Err(Obstacle::MovingIn { good: good.len() })
+        } else if all.len() < SEATS - 1 {
+            Err(Obstacle::TooFewPeers { answering: all.len(), good: good.len() })
+        } else if self.is_moving_in() {
+            Err(Obstacle::MovingIn { good: good.len() })
+        } else {
+            self.with_enough_disks(env, all, recovery.accepted.as_ref())
+        }
+    }
+
+    /// Adds to all the peers the predecessors of those that are moving in.
+    fn with_enough_disks(
+        &self,
+        env: &Env,
+        mut counted: Vec<Counted>,
+        accepted: Option<&Loss>,
+    ) -> Result<Vec<Counted>, Obstacle> {
+        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
+        let claims: Vec<&Claim> = counted.iter().map(|peer| &self.claims[&peer.node]).collect();
+        let mut blank = usize::from(is_blank(self.standing));
+        for claim in claims.into_iter().filter(|claim| is_blank(claim.standing)) {
+            match self.keeper_of_votes(env, claim)? {
+                Some(node) => counted.push(Counted::new(node, &self.claims[&node])),
+                None => blank += 1,
+            }
+        }
+        if blank < MAJORITY || Rule::RefuseThreeBlank.is_off() {
+            return Ok(counted);
+        }
+        // Script: recovery/salvage_covers_only_the_loss_that_was_accepted
+        let loss = Loss(counted.iter().map(|peer| peer.life).collect());
+        match accepted {
+            Some(accepted) if *accepted == loss || Rule::SalvageCoversOneLoss.is_off() => Ok(counted),
+            _ => Err(Obstacle::TooManyEmpty(loss)),
+        }
+    }
+
+    /// The loss that keeps this seat from recovering, if nothing else does.
+    pub(super) fn unaccepted_loss(&self, env: &Env) -> Option<Loss> {
+        match self.choose_counted(env, self.recovery.as_ref()?) {
+            Err(Obstacle::TooManyEmpty(loss)) => Some(loss),
+            _ => None,
+        }
+    }
+
+    /// Lets the seat recover in spite of the loss that stops it now. Returns whether one does.
+    pub fn accept_loss(&mut self, env: &Env) -> bool {
+        let Some((loss, recovery)) = self.unaccepted_loss(env).zip(self.recovery.as_mut()) else {
+            return false;
+        };
+        recovery.accepted = Some(loss);
+        true
+    }
+}
