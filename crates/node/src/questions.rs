@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quorate_entity::Read;
-use quorate_protocol::{GroupId, NodeId, Txn};
+use quorate_protocol::{GroupId, NodeId, Shard, Txn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,10 @@ pub enum Question<'a> {
     Map,
     AdoptMap(Bytes),
     Manage(Command),
+    /// What state are the node's seats in?
+    Holdings,
+    /// An operator accepts the loss that keeps the node's seats in these shards from recovering.
+    Salvage(Vec<Shard>),
 }
 
 impl Question<'_> {
@@ -106,6 +110,7 @@ impl Node {
     fn receive(self: &Arc<Self>, question: Question<'static>, responder: Responder) {
         match question {
             Question::News => responder.send(Ok(self.news())),
+            Question::Holdings => responder.send(Ok(self.holdings())),
             Question::Unpin(id) => self.pins.release(id),
             Question::Read { plea: Plea::IfAtEase, .. } | Question::Commit { plea: Plea::IfAtEase, .. }
                 if self.pacer.is_engaged() =>
@@ -155,7 +160,13 @@ impl Node {
                 responder.send(Ok(()));
             }
             Question::Manage(command) => responder.send(Ok(Box::pin(self.manage(command, deadline)).await)),
-            Question::News | Question::Unpin(_) => unreachable!("these are answered as they arrive"),
+            Question::Salvage(shards) => {
+                self.accept_loss(&shards);
+                responder.send(Ok(()));
+            }
+            Question::News | Question::Holdings | Question::Unpin(_) => {
+                unreachable!("these are answered as they arrive")
+            }
         }
     }
 }

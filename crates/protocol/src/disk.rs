@@ -84,10 +84,27 @@ pub enum Standing {
 /// A seat's votes stay on the old node's disk while it moves, so a move need not count as a lost disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Handover {
-    /// This node has been superseded, and still has all that it had.
+    /// This node has been superseded, and still has all that it had. It may be waiting to move back in.
     Left,
     /// This node is moving in, and nobody has voted in the seat since that one did.
     From(NodeId),
+    /// Both at once: this node had left, still has all that it had, and is moving back in after that one.
+    Back(NodeId),
+}
+
+impl Handover {
+    /// The node that this one is moving in after.
+    pub fn predecessor(self) -> Option<NodeId> {
+        match self {
+            Handover::From(node) | Handover::Back(node) => Some(node),
+            Handover::Left => None,
+        }
+    }
+
+    /// Whether this node's disk has the votes from its own time in the seat.
+    pub fn has_votes(self) -> bool {
+        matches!(self, Handover::Left | Handover::Back(_))
+    }
 }
 
 /// Everything that a peer voted on up to `seq`, under `incarnation`, is known here.

@@ -1,4 +1,4 @@
-//! `/admin/cluster`: who holds how many shards, and orders to change that.
+//! `/admin/cluster` and `/admin/salvage`: who holds how many shards, and orders to change that.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
-use quorate_node::{Command, Error, Node, Progress};
+use quorate_node::{Command, Damage, Error, LostShard, Node, Progress};
 
 use super::Refusal;
 
@@ -20,11 +20,28 @@ pub async fn order(
     State(node): State<Arc<Node>>,
     Json(command): Json<Command>,
 ) -> Result<Json<Progress>, Refusal> {
-    node.manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(|error| match error {
+    node.manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(refusal)
+}
+
+/// Says which shards need a salvage, and changes nothing.
+pub async fn damage(State(node): State<Arc<Node>>) -> Json<Damage> {
+    Json(node.damage().await)
+}
+
+/// The body lists the shards in which the operator accepts a loss of writes.
+pub async fn salvage(
+    State(node): State<Arc<Node>>,
+    Json(shards): Json<Vec<u16>>,
+) -> Result<Json<Vec<LostShard>>, Refusal> {
+    node.salvage(&shards).await.map(Json).map_err(refusal)
+}
+
+fn refusal(error: Error) -> Refusal {
+    match error {
         Error::Invalid(why) => (StatusCode::CONFLICT, format!("{why}. Nothing was changed.")),
         error => {
             let why = format!("{error}. The order may have been taken; giving it again is safe.");
             (StatusCode::SERVICE_UNAVAILABLE, why)
         }
-    })
+    }
 }

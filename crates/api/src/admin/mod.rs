@@ -65,6 +65,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     Router::new()
         .route("/admin/status", get(status::of_cluster))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
+        .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
         .route("/admin/vouch", post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))
         .route("/admin/diverged/{group}/keep", post(diverged::keep))

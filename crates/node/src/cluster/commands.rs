@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::time::Instant;
 
-use futures_util::future::join_all;
-use quorate_protocol::{MAJORITY, NodeId, Seat};
+use quorate_protocol::{Handover, MAJORITY, NodeId, SEATS, Seat, SeatState};
 use serde::{Deserialize, Serialize};
 
+use super::census::{Census, SILENT_AFTER};
 use super::map::gentle_pace;
 use crate::{ClusterMap, Error, Node, Role};
 
@@ -21,10 +21,14 @@ pub enum Command {
     Drain {
         nodes: Vec<String>,
     },
-    /// Without `with`, the node's shards are spread over its region.
+    /// Retires a node for good, and writes its disk off. Without `with`, the node's shards are spread over its region.
     Replace {
         node: String,
         with: Option<String>,
+    },
+    /// Drains a node that does not answer, and writes nothing off. The cluster gives this order by itself.
+    Rebuild {
+        node: String,
     },
     Rebalance,
     /// How many of each region's seats may move at a time. The default is one in 64.
@@ -58,25 +62,20 @@ impl Node {
     pub async fn manage(&self, command: Command, deadline: Instant) -> Result<Progress, Error> {
         self.change_map(deadline, |_| Ok(())).await?;
         let map = self.map();
-        let (alive, dead) = match &command {
-            Command::Add { nodes } => (nodes.as_slice(), None),
-            Command::Replace { node, with } => (with.as_slice(), Some(node)),
-            Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => (&[][..], None),
+        map.as_ref().clone().obey(&command).map_err(Error::refusal)?;
+        let census = match &command {
+            Command::Add { nodes } => {
+                self.census(map.find_all(nodes).map_err(Error::refusal)?, SILENT_AFTER).await
+            }
+            Command::Rebuild { node } => self.census(map.find(node).ok(), SILENT_AFTER).await,
+            Command::Replace { .. } => self.full_census(&map).await,
+            Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => Census::default(),
         };
-        let ids = map.find_all(alive).map_err(Error::refusal)?;
-        let serving = join_all(ids.into_iter().map(|id| self.is_serving(id))).await;
-        if let Some((name, _)) = alive.iter().zip(serving).find(|(_, serving)| !serving) {
-            return Err(Error::refusal(format!("{name} does not answer, so it cannot be given shards")));
-        }
-        if let Some(member) =
-            dead.and_then(|name| map.named(name)).filter(|member| member.role != Role::Retired)
-            && self.is_serving(member.id).await
-        {
-            let why =
-                format!("{} is still running; drain it instead, which never weakens a shard", member.name);
-            return Err(Error::refusal(why));
-        }
-        self.change_map(deadline, |map| map.obey(&command)).await?;
+        self.change_map(deadline, |map| {
+            map.vet(&command, &census)?;
+            map.obey(&command)
+        })
+        .await?;
         tracing::info!(?command, "changed the cluster");
         Ok(self.progress())
     }
@@ -118,6 +117,7 @@ impl ClusterMap {
             Command::Add { nodes } => self.assign(nodes, Role::Active)?,
             Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
             Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
+            Command::Rebuild { node } => self.assign(std::slice::from_ref(node), Role::Absent)?,
             Command::Rebalance => Seat::ALL.into(),
             Command::Pace { at_once } => {
                 self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
@@ -149,41 +149,103 @@ impl ClusterMap {
         names.iter().map(|name| self.find(name)).collect()
     }
 
+    /// Changes the role of the nodes, unless they are retired, and returns their regions.
     fn assign(&mut self, names: &[String], role: Role) -> Result<BTreeSet<Seat>, String> {
         let ids = self.find_all(names)?;
-        for &id in &ids {
-            if role == Role::Active || !self.is_retired(id) {
+        for (&id, name) in ids.iter().zip(names) {
+            if !self.is_retired(id) {
                 self.member_mut(id).role = role;
+            } else if role == Role::Active {
+                return Err(format!(
+                    "{name} has been retired, which is for good. To use its machine again, empty its data folder, \
+                     give it a new name and a new certificate, start it, and add it under that name"
+                ));
             }
         }
         Ok(ids.into_iter().map(|id| id.seat).collect())
     }
 
     fn replace(&mut self, name: &str, with: Option<&str>) -> Result<Seat, String> {
-        let dead = self.find(name)?;
+        let retired = self.find(name)?;
         let heir = with.map(|name| self.find(name)).transpose()?;
-        if heir.is_some_and(|heir| heir.seat != dead.seat || heir == dead) {
+        if heir.is_some_and(|heir| heir.seat != retired.seat || heir == retired) {
             return Err(format!("{name} can only be replaced with another node of its own region"));
         }
-        self.member_mut(dead).role = Role::Retired;
-        heir.into_iter().for_each(|heir| self.member_mut(heir).role = Role::Active);
+        self.assign(with.map(String::from).as_slice(), Role::Active)?;
+        self.member_mut(retired).role = Role::Retired;
         for shard in self.shards() {
-            let holders = self.holders(shard);
-            if holders.contains(&dead)
-                && holders.iter().filter(|&&holder| self.is_retired(holder)).count() >= MAJORITY
-            {
-                return Err(format!(
-                    "three of the five copies of shard {} would be written off, and an acknowledged write may be on \
-                     only those; bring one of them back, or wait until another has been rebuilt",
-                    shard.0
-                ));
-            }
-            let place = self.place_mut(shard, dead.seat);
-            place.incoming.take_if(|incoming| *incoming == dead.number);
-            if let Some(heir) = heir.filter(|_| place.wanted == dead.number) {
+            let place = self.place_mut(shard, retired.seat);
+            place.incoming.take_if(|incoming| *incoming == retired.number);
+            if let Some(heir) = heir.filter(|_| place.wanted == retired.number) {
                 place.wanted = heir.number;
             }
         }
-        Ok(dead.seat)
+        Ok(retired.seat)
+    }
+
+    /// Refuses an order that does not fit what the nodes have just said about themselves.
+    pub(super) fn vet(&self, command: &Command, census: &Census) -> Result<(), String> {
+        let must_answer = |name: &String| match self.find(name)? {
+            id if census.has_answered(id) || self.is_retired(id) => Ok(()),
+            _ => Err(format!("{name} does not answer, so it cannot be given shards; start it first")),
+        };
+        match command {
+            Command::Add { nodes } => nodes.iter().try_for_each(must_answer),
+            Command::Replace { node, with } => {
+                with.iter().try_for_each(must_answer)?;
+                self.vet_retirement(node, census)
+            }
+            Command::Rebuild { node } if census.has_answered(self.find(node)?) => {
+                Err(format!("{node} answers, so it needs no rebuild; drain it instead"))
+            }
+            Command::Rebuild { .. } | Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => {
+                Ok(())
+            }
+        }
+    }
+
+    /// An acknowledged write is on a majority of the disks. So a node can have the last copy of one only if it
+    /// still counts for its seat, and fewer than a majority of the other seats are known to be in good standing.
+    fn vet_retirement(&self, name: &str, census: &Census) -> Result<(), String> {
+        let id = self.find(name)?;
+        if self.is_retired(id) {
+            return Ok(());
+        }
+        let is_named = |shard| self.occupants(shard, id.seat).any(|node| node == id);
+        if census.has_answered(id) && self.shards().any(is_named) {
+            return Err(format!(
+                "{name} is still running, and holds shards; drain it first, which never weakens a shard"
+            ));
+        }
+        for shard in self.shards() {
+            let is_relied_on = |(_, seat): (NodeId, &SeatState)| {
+                seat.handover.and_then(Handover::predecessor) == Some(id)
+                    || seat.occupant.is_some_and(|it| it.node == id)
+            };
+            let may_have_a_copy = !census.has_answered(id) || census.seat(id, shard).is_some();
+            let mut successors = self.occupants(shard, id.seat).filter(|&node| node != id);
+            let is_succeeded =
+                successors.any(|node| census.seat(node, shard).is_some_and(|it| it.is_confirmed));
+            let counts = may_have_a_copy
+                && !is_succeeded
+                && (is_named(shard) || census.seats(shard).any(is_relied_on));
+
+            let doubtful: Vec<Seat> =
+                id.seat.others().filter(|&seat| !census.is_good(self, shard, seat)).collect();
+            if counts && doubtful.len() >= SEATS - MAJORITY {
+                let holders =
+                    doubtful.iter().filter_map(|seat| self.member(self.holders(shard)[seat.index()]));
+                let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();
+                return Err(format!(
+                    "{name} could hold the last copy of a write in shard {}, because the copies of {} are empty, \
+                     recovering, retired or silent. Bring {name} back if you can, or wait until the others are in \
+                     good standing. If its disk really is lost, start it with an empty one: the shard then \
+                     recovers by itself if it can, and otherwise `quorate cluster salvage` brings it back",
+                    shard.0,
+                    holders.join(", ")
+                ));
+            }
+        }
+        Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Once a second, each node asks a handful of neighbours for news.
 //!
-//! That spreads the map, compares clocks, keeps connections warm for a failover, and notices dead
+//! That spreads the map, compares clocks, keeps connections warm for a failover, and notices silent
 //! nodes. The neighbours are the node's peers in other regions, and in its own the next in a ring
 //! and those around it in a binary tree. So the cost to a node does not depend on the cluster's size.
 
@@ -77,7 +77,7 @@ impl Node {
             self.is_cut_off.send_replace(!self.reaches_majority());
             if second_passed {
                 counted = Instant::now();
-                self.replace_the_dead(&watched, &silence).await;
+                self.rebuild_the_silent(&watched, &silence).await;
             }
             let pause = if self.clock.is_settled() { EVERY } else { EVERY / 10 };
             let _ = tokio::time::timeout(pause, changes.changed()).await;
@@ -85,7 +85,7 @@ impl Node {
     }
 
     /// Brings the older of the two maps up to date. Returns the round trip, if the peer is serving.
-    async fn exchange_news(self: &Arc<Self>, peer: NodeId) -> Option<Duration> {
+    pub(super) async fn exchange_news(&self, peer: NodeId) -> Option<Duration> {
         let (asked, was_connected) = (Instant::now(), self.calls.round_trip(peer).is_some());
         let exchange_began = clock::now();
         let news: News = self.ask_by(peer, Question::News, asked + PATIENCE).await.ok()?;
@@ -112,12 +112,12 @@ impl Node {
         let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
         neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
         for seat in self.id.seat.others() {
-            if !neighbours.iter().any(|peer| peer.seat == seat && !map.is_retired(*peer)) {
+            if !neighbours.iter().any(|peer| peer.seat == seat && !map.is_gone(*peer)) {
                 let abroad = active(map, seat);
                 neighbours.extend(abroad.get(rank % abroad.len().max(1)));
             }
         }
-        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_retired(peer))
+        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_gone(peer))
     }
 
     /// The next nodes in the region's ring that have shards, up to the first that answered.
@@ -128,7 +128,7 @@ impl Node {
         let (before, after) = (numbers.range(..self.id.number), numbers.range(self.id.number..));
         let ring = after.chain(before).map(|&number| NodeId { number, ..self.id });
         let mut watched = Vec::new();
-        for peer in ring.filter(|&peer| peer != self.id && !map.is_retired(peer)).take(OUTAGE) {
+        for peer in ring.filter(|&peer| peer != self.id && !map.is_gone(peer)).take(OUTAGE) {
             watched.push(peer);
             if !silence.contains_key(&peer) {
                 break;
@@ -137,9 +137,12 @@ impl Node {
         watched
     }
 
+    /// Has a node drained that has been silent for `rebuild_after_s`. That writes nothing off, so it needs no
+    /// look at the health of the shards: each seat waits for a majority in good standing before it changes hands.
+    ///
     /// A node of another region gives the order, after it has tried the suspect itself, so that a
-    /// fault on our side alone condemns nobody.
-    async fn replace_the_dead(&self, watched: &[NodeId], silence: &Silence) {
+    /// fault on our side alone moves nothing.
+    async fn rebuild_the_silent(&self, watched: &[NodeId], silence: &Silence) {
         let delay = self.config.rebuild_after_s;
         if delay == 0 || watched.iter().filter(|peer| silence.contains_key(peer)).count() >= OUTAGE {
             return;
@@ -156,13 +159,13 @@ impl Node {
             return;
         };
         let node = self.directory.name(suspect);
-        let order = Question::Manage(Command::Replace { node: node.clone(), with: None });
+        let order = Question::Manage(Command::Rebuild { node: node.clone() });
         match self.ask_by::<Result<Progress, Error>>(judge, order, Instant::now() + PATIENCE).await {
             Ok(Ok(_)) => {
                 tracing::warn!(node, "a node has been silent for too long, so its shards are being rebuilt")
             }
             Ok(Err(error)) if silence[&suspect] % 60 == (delay + 1) % 60 => {
-                tracing::warn!(node, %error, "a node has been silent for too long, but cannot be replaced");
+                tracing::warn!(node, %error, "a node has been silent for too long, but its shards cannot be rebuilt");
             }
             _ => {}
         }

@@ -33,23 +33,26 @@ pub struct Member {
     pub role: Role,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
     /// It is to hold its share of the region's shards.
     Active,
     /// It is to hold none: it has only joined, or it has been drained.
     Spare,
+    /// It has been silent for too long, so the cluster is draining it, or has done so, without its help. Its
+    /// disk still counts as a copy of each shard until another node has that seat, and it can be added again.
+    Absent,
     /// An operator has written it off for good. Its disk counts as lost, and the node can never be
     /// added, be given a seat, or join again.
     Retired,
 }
 
 /// One seat of one shard. The numbers are those of nodes in that seat's region.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
     pub holder: u16,
-    /// Who is taking it over now.
+    /// Who is taking it over now. That is the holder itself if an abandoned move has displaced it.
     pub incoming: Option<u16>,
     /// Who should have it in the end.
     pub wanted: u16,
@@ -119,14 +122,20 @@ impl ClusterMap {
     /// The nodes that may be able to serve a seat, the likelier first.
     pub(crate) fn occupants(&self, shard: Shard, seat: Seat) -> impl Iterator<Item = NodeId> + use<> {
         let Place { holder, incoming, .. } = self.place(shard, seat);
-        let holder_is_dead = incoming.is_some() && self.is_retired(NodeId { seat, number: holder });
-        let numbers = if holder_is_dead { [incoming, Some(holder)] } else { [Some(holder), incoming] };
+        let incoming = incoming.filter(|&incoming| incoming != holder);
+        let holder_is_gone = incoming.is_some() && self.is_gone(NodeId { seat, number: holder });
+        let numbers = if holder_is_gone { [incoming, Some(holder)] } else { [Some(holder), incoming] };
         numbers.into_iter().flatten().map(move |number| NodeId { seat, number })
     }
 
     /// Whether an operator has retired the node. Once that is so, it is so in every later map.
     pub fn is_retired(&self, id: NodeId) -> bool {
         self.member(id).is_some_and(|member| member.role == Role::Retired)
+    }
+
+    /// Whether the node is absent or retired, so that nobody expects it to answer.
+    pub(super) fn is_gone(&self, id: NodeId) -> bool {
+        self.member(id).is_some_and(|member| matches!(member.role, Role::Absent | Role::Retired))
     }
 
     pub(super) fn member_mut(&mut self, id: NodeId) -> &mut Member {

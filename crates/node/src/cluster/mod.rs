@@ -4,6 +4,7 @@
 //! to it are transactions. Every node keeps a copy, and no request waits for a newer one.
 
 mod addresses;
+mod census;
 mod commands;
 mod create;
 mod directory;
@@ -12,9 +13,13 @@ mod gossip;
 mod home;
 mod join;
 mod map;
+#[cfg(test)]
+mod model;
 mod mover;
+mod moves;
 mod newcomer;
 mod placement;
+mod salvage;
 mod system;
 #[cfg(test)]
 mod testing;
@@ -27,4 +32,5 @@ pub use founding::{CreationAnswer, CreationStep, Ticket, found_seats};
 pub use home::Home;
 pub use map::{ClusterMap, Member, Place, Role};
 pub use newcomer::await_membership;
+pub use salvage::{Damage, LostShard};
 pub use system::SYSTEM_GROUP;

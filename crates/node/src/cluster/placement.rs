@@ -59,7 +59,7 @@ mod tests {
 
     use super::*;
     use crate::Command;
-    use crate::cluster::testing::{cluster, enrol, name};
+    use crate::cluster::testing::{cluster, enrol, healthy_but_for, name};
 
     /// Obeys the command, lets all moves finish, and returns how many there were.
     fn run(map: &mut ClusterMap, command: Command) -> usize {
@@ -115,9 +115,16 @@ mod tests {
         let mut map = cluster(2, 16);
         let nodes = enrol(&mut map, &Seat::ALL[..1], 0..2);
         assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
-        let mut replace =
-            |seat: usize| map.obey(&Command::Replace { node: name(Seat::ALL[seat], 0), with: None });
-        assert_eq!((replace(0), replace(1), replace(1)), (Ok(()), Ok(()), Ok(())));
-        assert!(replace(2).unwrap_err().contains("three"));
+
+        // Every node is in good standing, but for the first nodes of three regions, which are silent.
+        let silent = [0, 1, 2].map(|seat| NodeId { seat: Seat::ALL[seat], number: 0 });
+        let mut replace = |seat: usize, silent: &[NodeId]| {
+            let command = Command::Replace { node: name(Seat::ALL[seat], 0), with: None };
+            map.vet(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
+        };
+        assert!(replace(0, &silent).unwrap_err().contains("last copy"));
+        let two = &silent[..2];
+        assert_eq!((replace(0, two), replace(1, two), replace(1, two)), (Ok(()), Ok(()), Ok(())));
+        assert!(replace(2, &silent[2..]).unwrap_err().contains("last copy"));
     }
 }

@@ -76,10 +76,10 @@ impl Node {
         let turn = tokio::time::timeout_at(deadline.into(), self.changing_map.lock()).await;
         let _turn = turn.map_err(|_| Error::Deadline { sent: false })?;
         loop {
-            let (before, observed) = self.read_map(deadline).await?;
+            let (before, observed, is_stored) = self.read_map(deadline).await?;
             let mut after = before.clone();
             change(&mut after).map_err(Error::refusal)?;
-            if after == before {
+            if after == before && is_stored {
                 return Ok(());
             }
             after.version += 1;
@@ -96,7 +96,10 @@ impl Node {
         }
     }
 
-    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, Observed), Error> {
+    /// The current map, and whether the store has it. After a salvage of the map's shard, the store may have
+    /// lost changes that this node already knew of. The next change then writes them back.
+    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, Observed, bool), Error> {
+        let known = self.map();
         let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
         let read = read.observing();
         let attempt = || self.read(SYSTEM_GROUP, Consistency::Current, Pinning::None, read.clone(), deadline);
@@ -110,7 +113,10 @@ impl Node {
             // Nobody has changed it yet. If ours has become newer meanwhile, a commit will abort.
             _ => ClusterMap::clone(&self.map()),
         };
+        if map.version < known.version {
+            return Ok((ClusterMap::clone(&known), reply.observed, false));
+        }
         self.adopt(map.clone()).await;
-        Ok((map, reply.observed))
+        Ok((map, reply.observed, true))
     }
 }

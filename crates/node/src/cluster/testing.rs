@@ -1,7 +1,8 @@
 //! Maps for tests.
 
-use quorate_protocol::{NodeId, Seat};
+use quorate_protocol::{NodeId, Seat, SeatState, Standing};
 
+use super::census::{Census, Holdings};
 use crate::{ClusterMap, Member, Role};
 
 pub fn name(seat: Seat, number: u16) -> String {
@@ -22,4 +23,21 @@ pub fn cluster(nodes: u16, shards: u16) -> ClusterMap {
 pub fn enrol(map: &mut ClusterMap, seats: &[Seat], numbers: std::ops::Range<u16>) -> Vec<String> {
     let nodes = seats.iter().flat_map(|&seat| numbers.clone().map(move |number| (name(seat, number), seat)));
     nodes.inspect(|(name, seat)| map.enrol(name, *seat, "h:1").unwrap()).map(|(name, _)| name).collect()
+}
+
+/// The census in which every member but the silent ones is in good standing in the seats that it holds.
+pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
+    let good = SeatState {
+        standing: Standing::Good,
+        handover: None,
+        occupant: None,
+        is_confirmed: true,
+        needs_salvage: false,
+    };
+    let holdings = |id: NodeId| {
+        let held = map.shards().filter(|&shard| map.holders(shard).contains(&id));
+        Holdings { seats: held.map(|shard| (shard, good)).collect() }
+    };
+    let answering = map.members().map(|member| member.id).filter(|id| !silent.contains(id));
+    Census(answering.map(|id| (id, holdings(id))).collect())
 }

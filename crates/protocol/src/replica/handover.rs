@@ -3,7 +3,7 @@
 //! Three peers in good standing make up for that. Without them, a recovery that counts the new node
 //! copies from the old one as well. So a shard survives two lost disks during a move too.
 
-use super::quorum::Obstacle;
+use super::quorum::{Counted, Obstacle};
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
@@ -12,10 +12,11 @@ use crate::{Claim, Handover, NodeId, SEATS, Standing};
 impl Claim {
     /// The node that has the votes which this one still lacks.
     pub(super) fn predecessor(&self) -> Option<NodeId> {
-        match self.handover {
-            Some(Handover::From(node)) if !Rule::AskThePredecessor.is_off() => Some(node),
-            _ => None,
-        }
+        self.handover?.predecessor().filter(|_| !Rule::AskThePredecessor.is_off())
+    }
+
+    fn has_votes(&self) -> bool {
+        self.handover.is_some_and(Handover::has_votes)
     }
 }
 
@@ -33,7 +34,11 @@ impl Replica {
     /// Forgets a predecessor that nobody must wait for any more: one that has been written off, or one that
     /// only a disk from before the end of the move remembers. A rebuild never forgets one.
     pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
-        let Some(Handover::From(predecessor)) = self.handover else { return };
+        if self.handover == Some(Handover::Left) && matches!(mandate, Mandate::Replace(_)) {
+            // The seat counts as a lost disk from now on, and this node is to fill it.
+            self.set_handover(env, None);
+        }
+        let Some(predecessor) = self.handover.and_then(Handover::predecessor) else { return };
         let still_counts = match mandate {
             Mandate::Resume => nodes.contains(&predecessor),
             Mandate::Replace(_) => false,
@@ -45,10 +50,19 @@ impl Replica {
         }
     }
 
+    /// What a node must say before it fences `holder`. Script: recovery/a_seat_can_move_back_half_way
+    pub(super) fn handover_from(&self, holder: NodeId) -> Handover {
+        if self.handover.is_some_and(Handover::has_votes) {
+            Handover::Back(holder)
+        } else {
+            Handover::From(holder)
+        }
+    }
+
     /// It outlasts a change of standing: after a crash, a node may not know that it has already fenced.
     /// Script: recovery/a_crash_does_not_forget_the_predecessor
     pub(super) fn inheritance(&self) -> Option<Handover> {
-        self.handover.filter(|handover| matches!(handover, Handover::From(_)))
+        self.handover.filter(|handover| handover.predecessor().is_some())
     }
 
     /// There are no links within a region, so such a seat cannot copy from its own predecessor.
@@ -62,28 +76,40 @@ impl Replica {
     }
 
     pub(super) fn is_predecessor(&self, node: NodeId, claim: &Claim) -> bool {
-        claim.handover == Some(Handover::Left) && self.predecessors().any(|known| known == node)
+        claim.has_votes() && self.predecessors().any(|known| known == node)
     }
 
-    /// The node that has the votes of a seat whose own node has none yet, or `None` if they are lost. It is an
-    /// error if that cannot be told, because a predecessor does not answer.
+    /// Adds to `counted` the nodes that have the votes of an empty seat, and returns whether they have all of them.
+    /// It is an error if that cannot be told, because a predecessor does not answer.
     ///
     /// A predecessor may itself have been displaced while it was moving in, and then names the one before it.
     /// Script: recovery/an_interrupted_rebuild_still_leads_to_the_votes
-    pub(super) fn keeper_of_votes(&self, env: &Env, claim: &Claim) -> Result<Option<NodeId>, Obstacle> {
-        let mut next = claim.predecessor();
-        // Nodes that took the seat from each other in turn may name each other.
-        for _ in 0..self.claims.len() {
-            let Some(node) = next else { break };
-            match self.claims.get(&node).filter(|_| env.is_reachable(node)) {
-                Some(left) if self.is_predecessor(node, left) => return Ok(Some(node)),
-                Some(empty) if empty.standing == Standing::Superseded || empty == claim => {
-                    next = empty.predecessor().filter(|_| !Rule::FollowEveryPredecessor.is_off());
-                }
-                _ => return Err(Obstacle::SilentPredecessor),
+    pub(super) fn count_predecessors(
+        &self,
+        env: &Env,
+        heir: NodeId,
+        counted: &mut Vec<Counted>,
+    ) -> Result<bool, Obstacle> {
+        let mut chain = vec![heir];
+        let mut claim = &self.claims[&heir];
+        while let Some(node) = claim.predecessor() {
+            let known = self.claims.get(&node).filter(|_| env.is_reachable(node));
+            claim = known.ok_or(Obstacle::SilentPredecessor)?;
+            if chain.contains(&node) {
+                // The seat is moving back to a node that had it before.
+                return Ok(claim.has_votes());
+            } else if claim.has_votes() {
+                counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });
+            } else if !matches!(claim.standing, Standing::Superseded | Standing::Recovering { blank: true }) {
+                // It has yet to hear that it is superseded, and could still gain votes.
+                return Err(Obstacle::SilentPredecessor);
             }
+            if Rule::FollowEveryPredecessor.is_off() {
+                break;
+            }
+            chain.push(node);
         }
-        Ok(None)
+        Ok(claim.handover == Some(Handover::Left))
     }
 
     /// A node says where it stands only to those that it knows of, or that have spoken first.

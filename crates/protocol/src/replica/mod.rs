@@ -232,7 +232,7 @@ impl Replica {
 
     fn give_way(&mut self, env: &mut Env) {
         let is_whole = matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
-        let handover = if is_whole { Some(Handover::Left) } else { self.inheritance() };
+        let handover = if is_whole { Some(Handover::Left) } else { self.handover };
         self.stand(env, Standing::Superseded, handover);
     }
 
@@ -340,7 +340,8 @@ impl Replica {
     }
 
     fn is_alive(&self, life: u64) -> bool {
-        let has_data = self.standing != Standing::Superseded || self.handover == Some(Handover::Left);
+        let has_data =
+            self.standing != Standing::Superseded || self.handover.is_some_and(Handover::has_votes);
         has_data && (life == self.life || Rule::PeerKeepsItsLife.is_off())
     }
 

@@ -19,6 +19,8 @@ pub(super) struct Counted {
     pub life: u64,
     pub good: bool,
     pub handover: Option<Handover>,
+    /// It has no seat any more, and stands behind a counted node that is moving in.
+    pub is_predecessor: bool,
     /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
     pub recorded: Option<Instant>,
     /// The link has been down, so a request or its answer may be lost.
@@ -29,12 +31,7 @@ impl Counted {
     pub fn new(node: NodeId, claim: &Claim) -> Counted {
         let good = claim.standing == Standing::Good;
         let &Claim { life, handover, .. } = claim;
-        Counted { node, life, good, handover, recorded: None, interrupted: false }
-    }
-
-    /// It has no seat any more, and stands behind a counted node that is moving in.
-    pub fn is_predecessor(&self) -> bool {
-        self.handover == Some(Handover::Left)
+        Counted { node, life, good, handover, is_predecessor: false, recorded: None, interrupted: false }
     }
 }
 
@@ -83,7 +80,10 @@ impl Replica {
     pub(super) fn candidate(&self, env: &Env, seat: Seat) -> Option<(NodeId, &Claim)> {
         let claims = self.claims.iter().filter(|(node, _)| node.seat == seat && env.is_reachable(**node));
         let usable = claims.filter(|(node, claim)| {
-            self.is_good_peer(**node, claim) || matches!(claim.standing, Standing::Recovering { .. })
+            let is_recovering = matches!(claim.standing, Standing::Recovering { .. });
+            // One that waits to move back in is counted only as a predecessor.
+            let has_left = claim.handover == Some(Handover::Left) && !self.is_current(**node, claim);
+            self.is_good_peer(**node, claim) || (is_recovering && !has_left)
         });
         usable.max_by_key(|(node, claim)| self.is_current(**node, claim)).map(|(&node, claim)| (node, claim))
     }
@@ -95,7 +95,8 @@ impl Replica {
         let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
         let is_fencing_a_live_node =
             matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
-        let is_rebuild = matches!(recovery.mandate, Mandate::Rebuild(_));
+        let is_rebuild =
+            matches!(recovery.mandate, Mandate::Rebuild(_)) && self.holder(env.me.seat) != Some(env.me);
         if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
             Err(Obstacle::MoveLacksPeers { good: good.len() })
         } else if good.len() >= MAJORITY {
@@ -125,13 +126,10 @@ impl Replica {
         accepted: Option<&Loss>,
     ) -> Result<Vec<Counted>, Obstacle> {
         let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
-        let claims: Vec<&Claim> = counted.iter().map(|peer| &self.claims[&peer.node]).collect();
+        let peers: Vec<NodeId> = counted.iter().map(|peer| peer.node).collect();
         let mut blank = usize::from(is_blank(self.standing));
-        for claim in claims.into_iter().filter(|claim| is_blank(claim.standing)) {
-            match self.keeper_of_votes(env, claim)? {
-                Some(node) => counted.push(Counted::new(node, &self.claims[&node])),
-                None => blank += 1,
-            }
+        for peer in peers.into_iter().filter(|peer| is_blank(self.claims[peer].standing)) {
+            blank += usize::from(!self.count_predecessors(env, peer, &mut counted)?);
         }
         if blank < MAJORITY || Rule::RefuseThreeBlank.is_off() {
             return Ok(counted);

@@ -14,7 +14,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Grants, Handover, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, SEATS, Scope, Seat, Seq,
+    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, SEATS, Scope, Seat, Seq,
     ShardMessage, Standing,
 };
 
@@ -128,7 +128,9 @@ impl Replica {
     pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate, blank: bool) {
         self.life = env.random.draw();
         self.recovery = Some(Recovery::new(env, mandate));
-        self.stand(env, Standing::Recovering { blank }, self.inheritance());
+        // A node that is to move back in goes on standing behind the one that took its seat.
+        let handover = if mandate.predecessor().is_some() { self.handover } else { self.inheritance() };
+        self.stand(env, Standing::Recovering { blank }, handover);
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
@@ -225,7 +227,11 @@ impl Replica {
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Ok(counted) = self.choose_counted(env, recovery) else { return };
         if let Some(holder) = self.holder(env.me.seat).filter(|&holder| holder != env.me) {
-            let handover = recovery.mandate.predecessor().filter(|&node| node == holder).map(Handover::From);
+            let handover = recovery
+                .mandate
+                .predecessor()
+                .filter(|&node| node == holder)
+                .map(|node| self.handover_from(node));
             if self.set_handover(env, handover) {
                 recovery.begins_after = env.writer.open();
                 return;
@@ -234,7 +240,7 @@ impl Replica {
         let Some(counter) = self.incarnation(env.me.seat).counter.checked_add(1) else { return };
         env.count(if counted.iter().all(|peer| peer.good) {
             Event::RecoveryFromThree
-        } else if counted.iter().any(Counted::is_predecessor) {
+        } else if counted.iter().any(|peer| peer.is_predecessor) {
             Event::RecoveryFromPredecessor
         } else {
             Event::RecoveryFromAll
@@ -264,7 +270,7 @@ impl Replica {
     fn counts_only_holders(&self, recovery: &Recovery) -> bool {
         let is_holder =
             |peer: &Counted| self.claim_of(peer).is_some_and(|claim| self.is_current(peer.node, claim));
-        recovery.counted.iter().all(|peer| peer.is_predecessor() || is_holder(peer))
+        recovery.counted.iter().all(|peer| peer.is_predecessor || is_holder(peer))
     }
 
     /// An attempt stands while its incarnation is the newest, and its peers are who they were.
@@ -273,7 +279,10 @@ impl Replica {
             let is_chosen = || self.candidate(env, peer.node.seat).is_none_or(|(node, _)| node == peer.node);
             !peer.interrupted
                 && self.claim_of(peer).is_some_and(|claim| match claim.standing {
-                    Standing::Superseded => peer.is_predecessor() && self.is_predecessor(peer.node, claim),
+                    _ if peer.is_predecessor => {
+                        claim.handover == peer.handover && self.is_predecessor(peer.node, claim)
+                    }
+                    Standing::Superseded => false,
                     Standing::Good => self.is_current(peer.node, claim),
                     Standing::Recovering { .. } => claim.handover == peer.handover && is_chosen(),
                 })

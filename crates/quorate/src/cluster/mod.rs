@@ -2,6 +2,7 @@
 
 mod create;
 mod init;
+mod salvage;
 
 use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
@@ -66,7 +67,10 @@ enum Action {
         #[arg(required = true)]
         nodes: Vec<String>,
     },
-    /// Write a dead node off, and rebuild its shards from the other regions
+    /// Retire a lost or drained node for good, and rebuild its shards from the other regions
+    ///
+    /// The node's disk is written off, and its name and certificate are refused from then on. The order is
+    /// refused while the node could hold the last copy of a write.
     Replace {
         /// A name from `quorate cluster list`
         node: String,
@@ -76,12 +80,16 @@ enum Action {
     },
     /// Even out the nodes' shares, and wait for all moves that are under way
     Rebalance,
+    Salvage(salvage::Args),
 }
 
 pub fn run(args: Args) -> Result<()> {
     let command = match args.action {
         Action::Init(init) => return init::run(&init),
         Action::Create(create) => return create::run(&create),
+        Action::Salvage(salvage) => {
+            return salvage::run(&salvage, &args.target.connect()?, args.no_wait, args.json);
+        }
         Action::List => return show(&args.target.connect()?.get(PATH)?, args.json),
         Action::Add { mut nodes, new, region } => {
             if let Some(each) = new {
@@ -165,6 +173,7 @@ fn node_line(Share { name, region, address, role, held, wanted, .. }: &Share) ->
         Role::Active => "active",
         Role::Spare if *held > 0 => "draining",
         Role::Spare => "spare",
+        Role::Absent => "absent",
         Role::Retired => "retired",
     };
     let change = if held == wanted { String::new() } else { format!(" -> {wanted}") };

@@ -96,8 +96,7 @@ async fn a_silent_node_is_rebuilt_by_itself_and_does_no_harm_when_it_wakes() {
 
     rig.inject(Fault::Pause { node: "us-west-2".into() }).await;
     load.progress_in(&Region::ALL).await;
-    eventually("it is written off", async || share(&rig.cluster("list"), "us-west-2") == (Role::Retired, 0))
-        .await;
+    eventually("it is drained", async || share(&rig.cluster("list"), "us-west-2") == (Role::Absent, 0)).await;
     load.progress_in(&Region::ALL).await;
 
     // It wakes believing that it holds its seats and their leases, and is asked at once.

@@ -174,7 +174,7 @@ impl World {
         let is_move = mandate.predecessor().is_some();
         let is_plain = match mandate {
             Mandate::Move(_) => self.may_move(shard, to.seat()) && !self.is_vacant(shard, to.seat()),
-            Mandate::Rebuild(_) => !self.is_lost(shard, to.seat()) && !self.has_held(shard, to),
+            Mandate::Rebuild(_) => !self.is_lost(shard, to.seat()),
             Mandate::Resume | Mandate::Replace(_) => false,
         };
         let placement = self.placement(shard, to.seat());
@@ -184,11 +184,6 @@ impl World {
         }
         let placement = self.placement(shard, to.seat());
         (placement.mandate, placement.mapped, placement.handing_over) = (mandate, to, is_plain);
-    }
-
-    /// Whether the node is the tenant of a seat that is moving, or one of its heirs.
-    fn has_held(&self, shard: Shard, node: Node) -> bool {
-        self.placements[usize::from(shard.0)][node.seat().index()].depends_on(node)
     }
 
     /// Nodes take the seats that the map gives them, and delete the shards that others have taken over.
