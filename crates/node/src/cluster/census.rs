@@ -19,6 +19,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
     pub(super) seats: BTreeMap<Shard, SeatState>,
+    /// It keeps a damaged store in its data folder. That is looked for only if a seat needs a salvage.
+    pub(super) has_damaged_store: bool,
 }
 
 /// The holdings of the nodes that answered and have a working disk.
@@ -50,9 +52,11 @@ impl Node {
     /// `None` if its disk has failed.
     pub(crate) fn holdings(&self) -> Option<Holdings> {
         let shards = self.map().shards();
-        let seats =
+        let seats: BTreeMap<Shard, SeatState> =
             self.driver.look(|host, _| shards.filter_map(|shard| Some((shard, host.seat(shard)?))).collect());
-        (!self.driver.is_halted()).then_some(Holdings { seats })
+        let has_damaged_store = seats.values().any(|seat| seat.needs_salvage)
+            && !quorate_storage::kept_stores(&self.config.data).is_empty();
+        (!self.driver.is_halted()).then_some(Holdings { seats, has_damaged_store })
     }
 
     /// Asks these nodes at once, and keeps trying those that do not answer for `patience`.

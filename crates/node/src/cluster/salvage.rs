@@ -44,6 +44,8 @@ pub struct LostShard {
     pub intact: Vec<String>,
     /// The nodes that have a copy, but cannot prove that their disk is not an old one.
     pub unproven: Vec<String>,
+    /// The nodes that keep a damaged store, which may have more than these copies.
+    pub damaged: Vec<String>,
 }
 
 impl Node {
@@ -132,6 +134,10 @@ impl ClusterMap {
                 damage.lost.push(LostShard {
                     shard: shard.0,
                     holds_the_map: shard == shard_of_map,
+                    damaged: seats()
+                        .filter(|(node, _)| census.0[node].has_damaged_store)
+                        .map(|(node, _)| name(node))
+                        .collect(),
                     intact: names(|seat| seat.standing == Standing::Good),
                     unproven: names(|seat| {
                         seat.standing == Standing::Recovering { blank: false }

@@ -36,7 +36,7 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
     };
     let holdings = |id: NodeId| {
         let held = map.shards().filter(|&shard| map.holders(shard).contains(&id));
-        Holdings { seats: held.map(|shard| (shard, good)).collect() }
+        Holdings { seats: held.map(|shard| (shard, good)).collect(), ..Holdings::default() }
     };
     let answering = map.members().map(|member| member.id).filter(|id| !silent.contains(id));
     Census(answering.map(|id| (id, holdings(id))).collect())

@@ -55,15 +55,22 @@ pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()
 fn describe(damage: &Damage) -> Result<()> {
     let mut by_copies = BTreeMap::<_, Vec<u16>>::new();
     for lost in &damage.lost {
-        by_copies.entry((&lost.intact, &lost.unproven)).or_default().push(lost.shard);
+        by_copies.entry((&lost.intact, &lost.unproven, &lost.damaged)).or_default().push(lost.shard);
     }
-    for ((intact, unproven), shards) in by_copies {
+    for ((intact, unproven, damaged), shards) in by_copies {
         say!("Lost: {}.", numbers(&shards))?;
         if !intact.is_empty() {
             say!("  Intact copies remain on {}.", intact.join(", "))?;
         }
         if !unproven.is_empty() {
             say!("  Copies that may be out of date remain on {}.", unproven.join(", "))?;
+        }
+        if !damaged.is_empty() {
+            say!(
+                "  A damaged store is kept on {}. Try `quorate restore-store` there first, or copy the store \
+                 away: it is deleted once the node has recovered.",
+                damaged.join(", ")
+            )?;
         }
         if intact.is_empty() && unproven.is_empty() {
             say!("  No copy remains, so a salvage would bring these shards back EMPTY.")?;

@@ -15,4 +15,6 @@ mod membership;
 mod operator;
 mod overload;
 mod recovery;
+mod retiring;
 mod rig;
+mod salvage;

@@ -18,7 +18,7 @@ use crate::recovery::cut_power;
 use crate::rig::{BINARY, Rig, eventually};
 
 impl Rig {
-    async fn with_two_nodes_a_region(settings: &[&str]) -> Rig {
+    pub async fn with_two_nodes_a_region(settings: &[&str]) -> Rig {
         Rig::start_with(|options| {
             options.shards = Some(SHARDS.into());
             options.nodes_per_region = Some(2);
@@ -27,18 +27,18 @@ impl Rig {
         .await
     }
 
-    fn cluster(&self, words: &str) -> Progress {
+    pub fn cluster(&self, words: &str) -> Progress {
         serde_json::from_str(&self.command(&format!("cluster {words} --json --at-once {SHARDS}"))).unwrap()
     }
 
-    fn refusal(&self, words: &str) -> String {
+    pub fn refusal(&self, words: &str) -> String {
         let output = self.try_command(&format!("cluster {words}"));
         assert!(!output.status.success(), "{words} was not refused");
         String::from_utf8(output.stderr).unwrap()
     }
 
     /// Waits until every move has ended, and every node that answers has only the seats it should.
-    async fn settles(&self) -> Progress {
+    pub async fn settles(&self) -> Progress {
         eventually("the seats match the map", async || {
             let progress = self.cluster("list");
             let held: BTreeMap<_, _> = progress.nodes.iter().map(|node| (&node.name, node.held)).collect();
@@ -62,7 +62,7 @@ impl Rig {
     }
 }
 
-fn share(progress: &Progress, name: &str) -> (Role, usize) {
+pub fn share(progress: &Progress, name: &str) -> (Role, usize) {
     progress.nodes.iter().find(|node| node.name == name).map(|node| (node.role, node.held)).unwrap()
 }
 
