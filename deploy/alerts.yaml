@@ -115,3 +115,8 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found its store damaged, and keeps it until it has recovered. Check the disk, and that it has room for both."
+      - alert: QuorateLinkDamagesFrames
+        expr: increase(quorate_damaged_frames_total[1h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} received damaged frames from another node. Nothing was lost. Check the network, its proxies and both machines' memory."

@@ -58,6 +58,10 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [client-port](client-port.md) | gRPC straight on `h2`, and hostile connections |
 | [hostile-connections](hostile-connections.md) | Connections pay for their time with good calls |
 | [tokens](tokens.md) | Revoking a token without a majority |
+| [tokens-need-a-lease](tokens-need-a-lease.md) | Three ways in which a revoked token lived on, and the one rule that ends them |
+| [a-stamp-needs-a-majority](a-stamp-needs-a-majority.md) | One fast clock closed a group for a year |
+| [aborted-means-in-every-group](aborted-means-in-every-group.md) | A transaction that committed after `ABORTED`, and fair shares of open transactions |
+| [trusting-what-arrives](trusting-what-arrives.md) | Checksums on frames, host names, authorities, and names on a terminal |
 | [metrics-and-console](metrics-and-console.md) | What is measured, and what a request pays for it |
 
 ## CPU and overload

@@ -1,5 +1,7 @@
 # Tokens spread by gossip, not through a log
 
+*Partly replaced by [tokens-need-a-lease](tokens-need-a-lease.md).*
+
 **The problem.** Tokens must be made and revoked without a restart, and the console must work without a majority.
 A revocation is wanted most during an incident, which is when a majority may be missing.
 

@@ -1,5 +1,7 @@
 # A transaction lives at one node, and the log has the last word
 
+*Corrected by [aborted-means-in-every-group](aborted-means-in-every-group.md).*
+
 **The problem.** A trial with the official clients, before any of this was built, answered a commit with an error
 after applying it. Go, Java and ndb each incremented a counter twice and reported success. They resend a commit
 after `UNAVAILABLE`, and run the whole transaction again after `ABORTED` or a successful `Rollback`. Behind a load

@@ -51,7 +51,10 @@ impl Guard {
 
     /// The token of a Datastore call over plain HTTP.
     pub async fn for_rest(&self, head: &Parts) -> Result<Option<Pass>, Status> {
-        self.refuse_other_sites(head)?;
+        // A browser's POST always has both headers, so a call with neither is a program's.
+        if head.headers.contains_key(HOST) || head.headers.contains_key(ORIGIN) {
+            self.refuse_other_sites(head)?;
+        }
         self.identify(&head.headers, false).await
     }
 

@@ -5,6 +5,7 @@
 //! for [`LEASE`]. Without that lease a node serves only what is meant to work without a majority, so a
 //! revocation that has waited one lease is in force also at the nodes that never heard it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::RwLock;
-use quorate_node::{Member, Node, Role, Service, on_control_thread, uptime};
+use quorate_node::{ClusterMap, Member, Node, Role, Service, on_control_thread, uptime};
 use quorate_protocol::{self as protocol, MAJORITY, NodeId, SEATS, Shard, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,16 @@ pub struct Spread {
     pub retired: Vec<String>,
 }
 
+impl Spread {
+    /// Whether a majority of every shard's nodes has the change, so that no later comparison can miss it.
+    pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
+        let silent = self.unconfirmed.iter().chain(&self.retired);
+        let silent: BTreeSet<NodeId> = silent.filter_map(|name| Some(map.named(name)?.id)).collect();
+        map.shards()
+            .all(|shard| map.holders(shard).iter().filter(|node| !silent.contains(node)).count() >= MAJORITY)
+    }
+}
+
 /// The tokens that a node's configuration file names.
 #[derive(Clone, Copy)]
 pub struct Configured {
@@ -66,7 +77,7 @@ pub struct Configured {
 
 /// One node's copy of the book, and what the node knows about how current it is.
 pub struct Keeper {
-    pub(super) node: Arc<Node>,
+    pub node: Arc<Node>,
     configured: Option<Configured>,
     /// Whether the node knew at its start that its disk is not an older copy.
     has_own_disk: bool,

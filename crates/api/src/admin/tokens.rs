@@ -122,6 +122,8 @@ async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {
         })
     });
     let spread = spread.await?;
+    // The majority may also have gone out of reach just now. The operator must then ask again all the same.
+    let provisional = provisional || !spread.has_reached_majorities(&pass.keeper.node.map());
     if !provisional && !spread.unconfirmed.is_empty() {
         // By then the silent nodes' leases have run out, even if their clocks are a little slow.
         tokio::time::sleep(LEASE.mul_f64(1.1)).await;

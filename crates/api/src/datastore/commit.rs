@@ -126,7 +126,7 @@ impl Call<'_> {
         // Reads of one current state need no check. Optimistic ones may have been stale.
         let group = written.or(open.group.filter(|_| open.pin.is_some_and(|pin| pin.is_optimistic())));
         let is_old = !handle.read_only && !open.is_younger_than(fence::UNCHECKED_AGE, uptime());
-        let fate = group.or(is_old.then(|| fence::group_of(handle))).map_or(Fate::Finished, Fate::Sent);
+        let fate = group.or(is_old.then(|| self.fence_group(handle))).map_or(Fate::Finished, Fate::Sent);
         Ok(transactions.close(handle.id, fate).map(|open| Sealed { open, group, is_old }))
     }
 

@@ -22,18 +22,25 @@ pub const UNCHECKED_AGE: Duration = Duration::from_millis(1500);
 /// The same time, on a clock that may run 5% faster than the home's.
 const FENCE_TAKES: Duration = Duration::from_millis(1600);
 
-/// One of 256 hidden groups, which are spread over the shards. No key hashes to them.
-pub fn group_of(handle: Handle) -> GroupId {
-    let mut id = *b"??quorate fences";
-    id[..2].fill(handle.id.0[0]);
-    GroupId(id)
-}
+/// How many hidden groups a project's fences are spread over.
+const GROUPS: u8 = 64;
 
 impl Call<'_> {
+    /// The hidden group that holds a transaction's fence. Projects share none, and no key hashes to one.
+    pub(super) fn fence_group(&self, handle: Handle) -> GroupId {
+        let (mut hasher, mut id) = (blake3::Hasher::new_derive_key("quorate fence"), [0; 16]);
+        hasher
+            .update(&[handle.id.0[0] % GROUPS])
+            .update(self.database[0].as_bytes())
+            .finalize_xof()
+            .fill(&mut id);
+        GroupId(id)
+    }
+
     /// The home's side. After any outcome but `Committed`, the home must not send the transaction's mutations.
     pub(super) async fn pass_fence(&self, handle: Handle, now: u64) -> Result<Outcome, Error> {
         let nothing = Commit::new(handle.id, handle.begun, now, Observed::default(), Vec::new());
-        self.node.commit(group_of(handle), nothing.into_txn(), Fare::Paid, self.deadline).await
+        self.node.commit(self.fence_group(handle), nothing.into_txn(), Fare::Paid, self.deadline).await
     }
 
     /// Any other node's side. When it succeeds, the home takes no commit of the transaction from now on.
@@ -42,7 +49,7 @@ impl Call<'_> {
         if handle.home == self.node.id() || handle.read_only {
             return Ok(());
         }
-        if let Outcome::Committed(_) = self.cancel(handle, group_of(handle)).await? {
+        if let Outcome::Committed(_) = self.cancel(handle, self.fence_group(handle)).await? {
             // The home has taken its one commit already.
             return Ok(());
         }

@@ -11,7 +11,7 @@ use quorate_protocol::{NodeId, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Call, Datastore, Method, fence};
+use super::{Call, Datastore, Method};
 use crate::port::Message;
 use crate::transaction::Fate;
 
@@ -107,12 +107,10 @@ impl Call<'_> {
         };
         let question = encode(&Question::End { home, id: handle.id });
         let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
-        let mut detours: FuturesUnordered<_> =
-            (self.node.map().holders(self.node.shard_of(fence::group_of(handle))))
-                .into_iter()
-                .filter(|node| node.seat != home.seat && *node != self.node.id())
-                .map(|node| self.node.call(node, Service::Transactions, question.clone(), deadline))
-                .collect();
+        let helpers = self.node.map().holders(self.node.shard_of(self.fence_group(handle)));
+        let helpers = helpers.into_iter().filter(|node| node.seat != home.seat && *node != self.node.id());
+        let ask = |node| self.node.call(node, Service::Transactions, question.clone(), deadline);
+        let mut detours: FuturesUnordered<_> = helpers.map(ask).collect();
         while let Some(answer) = detours.next().await {
             if let Some(fate) = answer.ok().and_then(|answer| postcard::from_bytes(&answer).ok()) {
                 return self.transactions.lock().record(handle.id, fate);

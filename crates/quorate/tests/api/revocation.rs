@@ -32,7 +32,13 @@ impl Held {
     fn open(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Held {
         let mut roots = RootCertStore::empty();
         roots.add(CertificateDer::from_pem_slice(&secure.ca).unwrap()).unwrap();
-        let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+        #[allow(deprecated, reason = "this is the provider that the nodes use")]
+        let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+        let config = config
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         let tls = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
         let socket = TcpStream::connect(&secure.running.nodes[node].endpoint).unwrap();
         let mut stream = StreamOwned::new(tls, socket);

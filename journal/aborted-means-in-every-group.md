@@ -1,0 +1,37 @@
+# `ABORTED` must hold in every group
+
+2027-01-01. This corrects [transactions-at-home](transactions-at-home.md).
+
+## The problem
+
+A node that could not reach a transaction's home put a cancellation in the log of the group that the call named, and
+answered `ABORTED`. The home could still commit the transaction to another group (the audit's fault 9). We had assumed that
+a transaction has one group. That is true of official clients, but only the home enforces it. Our check's clients behaved
+like the official ones, so they never showed it.
+
+## Options (by reasoning)
+
+| | Against it |
+|---|---|
+| Record no fate from a read | the same happens with a commit to one group and then a commit to another |
+| Never answer `ABORTED` without the home | Go and Java would resend a commit until their deadline after every failover, instead of running the transaction again |
+| Register every commit in a group that its id determines | doubles the latency and the cost of every transaction |
+| **Register only commits of transactions older than 1.5 s, and make the canceller wait that long** | chosen: slow transactions pay one more round, and `ABORTED` after a failover takes 1.6 s |
+
+A node whose link to the home is broken first asks the other regions to end the transaction there and report its fate, which
+makes every answer exact. If nobody reaches the home, a commit is cancelled in its own group's log as before, and also in a
+hidden group. The ledger of that group lets either the cancellation or the home's registration win, so no new state is needed.
+
+A read in such a transaction now gets `UNAVAILABLE` and touches no log. Our first version gave it `ABORTED` behind the same
+fence. The independent check's new clients showed why that is wrong: a read may follow a commit that has already succeeded.
+The price is that official clients retry such a read until their deadline, where they used to start again at once.
+
+## What remains
+
+A client that sends different commits for two groups under one id may hear `ABORTED` for the second although the first applied, if
+the home is gone. Only registering every commit would close that, so [the guarantees](../docs/guarantees.md) state it.
+
+## One project's transactions
+
+The table of open transactions, its recorded reads and the pinned snapshots were first come, first served, so one project could
+fail another's transactions. Fixed quotas would waste the table when there is one project. Now, when one is full, the project that holds most gives way.
