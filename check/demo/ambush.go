@@ -21,6 +21,7 @@ var ambushes = []ambush{
 	{"stutter", (*Storms).stutter},
 	{"rebuild", (*Storms).rebuild},
 	{"last-copy", (*Storms).lastCopy},
+	{"old-tokens", (*Storms).oldTokens},
 }
 
 // handover loses two regions' disks in the last step of a third region's move:

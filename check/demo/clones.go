@@ -89,6 +89,9 @@ func (s *Storms) revenant() bool {
 		return false
 	}
 	wiped := s.random.IntN(3) == 0
+	if s.random.IntN(2) == 0 {
+		s.inject("dark", nodes[0].Region) // Then only its own region can tell it that it is retired.
+	}
 	s.episode(nodes[0], 2*time.Second+s.lasting(), func(m *member, lasts time.Duration) {
 		if wiped {
 			s.inject("wipe", m.Name)

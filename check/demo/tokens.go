@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,8 +30,30 @@ const probeEvery = 25 * time.Millisecond
 // token is an admin token that the check has made, or the root token.
 type token struct {
 	secret string
-	// confirmed is when a revocation was confirmed, and nil until then.
-	confirmed atomic.Pointer[int64]
+	// refused says since when every node must refuse each kind of read, and is nil until then.
+	refused [2]atomic.Pointer[int64]
+}
+
+// read is a kind of request with which a token is tried.
+type read int
+
+const (
+	// currentRead must be refused once a majority has confirmed the revocation.
+	currentRead read = iota
+	// snapshotRead needs no peer, so it must be refused only once every node has.
+	snapshotRead
+)
+
+func (r read) String() string { return []string{"a current read", "a snapshot read"}[r] }
+
+// body is the encoded request.
+func (r read) body() []byte {
+	consistency := []pb.ReadOptions_ReadConsistency{pb.ReadOptions_STRONG, pb.ReadOptions_EVENTUAL}[r]
+	body, _ := proto.Marshal(&pb.LookupRequest{ // It is a valid message.
+		ReadOptions: &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadConsistency_{ReadConsistency: consistency}},
+		Keys:        []*pb.Key{{Path: []*pb.Key_PathElement{{Kind: "Probe", IdType: &pb.Key_PathElement_Name{Name: "token"}}}}},
+	})
+	return body
 }
 
 // tokens holds the store to one promise: once a revocation has been confirmed, no node honours the token again.
@@ -40,7 +63,8 @@ type tokens struct {
 	shown atomic.Int64
 
 	mutex sync.Mutex
-	// valid tokens have not been revoked. The revocation of a doubtful one was tried, but not confirmed.
+	// valid tokens have not been revoked. The revocation of a doubtful one was not confirmed by every
+	// node. A token is among the revoked ones once a majority has confirmed it.
 	valid, doubtful, revoked []*token
 }
 
@@ -48,6 +72,8 @@ type tokens struct {
 type tokenChange struct {
 	Token       string
 	Unconfirmed []string
+	// Provisional means that no majority has stored the change.
+	Provisional *bool
 }
 
 // Secure makes the admin token that the clients and the commands use from now on, so that the root
@@ -96,6 +122,20 @@ func (s *Storms) turnOverTokens() bool {
 	return true
 }
 
+// oldTokens gives a node a disk from before a revocation that every node confirmed, or an empty one,
+// and starts it where it can reach no other region.
+func (s *Storms) oldTokens(region string) {
+	if s.tokens == nil {
+		return
+	}
+	m := s.idle(in(region))[0]
+	s.fail(s.takeNewCopy(m))
+	s.fail(s.turnOver(s.running()))
+	s.inject("dark", region)
+	s.episode(m, 0, s.loseDisk(m, s.random.IntN(3) > 0))
+	time.Sleep(3 * time.Second)
+}
+
 func (s *Storms) turnOver(via *member) error {
 	t := s.tokens
 	var oldest *token
@@ -120,39 +160,45 @@ func (t *tokens) add(list *[]*token, added *token) {
 	*list = append(*list, added)
 }
 
-// revoke also holds a request open at every node, and sends its last byte after the confirmation.
+// revoke also holds requests open at every node, and sends their last bytes after the confirmation.
 func (s *Storms) revoke(via *member, victim *token) error {
 	answered := make(chan struct{})
 	defer close(answered)
 	for _, node := range *s.audience.Load() {
-		go func() {
-			var sent *int64
-			last := readFunc(func([]byte) (int, error) {
-				<-answered
-				sent = victim.confirmed.Load()
-				return 0, io.EOF
-			})
-			body := io.MultiReader(bytes.NewReader(lookup[:len(lookup)-1]), last, bytes.NewReader(lookup[len(lookup)-1:]))
-			if status, _ := s.tokens.show(node, victim, body); status == http.StatusOK && sent != nil {
-				s.honoured(node, victim, "a request that was completed")
-			}
-		}()
+		go s.hold(node, victim, currentRead, answered)
+		go s.hold(node, victim, snapshotRead, answered)
 	}
 	time.Sleep(100 * time.Millisecond)
 	change, err := s.changeToken(via, "revoke", victim.secret)
-	if err == nil && len(change.Unconfirmed) > 0 {
-		err = fmt.Errorf("%v did not confirm a revocation", change.Unconfirmed)
+	now, everywhere := history.Now(), err == nil && len(change.Unconfirmed) == 0
+	if everywhere {
+		victim.refused[snapshotRead].Store(&now)
 	}
-	if err != nil {
-		s.note("the revocation of %s through %s is in doubt", victim, via.Name)
+	byMajority := everywhere || err == nil && change.Provisional != nil && !*change.Provisional
+	if byMajority && victim.refused[currentRead].CompareAndSwap(nil, &now) {
+		s.tokens.add(&s.tokens.revoked, victim)
+	}
+	s.note("revoke %s through %s: confirmed by a majority %t, by all %t", victim, via.Name, byMajority, everywhere)
+	if !everywhere {
 		s.tokens.add(&s.tokens.doubtful, victim)
-		return err
+		return errors.Join(err, fmt.Errorf("not every node confirmed the revocation: %v", change.Unconfirmed))
 	}
-	now := history.Now()
-	victim.confirmed.Store(&now)
-	s.note("revoke %s through %s", victim, via.Name)
-	s.tokens.add(&s.tokens.revoked, victim)
 	return nil
+}
+
+// hold sends all of a request but its last byte, and that byte once release is closed.
+func (s *Storms) hold(node Node, victim *token, kind read, release <-chan struct{}) {
+	var since *int64
+	wait := readFunc(func([]byte) (int, error) {
+		<-release
+		since = victim.refused[kind].Load()
+		return 0, io.EOF
+	})
+	body := kind.body()
+	status, _ := s.tokens.show(node, victim, io.MultiReader(bytes.NewReader(body[:len(body)-1]), wait, bytes.NewReader(body[len(body)-1:])))
+	if status == http.StatusOK && since != nil {
+		s.honoured(node, victim, kind, "was completed")
+	}
 }
 
 // reconcileTokens runs in a calm cluster. Every node must honour every valid token, which also shows
@@ -163,9 +209,9 @@ func (s *Storms) reconcileTokens() error {
 	}
 	deadline := time.Now().Add(recoveryLimit)
 	for _, valid := range s.tokens.valid {
-		for _, m := range s.members {
+		for i, m := range s.members {
 			for {
-				status, err := s.tokens.show(m.Node, valid, bytes.NewReader(lookup))
+				status, err := s.tokens.show(m.Node, valid, bytes.NewReader(read(i%2).body()))
 				if status == http.StatusOK {
 					break
 				}
@@ -198,16 +244,21 @@ func (s *Storms) probe(ctx context.Context) {
 		}
 		// The first is the root token, which every configuration file still names.
 		victim := []*token{revoked[0], revoked[len(revoked)-1], revoked[turn/3%len(revoked)]}[turn%3]
+		kind := read(turn % 2)
+		if victim.refused[kind].Load() == nil {
+			continue
+		}
 		for _, node := range *s.audience.Load() {
-			if _, busy := waiting.LoadOrStore(node, true); !busy {
+			key := [2]any{node, kind}
+			if _, busy := waiting.LoadOrStore(key, true); !busy {
 				go func() {
-					defer waiting.Delete(node)
-					status, err := s.tokens.show(node, victim, bytes.NewReader(lookup))
+					defer waiting.Delete(key)
+					status, err := s.tokens.show(node, victim, bytes.NewReader(kind.body()))
 					if err == nil {
 						s.tokens.shown.Add(1)
 					}
 					if status == http.StatusOK {
-						s.honoured(node, victim, "a request that began")
+						s.honoured(node, victim, kind, "began")
 					}
 				}()
 			}
@@ -215,19 +266,13 @@ func (s *Storms) probe(ctx context.Context) {
 	}
 }
 
-func (s *Storms) honoured(node Node, victim *token, request string) {
-	s.fail(fmt.Errorf("BROKEN: a revoked token is never honoured again\nAt %s, %s served %s after the revocation of %s was confirmed at %s",
-		history.Clock(history.Now()), node.Name, request, victim, history.Clock(*victim.confirmed.Load())))
+func (s *Storms) honoured(node Node, victim *token, kind read, how string) {
+	s.fail(fmt.Errorf("BROKEN: a revoked token is never honoured again\nAt %s, %s served %s that %s after the revocation of %s was confirmed at %s",
+		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refused[kind].Load())))
 }
 
 // RevokedTokensShown returns how many requests with a revoked token have been answered.
 func (s *Storms) RevokedTokensShown() int64 { return s.tokens.shown.Load() }
-
-// lookup is a snapshot read, which a node can serve without its peers.
-var lookup, _ = proto.Marshal(&pb.LookupRequest{
-	ReadOptions: &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadConsistency_{ReadConsistency: pb.ReadOptions_EVENTUAL}},
-	Keys:        []*pb.Key{{Path: []*pb.Key_PathElement{{Kind: "Probe", IdType: &pb.Key_PathElement_Name{Name: "token"}}}}},
-})
 
 // show sends a lookup with the token, and returns the HTTP status.
 func (t *tokens) show(node Node, shown *token, body io.Reader) (int, error) {
