@@ -8,8 +8,8 @@ use crate::context::Env;
 use crate::divergence::Purpose;
 use crate::rules::Rule;
 use crate::{
-    Advance, Advanced, Digest, Disk, Effort, Entry, Goods, GroupId, Head, History, Instant, Items, NodeId,
-    Page, Pledge, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored, Survey, Tenant, TxnId, Want,
+    Advance, Advanced, Digest, Disk, Effort, Entry, Goods, GroupId, Head, History, Instant, Items, Need,
+    NodeId, Page, Pledge, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored, Survey, Tenant, TxnId, Want,
 };
 
 /// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
@@ -100,6 +100,7 @@ pub(crate) enum Finished {
     Supplied {
         peer: NodeId,
         goods: Vec<(GroupId, Goods)>,
+        needs: Vec<Need>,
         background: bool,
     },
     Surveyed {
@@ -296,7 +297,8 @@ impl Job {
                 Finished::Written(Written::installed(group, &page))
             }
             Work::Supply { peer, wants, background } => {
-                Finished::Supplied { peer, goods: supply(disk, wants)?, background }
+                let needs = wants.iter().map(|want| want.need).collect();
+                Finished::Supplied { peer, needs, goods: supply(disk, wants)?, background }
             }
             Work::Survey { peer, shard, survey, last } => {
                 Finished::Surveyed { peer, shard, life: survey.life, listing: list(disk, survey, last)? }
@@ -330,7 +332,7 @@ fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, 
 /// gets the state, which is smaller than its history.
 fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
     let Stored { pledge: Pledge { promise, .. }, head: Head { applied, .. }, .. } = disk.load(want.group)?;
-    if want.page.is_none() && !want.is_repair {
+    if want.page.is_none() && want.need != Need::Repair {
         if applied <= want.after {
             return Ok(Goods::Nothing);
         }

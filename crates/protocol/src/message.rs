@@ -230,8 +230,19 @@ pub struct Want {
     pub after: Slot,
     /// Continues a transfer of state.
     pub page: Option<Bytes>,
-    /// The asker's state is wrong, so it wants a whole one, of the slot `after` or a later one.
-    pub is_repair: bool,
+    pub need: Need,
+}
+
+/// Why a seat fetches, which says what it will take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Need {
+    /// It is behind, and takes entries or a state.
+    CatchUp,
+    /// Its state is wrong, so it wants a whole one, of the slot `after` or a later one.
+    Repair,
+    /// Its whole shard cannot recover without a slot that no peer has been willing to send. It takes even
+    /// a state that is known to be wrong, and then stops the group.
+    LastResort,
 }
 
 /// A `promise` is the sender's, and tells who leads now.
@@ -252,13 +263,18 @@ pub enum Goods {
 }
 
 impl Goods {
-    /// Entries are true whoever sends them. A state that is known to be wrong is not sent, and one that is
-    /// in dispute is sent only with word of that, so that a seat can recover while the group is stopped.
-    pub(crate) fn heed(&mut self, stop: Option<Stop>) {
-        match (&mut *self, stop) {
-            (Goods::Page { disputed, .. }, Some(Stop::Undecided(fork))) => *disputed = Some(fork),
-            (Goods::Page { .. }, Some(_)) => *self = Goods::Nothing,
-            _ => {}
+    /// Entries are true whoever sends them. A stopped replica's state is sent only with word of that, and
+    /// one that is known to be wrong only as a last resort.
+    /// Script: divergence/a_wrong_copy_that_is_furthest_on_holds_up_no_recovery
+    pub(crate) fn heed(&mut self, stop: Option<Stop>, need: Need) {
+        let Goods::Page { page, disputed, .. } = self else { return };
+        match stop {
+            None => {}
+            Some(Stop::Undecided(fork)) => *disputed = Some(fork),
+            Some(_) if need == Need::LastResort => {
+                *disputed = Some(Fork { agreed: Slot(0), differed: page.head.applied })
+            }
+            Some(_) => *self = Goods::Nothing,
         }
     }
 

@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use futures_util::future::join_all;
 use http::StatusCode;
 use quorate_node::Node;
 use quorate_protocol::{GroupId, Report, Stop};
 use serde::{Deserialize, Serialize};
 
+use super::group::Held;
 use super::{Answer, QUICK, Question, Refusal, ask, bad_request, name_of, parse_group, region_of};
 
 /// The groups that one node does not serve, because their replicas differ.
@@ -49,8 +51,21 @@ pub async fn keep(
 ) -> Result<Json<KeptCopy>, Refusal> {
     let group = parse_group(&id)?;
     let seat = node.config().cluster.seat(&region).map_err(bad_request)?;
-    let holder = node.map().holders(node.shard_of(group))[seat.index()];
+    let holders = node.map().holders(node.shard_of(group));
+    let holder = holders[seat.index()];
     let name = name_of(&node, holder);
+    // The others are asked first, so that a busy group's chosen copy does not seem to be behind them.
+    let question = Question::Log { group, limit: 0 };
+    let applied =
+        async |holder| ask::<Held>(&node, holder, &question, QUICK).await.map(|held| held.log.applied);
+    let furthest = join_all(holders.map(&applied)).await.into_iter().flatten().max().unwrap_or(0);
+    if let Some(own) = applied(holder).await.ok().filter(|&own| own < furthest) {
+        let why = format!(
+            "{name} has applied only {own} of the group's {furthest} slots, and no replica may go back. Nothing was \
+             changed. Try again when it has caught up, or choose another region"
+        );
+        return Err((StatusCode::CONFLICT, why));
+    }
     match ask(&node, holder, &Question::Overrule { group }, QUICK).await {
         Ok(told) => Ok(Json(KeptCopy { node: name, told })),
         Err(why) => Err((StatusCode::CONFLICT, format!("{name} could not impose its copy: {why}"))),

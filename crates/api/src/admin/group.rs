@@ -53,7 +53,7 @@ pub struct LoggedSlot {
 
 #[derive(Serialize, Deserialize)]
 pub struct Held {
-    log: ReplicaLog,
+    pub log: ReplicaLog,
     promise: Ballot,
     readers: Seats,
     slots: Vec<LoggedSlot>,

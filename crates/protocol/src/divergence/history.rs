@@ -86,8 +86,11 @@ impl History {
 pub(super) struct Accounts(pub [Option<Account>; SEATS]);
 
 impl Accounts {
+    /// A copy that an operator has overruled is no evidence any more.
     fn all(&self) -> impl Iterator<Item = (Seat, &Account)> {
-        Seat::ALL.into_iter().zip(&self.0).filter_map(|(seat, account)| Some((seat, account.as_ref()?)))
+        let all =
+            Seat::ALL.into_iter().zip(&self.0).filter_map(|(seat, account)| Some((seat, account.as_ref()?)));
+        all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(_))))
     }
 
     /// Whether a majority of replicas executed the slots of the fork themselves, and got what `side` has.
@@ -133,7 +136,10 @@ impl Accounts {
 
     /// Whether every seat has answered, and has been in the very state that `own` is in.
     pub fn are_unanimous(&self, own: &History) -> bool {
-        self.all().filter(|(_, account)| own.agrees_from(&account.history, own.applied)).count() == SEATS
+        let agrees = |Account { history, stop }: &Account| {
+            !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
+        };
+        self.all().filter(|(_, account)| agrees(account)).count() == SEATS
     }
 
     /// The seats that serve the group from a copy which nothing speaks against.

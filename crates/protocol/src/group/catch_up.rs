@@ -11,7 +11,7 @@ use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Fork, Goods, Instant, Message, NodeId, Page, SEATS, Seats, Slot, Stop, Want};
+use crate::{Fork, Goods, Instant, Message, Need, NodeId, Page, SEATS, Seats, Slot, Stop, Want};
 
 /// Votes should have released a slot well within this.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -20,6 +20,8 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing, they are asked no more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
 const PEERS: u32 = SEATS as u32 - 1;
+/// A recovering seat has asked every peer several times by then.
+const LAST_RESORT_AFTER: u32 = 4 * PEERS;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
@@ -156,7 +158,12 @@ impl Group {
         }
         let Some(peer) = self.choose_source(cx) else { return };
         let page = self.catch_up.transfer.as_ref().map(|transfer| transfer.next.clone());
-        let want = Want { group: self.id, after: self.learner.released.applied, page, is_repair };
+        let need = match self.catch_up.misses {
+            _ if is_repair => Need::Repair,
+            misses if misses >= LAST_RESORT_AFTER && !cx.replica.is_good() => Need::LastResort,
+            _ => Need::CatchUp,
+        };
+        let want = Want { group: self.id, after: self.learner.released.applied, page, need };
         self.catch_up.asked = Some(Asked { peer, at: cx.now(), background });
         if background {
             cx.env.backlog.want(peer, want);

@@ -254,8 +254,10 @@ impl Host {
             Finished::HistoryRead { group, purpose, history } => {
                 self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
             }
-            Finished::Supplied { peer, mut goods, background } => {
-                goods.iter_mut().for_each(|(group, goods)| goods.heed(self.env.disputes.stop(*group)));
+            Finished::Supplied { peer, mut goods, needs, background } => {
+                for ((group, goods), need) in goods.iter_mut().zip(needs) {
+                    goods.heed(self.env.disputes.stop(*group), need);
+                }
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&goods)) };
                 self.env.send_on(lane, peer, Message::Supply { goods, background });
             }

@@ -138,9 +138,12 @@ impl Healing<'_> {
             let has_source =
                 holders.iter().any(|&node| self.world.host(node).is_some_and(|it| it.stop(group).is_none()));
             if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
-                let mistake =
-                    |node: &&Node| self.world.disk(**node).groups.get(&group).map_or(0, |it| it.mistake);
-                let chosen = *holders.iter().min_by_key(mistake).expect("a shard has holders");
+                // The command refuses a copy that is behind another, since no head may fall.
+                let rank = |node: &&Node| {
+                    let copy = self.world.disk(**node).groups.get(&group);
+                    copy.map(|copy| (copy.head.applied, copy.mistake == 0))
+                };
+                let chosen = *holders.iter().max_by_key(rank).expect("a shard has holders");
                 self.world.count("run: an operator chose a copy");
                 self.world.inject(Fault::Overrule(chosen, group_number(group)));
             }
