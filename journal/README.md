@@ -18,6 +18,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [summaries-without-an-index](summaries-without-an-index.md) | How a seat learns which groups it has missed |
 | [coming-back](coming-back.md) | Catching up millions of groups without hurting clients |
 | [returning-to-a-full-load](returning-to-a-full-load.md) | Five reasons why a region that came back failed its clients |
+| [replicas-that-differ](replicas-that-differ.md) | Noticing a wrong execution within seconds, and repairing it without losing a write |
 | [takeover-in-one-round-trip](takeover-in-one-round-trip.md) | Skipping Prepare breaks the model, and one for a whole shard does not pay |
 
 ## Nodes that come and go
@@ -35,7 +36,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 |---|---|
 | [transactions-at-home](transactions-at-home.md) | Answers that are safe for clients which resend and retry |
 | [at-most-once-without-clocks](at-most-once-without-clocks.md) | How long outcomes are kept, without trusting a clock |
-| [validation-by-value](validation-by-value.md) | Conflicts and phantoms, whatever indexes a replica has |
+| [validation-by-value](validation-by-value.md) | The first check of conflicts and phantoms, which ran each query again |
+| [verdicts-from-the-log-alone](verdicts-from-the-log-alone.md) | Why that split the replicas, the record of changes that replaced it, and budgets |
 | [rows-and-covering-indexes](rows-and-covering-indexes.md) | A group's rows, and a listing in one scan |
 | [transactions-are-compressed](transactions-are-compressed.md) | What a write costs the WAN |
 

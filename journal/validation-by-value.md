@@ -1,5 +1,7 @@
 # A transaction is checked by asking its questions again
 
+*This design let replicas disagree, and [has been replaced](verdicts-from-the-log-alone.md).*
+
 ## The problem
 
 Only a real overlap may abort a transaction, and phantoms and write skew must not get through. Five
