@@ -107,6 +107,15 @@ impl Handover {
     }
 }
 
+/// The last time that a shard was brought back, on an operator's word, after a majority of its disks were lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Salvage {
+    /// Rises with each salvage of the shard.
+    pub number: u32,
+    /// The incarnation that recovered from the copies that were left.
+    pub by: Holder,
+}
+
 /// Everything that a peer voted on up to `seq`, under `incarnation`, is known here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
@@ -120,6 +129,8 @@ pub struct SeatRecord {
     pub standing: Standing,
     pub handover: Option<Handover>,
     pub table: Table,
+    /// The last salvage that this copy of the shard was part of, or has been made since.
+    pub salvage: Option<Salvage>,
     /// These never pass a slot that has not been applied here.
     pub cursors: [Option<Cursor>; SEATS],
 }
@@ -128,7 +139,7 @@ impl SeatRecord {
     /// A seat of a cluster that is being created, which is an explicit act.
     pub fn founding(nodes: [NodeId; SEATS]) -> SeatRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        SeatRecord { standing: Standing::Good, handover: None, table, cursors: [None; SEATS] }
+        SeatRecord { standing: Standing::Good, handover: None, table, salvage: None, cursors: [None; SEATS] }
     }
 }
 

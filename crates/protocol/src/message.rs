@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, SEATS, Seq, Shard, Slot,
-    SlotDigest, Standing, Stop, Stored, Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, SEATS, Salvage, Seq,
+    Shard, Slot, SlotDigest, Standing, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +102,8 @@ pub struct Claim {
     pub standing: Standing,
     pub handover: Option<Handover>,
     pub table: Table,
+    /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
+    pub salvage: Option<Salvage>,
     /// Drawn whenever the node starts or enters recovery. While it lasts, the disk loses nothing.
     pub life: u64,
 }

@@ -59,6 +59,8 @@ pub struct SeatState {
     pub is_confirmed: bool,
     /// The seat refuses to recover because a majority of the shard's disks are empty.
     pub needs_salvage: bool,
+    /// The copy is from before a salvage that it had no part in, and will never be used again.
+    pub is_obsolete: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -59,6 +59,8 @@ rules! {
     RebuildWritesNothingOff,
     /// An operator's consent to salvage a shard ends as soon as one of its nodes starts again.
     SalvageCoversOneLoss,
+    /// A disk that had no part in a salvage is never used again for that shard.
+    ObsoleteDiskStaysOut,
     /// An incarnation has a random part.
     IncarnationNonce,
     /// Recovery copies only once its incarnation is recorded everywhere that it copies from.

@@ -37,6 +37,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         FollowEveryPredecessor => ("recovery/an_interrupted_rebuild_still_leads_to_the_votes", LOST),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
+        // The checks allow no write to be lost, so the script can only show that the disk is let back in.
+        ObsoleteDiskStaysOut => ("recovery/a_disk_from_before_a_salvage_stays_out", None),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
         CopyPromises => ("recovery/a_recovered_seat_speaks_for_its_lost_votes", LOST),

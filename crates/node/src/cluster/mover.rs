@@ -33,7 +33,7 @@ impl Node {
 
     async fn follow(&self, map: &ClusterMap) -> Result<(), Error> {
         let me = self.id;
-        let (mut leaving, mut due) = (Vec::new(), Vec::new());
+        let (mut leaving, mut obsolete, mut due) = (Vec::new(), Vec::new(), Vec::new());
         self.driver.act(|host, now| {
             for shard in map.shards() {
                 let seat = host.seat(shard);
@@ -44,6 +44,7 @@ impl Node {
                         host.renounce(shard);
                         leaving.push(shard);
                     }
+                    Step::Discard => obsolete.push(shard),
                     step @ (Step::Take(_) | Step::Arrive | Step::Reclaim) => due.push((shard, step)),
                 }
                 if seat.is_some() {
@@ -51,6 +52,7 @@ impl Node {
                 }
             }
         });
+        obsolete.into_iter().for_each(|shard| self.driver.release(shard));
         self.leave(map, &leaving).await;
         if due.is_empty() && map.claimable(me).is_empty() {
             return Ok(());

@@ -28,6 +28,8 @@ pub(super) enum Step {
     Reclaim,
     /// Delete its copy, once [`has_been_succeeded`] says that it may.
     Leave,
+    /// Delete a copy that a salvage has made obsolete, so that it can begin afresh.
+    Discard,
 }
 
 /// Whether a node may delete its copy of a shard, given the state of the node that the map names instead.
@@ -41,6 +43,11 @@ impl ClusterMap {
         let place = self.place(shard, me.seat);
         let (has_claim, is_rightful) = (place.incoming == Some(me.number), place.rightful() == me.number);
         match seat {
+            // A holder's own disk may have the writes that the salvage gave up, so only an operator deletes that.
+            Some(seat) if seat.is_obsolete && place.holder == me.number && seat.handover.is_some() => {
+                Step::Stay
+            }
+            Some(seat) if seat.is_obsolete => Step::Discard,
             // A node that has been away may not know yet that it was superseded, so its own word is not enough.
             Some(seat) if has_claim && seat.is_confirmed => Step::Arrive,
             Some(seat) if seat.standing == Standing::Good => Step::Stay,

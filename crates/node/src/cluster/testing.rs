@@ -33,6 +33,7 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
         occupant: None,
         is_confirmed: true,
         needs_salvage: false,
+        is_obsolete: false,
     };
     let holdings = |id: NodeId| {
         let held = map.shards().filter(|&shard| map.holders(shard).contains(&id));

@@ -56,6 +56,7 @@ impl Host {
             standing: Standing::Recovering { blank: true },
             handover: None,
             table: [None; SEATS],
+            salvage: None,
             cursors: [None; SEATS],
         };
         self.replicas.entry(shard).or_insert_with(|| Replica::new(&mut self.env, shard, blank));

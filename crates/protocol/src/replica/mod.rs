@@ -6,6 +6,7 @@ mod marks;
 mod pull;
 mod quorum;
 mod recovery;
+mod salvage;
 mod stream;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -23,8 +24,8 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
     Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, MAJORITY,
-    Message, NodeId, Notice, Record, SEATS, Scope, Seat, SeatRecord, SeatReport, SeatState, Seats, Seq,
-    Shard, ShardMessage, Standing, Stored, Survey, Table,
+    Message, NodeId, Notice, Record, SEATS, Salvage, Scope, Seat, SeatRecord, SeatReport, SeatState, Seats,
+    Seq, Shard, ShardMessage, Standing, Stored, Survey, Table,
 };
 
 #[derive(Clone, Debug)]
@@ -33,6 +34,9 @@ pub(crate) struct Replica {
     pub standing: Standing,
     handover: Option<Handover>,
     pub table: Table,
+    salvage: Option<Salvage>,
+    /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
+    is_obsolete: bool,
     life: u64,
     /// The shard map's row. It says whom to ask while the table is empty or out of date.
     hints: Option<[NodeId; SEATS]>,
@@ -69,6 +73,8 @@ impl Replica {
             standing: record.standing,
             handover: record.handover,
             table: record.table,
+            salvage: record.salvage,
+            is_obsolete: false,
             life: env.random.draw(),
             hints: None,
             claims: BTreeMap::new(),
@@ -191,6 +197,14 @@ impl Replica {
     }
 
     fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
+        if !self.shares_history(env, &claim) {
+            self.link_down(env, peer);
+            // Only the side that knows of the later salvage answers, or the two would never stop.
+            if !self.is_obsolete {
+                self.tell(env, peer, self.claim());
+            }
+            return;
+        }
         let table = claim.table;
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
@@ -280,8 +294,8 @@ impl Replica {
     }
 
     fn claim(&self) -> ShardMessage {
-        let &Replica { standing, handover, table, life, .. } = self;
-        ShardMessage::Claim(Box::new(Claim { standing, handover, table, life }))
+        let &Replica { standing, handover, table, salvage, life, .. } = self;
+        ShardMessage::Claim(Box::new(Claim { standing, handover, table, salvage, life }))
     }
 
     fn announce(&self, env: &mut Env) {
@@ -301,8 +315,8 @@ impl Replica {
         } else {
             (self.standing, self.handover)
         };
-        let (table, cursors) = (self.table, self.saved_cursors);
-        Record::Seat(self.shard, SeatRecord { standing, handover, table, cursors })
+        let (table, salvage, cursors) = (self.table, self.salvage, self.saved_cursors);
+        Record::Seat(self.shard, SeatRecord { standing, handover, table, salvage, cursors })
     }
 
     fn save(&self, env: &mut Env) {
@@ -372,6 +386,7 @@ impl Replica {
             occupant: self.table[env.me.seat.index()],
             is_confirmed: self.is_good() && self.peers().count() + 1 >= MAJORITY,
             needs_salvage: self.unaccepted_loss(env).is_some(),
+            is_obsolete: self.is_obsolete,
         }
     }
 
@@ -383,7 +398,10 @@ impl Replica {
             gapless: self.gapless().map(|peer| peer.seat).collect(),
             good_peers: self.peers().map(|peer| peer.seat).collect(),
             stale_groups: self.stale_groups(env),
-            waiting_for: self.recovery_status(env),
+            waiting_for: self
+                .is_obsolete
+                .then(|| salvage::OBSOLETE.into())
+                .or_else(|| self.recovery_status(env)),
         }
     }
 }

@@ -103,7 +103,9 @@ impl Replica {
         let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder, env.me));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
-            (None, Standing::Superseded) if mandate != Mandate::Resume => self.revive(env, mandate, true),
+            (None, Standing::Superseded) if mandate != Mandate::Resume && !self.is_obsolete => {
+                self.revive(env, mandate, true)
+            }
             _ => {}
         }
         if has_new_hints && self.recovery.is_some() {
@@ -206,6 +208,10 @@ impl Replica {
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
                 recovery.step = Step::Ending;
+                let is_salvage = recovery.accepted.is_some() && recovery.counted.len() >= SEATS - 1;
+                if let Some(drawn) = recovery.drawn.filter(|_| is_salvage) {
+                    self.complete_salvage(drawn);
+                }
             }
             _ => {}
         }

@@ -1,5 +1,6 @@
 //! `quorate cluster salvage`, after three or more of a shard's disks have been lost.
 
+use quorate_api::admin::NodeStatus;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use quorate_node::{Damage, Role};
@@ -7,7 +8,7 @@ use quorate_node::{Damage, Role};
 use crate::load::Load;
 use crate::membership::share;
 use crate::operator::SHARDS;
-use crate::recovery::to_nodes;
+use crate::recovery::{run, to_nodes};
 use crate::rig::{Rig, eventually};
 
 const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
@@ -46,6 +47,8 @@ async fn shards_come_back_from_the_copies_that_are_left_and_only_when_asked() {
     // What the links hold up must be lost with the disks.
     to_nodes(&rig, &[EuWest, EuEast], |node| Fault::Kill { node }).await;
     to_nodes(&rig, &AMERICA, |node| Fault::Kill { node }).await;
+    let (data, lost_disk) = (&rig.node(UsWest).data, &rig.demo.dir().join("lost disk"));
+    run("cp", "-a", &[data, lost_disk]);
     to_nodes(&rig, &[EuWest, EuEast], |node| Fault::Start { node }).await;
     rig.lose_disks(&[UsEast, UsCentral, UsWest], SHARDS).await;
 
@@ -58,8 +61,19 @@ async fn shards_come_back_from_the_copies_that_are_left_and_only_when_asked() {
     }
     assert!(rig.refusal("salvage --accept-data-loss").contains("nothing to salvage"));
 
-    // A later loss needs a consent of its own.
+    // A lost disk that turns up has other entries in the slots that have been used again.
     rig.mark_tallies(3).await;
+    to_nodes(&rig, &[UsWest], |node| Fault::Kill { node }).await;
+    run("rm", "-r", &[data]);
+    run("mv", "-T", &[lost_disk, data]);
+    to_nodes(&rig, &[UsWest], |node| Fault::Start { node }).await;
+    let stays_out = |status: NodeStatus| {
+        status.superseded_seats == usize::from(SHARDS)
+            && status.not_ready.is_some_and(|why| why.contains("from before a salvage"))
+    };
+    eventually("it says why it stays out", async || rig.status(UsWest).is_some_and(stays_out)).await;
+
+    // A later loss needs a consent of its own.
     rig.assert_tallies(EuEast, 3).await;
     rig.lose_disks(&[UsEast, UsCentral, UsWest, EuWest], SHARDS).await;
     rig.salvage().await;

@@ -206,7 +206,7 @@ impl Membership {
                     }
                 }
             }
-            Step::Stay | Step::Arrive | Step::Reclaim => {}
+            Step::Stay | Step::Arrive | Step::Reclaim | Step::Discard => {}
         }
         // Without a majority the map could not be changed, were it in this shard. It is taken to be in another.
         map.advance(me, &[(SHARD, step)]);

@@ -102,7 +102,14 @@ impl Seats {
         let Copy { standing, handover, occupant, .. } = self.machine(node).copy?;
         let is_good = standing == Standing::Good && self.linked(node).is_some();
         let is_confirmed = is_good && self.good_peers(node).len() + 1 >= MAJORITY;
-        Some(SeatState { standing, handover, occupant, is_confirmed, needs_salvage: false })
+        Some(SeatState {
+            standing,
+            handover,
+            occupant,
+            is_confirmed,
+            needs_salvage: false,
+            is_obsolete: false,
+        })
     }
 
     /// The process ends, and forgets its mandate. After a loss of power it cannot prove that its disk is fresh.
