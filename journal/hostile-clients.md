@@ -42,7 +42,7 @@ that the query went through, it must commit. Anything between, such as a change 
 
 ## Does it bite?
 
-The stand-in has 21 more planted bugs, and the check must name the right promise for each. Against the real `ccf67b4`, at 400 actions a second, with one run for each line:
+The stand-in has 24 more planted bugs, and the check must name the right promise for each. Against the real `ccf67b4`, at 400 actions a second, with one run for each line:
 
 | Hostile clients | Faults injected | What the check said | The audit's fault |
 |---|---|---|---|
@@ -61,7 +61,7 @@ and the commit then succeeded. In the other, a read *after* a successful commit 
 ## What it still misses
 
 The check does not measure memory or bytes written, and keeps its requests small enough for several checks to share a machine. So faults 3, 10
-and 14 are exercised, but would not be noticed. It sends no projections and no `distinct_on`, and never sends one transaction's commit to two groups.
+and 14 are exercised, but would not be noticed. Its model has no projections and no `distinct_on`: those answers are only compared between nodes, and over time.
 A cursor is forged only by damaging and splicing sound ones, since the check knows no formats.
 
 ## Wrong guesses

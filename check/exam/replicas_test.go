@@ -24,7 +24,7 @@ const (
 	cursorsByReplica bug = "a damaged cursor means something else at one replica"
 	arrivalsUnseen   bug = "an entity that enters a result is no conflict"
 	leaversUnseen    bug = "an entity that leaves a result is no conflict"
-	oldQueriesPass   bug = "a query that is over 1,024 changes old is not checked"
+	oldQueriesPass   bug = "a query that is many hundreds of changes old is not checked"
 	offsetsUnseen    bug = "a change among the results that an offset skips is no conflict"
 	kindsConflict    bug = "any change to a query's kind is a conflict"
 	limitsIgnored    bug = "a change beyond a query's limit is a conflict"
@@ -32,6 +32,9 @@ const (
 	sumsByReplica    bug = "one replica adds doubles in another order"
 	readsAbort       bug = "a transaction commits after a read was told ABORTED"
 	twoGroups        bug = "a transaction reads one group and commits to another"
+	twoCommits       bug = "a transaction commits to two groups"
+	oddByReplica     bug = "one replica orders the results of a projection differently"
+	oddUnchecked     bug = "a query with distinct_on is not checked at the commit"
 	readOnlyWrites   bug = "a read-only transaction writes"
 	readsAfterCommit bug = "a read after the commit shows the transaction's write"
 	forgeryLocks     bug = "a forged transaction id makes its group refuse others"
@@ -58,12 +61,13 @@ type library struct {
 // session is a transaction of the hostile project.
 type session struct {
 	readOnly, ended bool
-	group           string
-	view            version
-	keys            []string
-	queries         []*pb.Query
-	result          *pb.CommitResponse
-	refusal         error
+	// group is the one that it has read, and wrote the one that it was asked to commit to.
+	group, wrote string
+	view         version
+	keys         []string
+	queries      []*pb.Query
+	result       *pb.CommitResponse
+	refusal      error
 }
 
 // replica is one node's face of both stores. The first one is where a replica's bugs show.
@@ -176,6 +180,10 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 		return nil, errEnded
 	case r.library.locked[group] && request.GetTransaction() != nil:
 		return nil, status.Error(codes.Unknown, "the transaction is too old")
+	case s.wrote != "" && s.wrote != group && r.bug == twoCommits:
+		return r.write(request.Mutations)
+	case s.wrote != "" && s.wrote != group:
+		return nil, errTwoGroups
 	case s.result != nil || s.refusal != nil:
 	case s.ended, s.readOnly && r.bug != readOnlyWrites:
 		s.refusal = errEnded
@@ -186,14 +194,14 @@ func (r replica) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Com
 	default:
 		s.result, s.refusal = r.write(request.Mutations)
 	}
-	s.ended = true
+	s.ended, s.wrote = true, group
 	return s.result, s.refusal
 }
 
 // write refuses what it would be laborious to carry out, as a store may.
 func (r replica) write(mutations []*pb.Mutation) (reply *pb.CommitResponse, refusal error) {
 	laborious := func(m *pb.Mutation) bool {
-		return len(m.PropertyMask.GetPaths()) > 0 || len(m.PropertyTransforms) > 0 && keyOf(m).Path[1].Kind != "Counter"
+		return keyOf(m).Path[1].Kind == "Document" && m.PropertyMask != nil
 	}
 	if slices.ContainsFunc(mutations, laborious) {
 		refusal = status.Error(codes.InvalidArgument, "this commit is over the limit on masks and transforms")
@@ -239,7 +247,7 @@ func with(properties map[string]*pb.Value, name string, value *pb.Value) map[str
 }
 
 func (r replica) conflicts(s *session, now version) bool {
-	if r.bug == oldQueriesPass && len(now)-len(s.view) > 1024 {
+	if r.bug == oldQueriesPass && len(now)-len(s.view) > 500 {
 		return false
 	}
 	answerChanged := func(query *pb.Query) bool {
@@ -265,7 +273,7 @@ func (r replica) conflicts(s *session, now version) bool {
 				})
 			}
 		}
-		return !slices.Equal(before, after)
+		return !slices.Equal(before, after) && !(r.bug == oddUnchecked && query.DistinctOn != nil)
 	}
 	return slices.ContainsFunc(s.keys, func(name string) bool { return s.view[name] != now[name] }) || slices.ContainsFunc(s.queries, answerChanged)
 }
@@ -288,9 +296,13 @@ func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb
 		return r.standIn.RunQuery(ctx, request)
 	}
 	rows, err := r.ask(request.ReadOptions, request.GetQuery())
+	if r.bug == oddByReplica && r.first && len(request.GetQuery().Projection) > 1 {
+		slices.Reverse(rows)
+	}
 	batch := &pb.QueryResultBatch{MoreResults: pb.QueryResultBatch_NO_MORE_RESULTS}
 	for _, entity := range rows {
 		batch.EntityResults = append(batch.EntityResults, &pb.EntityResult{Entity: entity, Cursor: []byte(position(entity, request.GetQuery()))})
+		batch.EndCursor = []byte(position(entity, request.GetQuery()))
 	}
 	return &pb.RunQueryResponse{Batch: batch}, err
 }

@@ -61,7 +61,7 @@ func (r replica) search(view version, query *pb.Query) (rows []*pb.Entity, err e
 	for _, entity := range view {
 		at := position(entity, query)
 		fails := func(filter *pb.Filter) bool { return !passes(entity, filter) }
-		if entity.Key.Path[1].Kind == query.Kind[0].Name && at != "" && (at > start || at == start && r.bug == cursorsRepeat) &&
+		if (query.Kind == nil || entity.Key.Path[1].Kind == query.Kind[0].Name) && at != "" && (at > start || at == start && r.bug == cursorsRepeat) &&
 			(end == "" || at <= end) && !slices.ContainsFunc(query.Filter.GetCompositeFilter().Filters[1:], fails) {
 			rows, positions[entity] = append(rows, entity), at
 		}

@@ -69,32 +69,16 @@ func (t *Trial) damage(sound, other []byte) []byte {
 	return spoiled
 }
 
-// compareNodes runs a search with a damaged cursor at every node, and reports whether any accepted it.
+// compareNodes runs a search with a damaged cursor at every node, and reports whether they accepted it.
 func (t *Trial) compareNodes(s search, all []note) (accepted bool) {
-	nodes := t.nodes()
-	ops, batches := make([]*history.Op, len(nodes)), make([]*pb.QueryResultBatch, len(nodes))
-	together(len(nodes), func(i int) { ops[i], batches[i] = t.find(caller{node: nodes[i], excuse: history.Irregular}, s) })
-	first := -1
-	for i, op := range ops {
-		if batches[i] == nil && op.Answers[0].Code != history.InvalidArgument {
-			continue
-		}
-		if first < 0 {
-			first = i
-		}
-		ids := idsOf(batches[i])
-		if op.Answers[0].Code != ops[first].Answers[0].Code || !slices.Equal(ids, idsOf(batches[first])) {
-			t.object(judge.SameAnswers, "Two nodes gave different answers to one query of notes that did not change.", ops[first], op)
-		}
-		if accepted = accepted || succeeded(op); len(ids) > 0 {
-			from := max(0, slices.Index(each(all, noteID), ids[0]))
-			if !t.shows(s, batches[i], all[from:min(from+len(ids), len(all))]) {
-				t.object(judge.ExactQueries, "Whatever the cursor means, these are not consecutive results of the query.", op)
-			}
+	op, batch := t.agreeOn(func(c caller) (*history.Op, *pb.QueryResultBatch) { return t.find(c, s) })
+	if ids := idsOf(batch); len(ids) > 0 {
+		from := max(0, slices.Index(each(all, noteID), ids[0]))
+		if !t.shows(s, batch, all[from:min(from+len(ids), len(all))]) {
+			t.object(judge.ExactQueries, "Whatever the cursor means, these are not consecutive results of the query.", op)
 		}
 	}
-	t.need(true)
-	return accepted
+	return batch != nil
 }
 
 // commitAfter commits a transaction that ran the search, after another write has

@@ -34,6 +34,7 @@ type kind struct {
 var kinds = []kind{
 	{"cursors", damagedCursors, 2},
 	{"overlap", overlap, 3},
+	{"odd-queries", oddQueries, 2},
 	{"aggregations", aggregations, 1},
 	{"call-orders", callOrders, 8},
 	{"forged-ids", forgedIDs, 1},

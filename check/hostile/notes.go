@@ -35,6 +35,8 @@ type note struct {
 	// credit and debit are left out of the entity when they are zero.
 	credit, debit int64
 	amount        float64
+	// bulk, if not zero, is how many values the note has in an array that no search asks about.
+	bulk int
 }
 
 func (t *Trial) newNote(id int64) note {
@@ -58,6 +60,9 @@ func (t *Trial) entityOf(n note) *pb.Entity {
 			values[name] = integer(value)
 		}
 	}
+	if n.bulk > 0 {
+		values["bulk"], values["padding"] = array(integers(0, n.bulk)), padding(20*n.bulk, 0)
+	}
 	return &pb.Entity{Key: t.key(noteKind, n.id), Properties: values}
 }
 
@@ -70,11 +75,26 @@ func (t *Trial) change(changes map[int64]note) *history.Op {
 			mutations = append(mutations, remove(t.key(noteKind, id)))
 			delete(t.notes, id)
 		} else {
-			mutations = append(mutations, upsert(t.entityOf(n)))
+			mutations = append(mutations, t.rewrite(t.notes[id], n))
 			t.notes[id] = n
 		}
 	}
 	return t.write("", "changes notes "+brief(ids), mutations...)
+}
+
+// rewrite turns a note into another. It sometimes leaves the folder and the day out of its mask,
+// and moves them by increments, so that the request does not show where the note ends up.
+func (t *Trial) rewrite(old, next note) *pb.Mutation {
+	mutation := upsert(t.entityOf(next))
+	if old.id != 0 && t.chance(0.2) {
+		mutation.PropertyMask = &pb.PropertyMask{Paths: []string{"revision", "tags", "credit", "debit", "amount", "bulk", "padding"}}
+		for name, amount := range map[string]int64{"folder": next.folder - old.folder, "day": next.day - old.day} {
+			delete(mutation.GetUpsert().Properties, name)
+			mutation.PropertyTransforms = append(mutation.PropertyTransforms,
+				&pb.PropertyTransform{Property: name, TransformType: &pb.PropertyTransform_Increment{Increment: integer(amount)}})
+		}
+	}
+	return mutation
 }
 
 // loadNotes fills the group. The ids are even, which leaves room for new notes between them.
@@ -89,10 +109,14 @@ func (t *Trial) loadNotes() {
 
 // indexAtOneNode makes one replica scan all notes for each search, so that it alone builds indexes for them.
 func (t *Trial) indexAtOneNode(searches ...search) *client.Node {
+	return t.indexQueriesAtOneNode(each(searches, t.queryOf)...)
+}
+
+func (t *Trial) indexQueriesAtOneNode(queries ...*pb.Query) *client.Node {
 	node := t.anyNode()
 	t.lookup(caller{node: node}, nil, t.key(noteKind, 2)) // The replica catches up.
-	for _, s := range searches {
-		t.runQuery(caller{node: node, eventual: true}, s.String()+", to have an index built", t.queryOf(s))
+	for _, query := range queries {
+		t.runQuery(caller{node: node, eventual: true, excuse: history.Irregular}, "a query, to have an index built", query)
 	}
 	sleep(t.ctx, t.clients.options.Pause)
 	return node

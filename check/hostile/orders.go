@@ -1,6 +1,7 @@
 package hostile
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,11 +19,12 @@ import (
 type call string
 
 const (
-	read      call = "read"
-	readOther call = "read of another group"
-	rival     call = "a rival's write"
-	rollback  call = "rollback"
-	commit    call = "commit"
+	read        call = "read"
+	readOther   call = "read of another group"
+	rival       call = "a rival's write"
+	rollback    call = "rollback"
+	commit      call = "commit"
+	commitOther call = "commit to another group"
 )
 
 // scripts are orders of calls that deserve more than their share of chance.
@@ -34,6 +36,8 @@ var scripts = [][]call{
 	{read, rival, read, rollback, commit},
 	{commit, read, rollback, commit},
 	{commit, readOther, rollback},
+	{commitOther, rollback, commit},
+	{commitOther, commit},
 }
 
 // callOrders makes a transaction's calls in any order, at any nodes, and
@@ -45,7 +49,7 @@ func callOrders(t *Trial) {
 		if t.chance(0.5) {
 			calls = []call{commit}
 			for range 1 + t.random.IntN(4) {
-				calls = slices.Insert(calls, t.random.IntN(len(calls)+1), pick(t, read, read, readOther, rival, rollback, commit))
+				calls = slices.Insert(calls, t.random.IntN(len(calls)+1), pick(t, read, read, readOther, rival, rollback, commit, commitOther))
 			}
 		}
 		t.misuse(id+1, calls)
@@ -64,6 +68,8 @@ type misuse struct {
 	mutex sync.Mutex
 	// reads and otherReads were answered, and rivals acknowledged.
 	reads, otherReads, rivals []*history.Op
+	// otherCommits went to another group under the same id, with any outcome.
+	otherCommits []*history.Op
 	// firstCommit is when a commit was first sent.
 	firstCommit int64
 }
@@ -126,6 +132,17 @@ func (m *misuse) make(what call, node *client.Node) {
 		op.Answers = []history.Answer{node.Commit(request, c.timeout())}
 		m.keep(&m.rivals, op)
 		return
+	case commitOther:
+		entity := &pb.Entity{Key: keyIn(m.Group.Name+"-other", noteKind, 2)}
+		op := m.probe(c, string(what), func(ctx context.Context, api pb.DatastoreClient) error {
+			_, err := api.Commit(ctx, &pb.CommitRequest{ProjectId: m.project(), Mode: pb.CommitRequest_TRANSACTIONAL,
+				TransactionSelector: &pb.CommitRequest_Transaction{Transaction: m.transaction}, Mutations: []*pb.Mutation{upsert(entity)}})
+			return err
+		})
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		m.otherCommits = append(m.otherCommits, op)
+		return
 	case readOther:
 		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
 		m.keep(&m.otherReads, op)
@@ -157,6 +174,13 @@ func (m *misuse) judge(mode client.Mode) {
 	counts := func(read *history.Op) bool { return committed && read.Success().At < m.firstCommit }
 	if committed && mode == client.ReadOnly {
 		m.object(judge.Serializable, "A read-only transaction wrote.", m.write)
+	}
+	for _, other := range m.otherCommits {
+		if answer := other.Answers[0]; committed && answer.Code == history.OK {
+			m.object(judge.AtMostOnce, "One transaction committed to two groups.", other, m.write)
+		} else if committed && answer.Code == history.Aborted && answer.At < m.firstCommit {
+			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and then committed to another group.", other, m.write)
+		}
 	}
 	for _, read := range m.otherReads {
 		if counts(read) {

@@ -161,6 +161,9 @@ func (t *Trial) drawChanges(count int, wanted func(old, next note) bool) map[int
 		} else if old.id != 0 && t.chance(0.4) {
 			next.folder, next.day, next.tags = old.folder, old.day, old.tags // It keeps its place in every search.
 		}
+		if next.id != 0 && len(changes) == 0 && t.chance(0.2) {
+			next.bulk = 5000
+		}
 		if wanted(old, next) {
 			changes[id] = next
 		}
