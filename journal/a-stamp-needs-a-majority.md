@@ -22,7 +22,12 @@ in just this case. No test combined a wrong clock with a partial partition.
 Only a stamp from the future does lasting harm. Among any f + 1 clocks one is right, so the (f + 1)-th highest is never
 ahead of every right clock. Nor is a time that was confirmed before, here or at a peer, so nodes exchange that too, and
 a cluster that loses two right regions keeps its time. Readings and confirmations expire after 30 s each, by the boot clock,
-so a jump of that clock in either direction ends them. The system's wall clock is read only at the start.
+so a jump of that clock in either direction ends them.
+
+Our first version thought a slow stamp harmless. The independent check restarted every node with two slow regions, and a node with a
+right clock answered `UNKNOWN`. Three changes followed. A node votes with what its system clock shows now if that is nearer to the
+confirmed time than what it showed at the start, so putting a clock right helps at once. A node with no confirmed time waits 3 s for more regions if those it
+has heard disagree. And it stores the confirmed time every minute, as one more time that is known not to be in the future.
 
 A peer's reading was taken at some moment between our question and its answer. We now move our clock only as far as that
 interval proves necessary. A pause makes the interval wide, and so moves nothing, with no threshold to tune.
@@ -30,4 +35,4 @@ interval proves necessary. A pause makes the interval wide, and so moves nothing
 ## What remains
 
 Three regions that all restart, with one slow clock and the other two regions dark, look exactly like three with two fast clocks.
-We follow the slow clock, which may cost `UNKNOWN` answers until a fourth region is heard, and harms nothing for good.
+Stamps then go on from the stored time, and lag by the length of the outage until another region is heard.

@@ -25,11 +25,13 @@ hidden group. The ledger of that group lets either the cancellation or the home'
 A read in such a transaction now gets `UNAVAILABLE` and touches no log. Our first version gave it `ABORTED` behind the same
 fence. The independent check's new clients showed why that is wrong: a read may follow a commit that has already succeeded.
 The price is that official clients retry such a read until their deadline, where they used to start again at once.
+Our second version said `UNAVAILABLE` also at a home that had restarted. An existing test objected, rightly: that answer would never change.
+Such a home asks the log of the group that is read, says `ABORTED`, and records no fate.
 
 ## What remains
 
-A client that sends different commits for two groups under one id may hear `ABORTED` for the second although the first applied, if
-the home is gone. Only registering every commit would close that, so [the guarantees](../docs/guarantees.md) state it.
+A client that sends a commit for one group, and then names another under the same id, may hear `ABORTED` although the commit applied, if
+the home is gone or has restarted. Only registering every commit would close that, so [the guarantees](../docs/guarantees.md) state it.
 
 ## One project's transactions
 

@@ -5,6 +5,7 @@
 //! confirmed recently. See journal/a-stamp-needs-a-majority.md.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -22,6 +23,11 @@ const AGREEMENT_US: i64 = 120_000_000;
 const VALID_FOR_US: u64 = 30_000_000;
 /// An exchange that took longer was interrupted by a pause or by a jump of the clock, and is ignored.
 const LONGEST_EXCHANGE_US: u64 = 5_000_000;
+/// How long a node that has no confirmed time waits for more regions, if those it has heard disagree.
+const WAIT_FOR_MORE_US: u64 = 3_000_000;
+/// The confirmed time is stored this often, as evidence against slow clocks after a restart.
+const STORE_EVERY: Duration = Duration::from_secs(60);
+const STORED_AS: &str = "time";
 /// How long a request waits for a confirmation. A few round trips are enough if a majority is in reach.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -35,14 +41,14 @@ pub fn now() -> Instant {
 /// What a node tells its peers about the time, in microseconds since 1970.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Reading {
-    /// What the node's machine believes.
-    uncorrected: u64,
+    /// The node's vote on the time: see [`WallClock::own_vote`].
+    system: u64,
     /// The time that the node stamps with, if a majority has confirmed one.
     confirmed: Option<u64>,
 }
 
-/// Microseconds since 1970. The system's clock is read once, so that setting it moves nothing, and
-/// if it was wrong then, the other regions outvote it.
+/// Microseconds since 1970. It runs with the boot clock, so setting the system's clock moves nothing by
+/// itself: each region's system clock has one vote on the correction.
 pub struct WallClock {
     at_boot: u64,
     state: Mutex<State>,
@@ -54,13 +60,17 @@ struct State {
     samples: [Option<Sample>; SEATS],
     correction: i64,
     confirmed_at: Option<Instant>,
+    /// The offset of the time that was last stored before this process started. The truth is not earlier.
+    remembered: Option<i64>,
+    /// Since when a majority has been heard, without a confirmed time.
+    undecided_since: Option<Instant>,
 }
 
-/// A peer's [`Reading`], as offsets from this node's uncorrected clock.
+/// A peer's [`Reading`], as offsets from this node's clock before its correction.
 #[derive(Clone, Copy)]
 struct Sample {
     taken: Instant,
-    uncorrected: i64,
+    system: i64,
     confirmed: Option<i64>,
 }
 
@@ -75,10 +85,11 @@ impl State {
     }
 
     /// The correction that the recent samples justify, if they come from a majority of the regions.
-    fn vote(&self, now: Instant) -> Option<i64> {
+    /// `own` is the offset of this machine's system clock.
+    fn vote(&mut self, own: i64, now: Instant) -> Option<i64> {
         let recent =
             self.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US, sample.taken, now));
-        let mut offsets: Vec<i64> = recent.clone().map(|sample| sample.uncorrected).chain([0]).collect();
+        let mut offsets: Vec<i64> = recent.clone().map(|sample| sample.system).chain([own]).collect();
         offsets.sort_unstable();
         // Every majority includes a right clock. So some right clock shows `low` or more, and some `high` or less.
         let (high, low) = (*offsets.get(MAJORITY - 1)?, offsets[offsets.len() - MAJORITY]);
@@ -88,18 +99,31 @@ impl State {
             // The clocks in reach disagree, and most of them may be wrong. Of the times that are
             // known not to be in the future, the latest is the nearest to the truth.
             let confirmed =
-                recent.filter_map(|sample| sample.confirmed).chain(self.confirmed_correction(now));
-            confirmed.fold(low, i64::max).min(high)
+                recent.filter_map(|sample| sample.confirmed).chain(self.confirmed_correction(now)).max();
+            if confirmed.is_none()
+                && is_within(WAIT_FOR_MORE_US, *self.undecided_since.get_or_insert(now), now)
+            {
+                return None;
+            }
+            confirmed.into_iter().chain(self.remembered).fold(low, i64::max).min(high)
         };
+        self.undecided_since = None;
         Some(if (-TOLERATED_SKEW_US..=TOLERATED_SKEW_US).contains(&offset) { 0 } else { offset })
     }
+}
+
+fn system_time() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 impl WallClock {
     /// Reads the system's clock. The result is not confirmed until other regions have been heard.
     pub fn new() -> WallClock {
-        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        WallClock { at_boot: since_1970.saturating_sub(now().0), state: Mutex::default() }
+        WallClock { at_boot: system_time().saturating_sub(now().0), state: Mutex::default() }
+    }
+
+    fn offset(&self, time: u64, at: Instant) -> i64 {
+        time.wrapping_sub(self.at_boot + at.0) as i64
     }
 
     /// The best estimate of the time, whether or not it is confirmed.
@@ -109,20 +133,28 @@ impl WallClock {
 
     /// This node's answer to a peer that asks for the time.
     pub fn reading(&self) -> Reading {
-        let state = self.state.lock();
-        self.reading_at(&state, now())
+        let vote = self.own_vote(&self.state.lock());
+        Reading { system: (self.at_boot + now().0).saturating_add_signed(vote), confirmed: self.confirmed() }
     }
 
-    fn reading_at(&self, state: &State, now: Instant) -> Reading {
-        let uncorrected = self.at_boot + now.0;
+    /// The offset of the system's clock, either as it is now or as it was at the start, whichever is nearer
+    /// to the time that the node goes by. So putting a wrong clock right helps, and spoiling a right one does no harm.
+    fn own_vote(&self, state: &State) -> i64 {
+        let current = self.offset(system_time(), now());
+        let is_nearer = current.abs_diff(state.correction) < state.correction.unsigned_abs();
+        if is_nearer || state.confirmed_at.is_none() { current } else { 0 }
+    }
+
+    fn confirmed(&self) -> Option<u64> {
+        let (state, now) = (self.state.lock(), now());
         // A cluster of one region is its own majority.
-        let correction = state.confirmed_correction(now).or((MAJORITY == 1).then_some(0));
-        Reading { uncorrected, confirmed: correction.map(|by| uncorrected.saturating_add_signed(by)) }
+        let correction = state.confirmed_correction(now).or((MAJORITY == 1).then_some(0))?;
+        Some((self.at_boot + now.0).saturating_add_signed(correction))
     }
 
     /// Whether a majority of the regions has confirmed the time recently.
     pub fn is_settled(&self) -> bool {
-        self.reading().confirmed.is_some()
+        self.confirmed().is_some()
     }
 
     /// Takes note of another region's reading, which was requested at the start of `exchange` and
@@ -132,25 +164,42 @@ impl WallClock {
         if !is_within(LONGEST_EXCHANGE_US, asked, received) {
             return;
         }
-        let offset = |time: u64, at: Instant| time.wrapping_sub(self.at_boot + at.0) as i64;
         let mut state = self.state.lock();
+        let own = self.own_vote(&state);
         // The peer read its clock at an unknown moment of the exchange. Our clock is moved only as far
         // as that proves necessary, so an answer that was delayed moves nothing.
-        let (least, most) = (offset(theirs.uncorrected, received), offset(theirs.uncorrected, asked));
-        let uncorrected = state.correction.max(least).min(most);
-        let confirmed = theirs.confirmed.map(|time| offset(time, received));
-        state.samples[region.index()] = Some(Sample { taken: received, uncorrected, confirmed });
-        if let Some(correction) = state.vote(received) {
+        let (least, most) = (self.offset(theirs.system, received), self.offset(theirs.system, asked));
+        let system = state.correction.max(least).min(most);
+        let confirmed = theirs.confirmed.map(|time| self.offset(time, received));
+        state.samples[region.index()] = Some(Sample { taken: received, system, confirmed });
+        if let Some(correction) = state.vote(own, received) {
             (state.correction, state.confirmed_at) = (correction, Some(received));
         }
     }
 }
 
 impl Node {
+    /// Recalls the time that this node last stored, and from then on stores the confirmed time every minute.
+    pub(crate) async fn remember_time(self: Arc<Self>) {
+        // The stored time only improves a guess, so the node does without it if the disk fails.
+        let stored = self.store.local(STORED_AS).ok().flatten();
+        let stored = stored.and_then(|bytes| Some(u64::from_le_bytes(*bytes.first_chunk()?)));
+        self.clock.state.lock().remembered = stored.map(|time| self.clock.offset(time, now()));
+        loop {
+            let Some(time) = self.clock.confirmed() else {
+                tokio::time::sleep(10 * LOOK_EVERY).await;
+                continue;
+            };
+            let store = self.store.clone();
+            _ = crate::on_control_thread(move || store.set_local(STORED_AS, &time.to_le_bytes())).await;
+            tokio::time::sleep(STORE_EVERY).await;
+        }
+    }
+
     /// The time to stamp a transaction with, in microseconds since 1970. It fails if no majority of the
     /// regions has confirmed this node's clock recently, and none does so within two seconds.
     pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let stamp = || self.clock.reading().confirmed;
+        let stamp = || self.clock.confirmed();
         self.wait_briefly_for(stamp, deadline).await.ok_or_else(|| Error::Unavailable {
             why: format!(
                 "no majority of the regions has confirmed the clock of {} recently",
@@ -197,20 +246,21 @@ mod tests {
     /// Lets the clock hear the first few other regions, whose clocks are so many hours ahead of it.
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
         for (seat, hours) in Seat::ALL[1..].iter().zip(others) {
-            let uncorrected = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
-            clock.observe(*seat, Reading { uncorrected, confirmed: None }, at..=at);
+            let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
+            clock.observe(*seat, Reading { system, confirmed: None }, at..=at);
         }
     }
 
     fn hours_of_correction(clock: &WallClock, at: Instant) -> Option<i64> {
-        let Reading { uncorrected, confirmed } = clock.reading_at(&clock.state.lock(), at);
-        confirmed.map(|confirmed| confirmed.wrapping_sub(uncorrected) as i64 / HOUR)
+        let correction = clock.state.lock().confirmed_correction(at)?;
+        Some((correction as f64 / HOUR as f64).round() as i64)
     }
 
     fn after_hearing(others: &[i64]) -> Option<i64> {
         let clock = WallClock::new();
         hear(&clock, others, START);
-        hours_of_correction(&clock, START)
+        hear(&clock, others, later(4));
+        hours_of_correction(&clock, later(4))
     }
 
     #[test]
@@ -253,7 +303,7 @@ mod tests {
         let clock = WallClock::new();
         let right = clock.at_boot + START.0 + 7 * HOUR as u64;
         for seat in &Seat::ALL[1..MAJORITY] {
-            clock.observe(*seat, Reading { uncorrected: right, confirmed: Some(right) }, START..=START);
+            clock.observe(*seat, Reading { system: right, confirmed: Some(right) }, START..=START);
         }
         assert_eq!(hours_of_correction(&clock, START), Some(7));
     }
@@ -273,9 +323,42 @@ mod tests {
         let clock = WallClock::new();
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
-            let reading = Reading { uncorrected: clock.at_boot + START.0, confirmed: None };
+            let reading = Reading { system: clock.at_boot + START.0, confirmed: None };
             Seat::ALL[1..].iter().for_each(|seat| clock.observe(*seat, reading, START..=later(pause)));
             assert_eq!(clock.state.lock().correction, 0);
         }
+    }
+
+    #[test]
+    fn slow_clocks_are_outvoted_by_a_late_region_or_else_by_the_stored_time() {
+        let clock = WallClock::new();
+        hear(&clock, &[-6, -3], START);
+        assert_eq!(hours_of_correction(&clock, START), None);
+        hear(&clock, &[-6, -3, 0, 0], later(1));
+        assert_eq!(hours_of_correction(&clock, later(1)), Some(0));
+
+        let clock = WallClock::new();
+        clock.state.lock().remembered = Some(-HOUR / 60);
+        [START, later(4)].into_iter().for_each(|at| hear(&clock, &[-6, -3], at));
+        assert_eq!(clock.state.lock().correction, -HOUR / 60);
+    }
+
+    /// Otherwise each node that once started with a wrong clock would vote wrongly until its next start.
+    #[test]
+    fn a_system_clock_that_has_been_put_right_votes_rightly() {
+        let mut clock = WallClock::new();
+        clock.at_boot += 5 * HOUR as u64;
+        hear(&clock, &[-5, -5, -5, -5], START);
+        hear(&clock, &[0, 0, -5, -5], START);
+        assert_eq!(hours_of_correction(&clock, START), Some(-5));
+    }
+
+    #[test]
+    fn a_system_clock_that_is_spoiled_after_the_start_does_not_vote() {
+        let mut clock = WallClock::new();
+        hear(&clock, &[0, 0, 0, 0], START);
+        clock.at_boot -= 5 * HOUR as u64;
+        hear(&clock, &[5, 5, 0, 0], START);
+        assert_eq!(hours_of_correction(&clock, START), Some(0));
     }
 }

@@ -159,6 +159,7 @@ impl Node {
         self.crew.spawn(async move { node.pacer.reads.turn().await }).detach();
         tokio::spawn(self.clone().keep_seats());
         tokio::spawn(self.links.clone().maintain());
+        tokio::spawn(self.clone().remember_time());
         tokio::spawn(self.clone().gossip());
         tokio::spawn(self.clone().delete_kept_stores_when_recovered());
         tokio::spawn(self.clone().keep_addresses());

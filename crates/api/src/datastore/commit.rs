@@ -139,7 +139,8 @@ impl Call<'_> {
             (Some(Fate::Sent(group)), Some(written)) if group != written => {
                 Err(errors::ended("asked to commit"))
             }
-            (Some(Fate::Sent(group) | Fate::Refused(group)), _) | (None, Some(group)) => {
+            (Some(Fate::Sent(group) | Fate::Refused(group)), None)
+            | (Some(Fate::Sent(_) | Fate::Refused(_)) | None, Some(group)) => {
                 errors::verdict(self.settle(handle, group).await?).map(Some)
             }
             (Some(Fate::Finished), None) => Ok(None),

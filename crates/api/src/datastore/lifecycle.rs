@@ -104,16 +104,22 @@ impl Call<'_> {
     }
 
     /// Why a read cannot be made in a transaction that is not open here.
-    pub(super) fn refuse_read(&self, handle: Handle) -> Status {
+    pub(super) async fn refuse_read(&self, handle: Handle, group: GroupId) -> Status {
         match self.fate(handle) {
             Some(Fate::Sent(_) | Fate::Finished) => errors::ended("asked to commit"),
             Some(Fate::RolledBack) => errors::ended("rolled back"),
             Some(Fate::Refused(_) | Fate::Abandoned) => errors::not_open(),
             None if handle.read_only => errors::not_open(),
-            // Its commit may have been sent to any group, so no log can show that ABORTED would be true.
+            // The home has restarted, so the transaction never opens again, and waiting would not help. Its
+            // commit may have been sent before. This log knows only of its own group, so no fate is recorded.
+            None if handle.home == self.node.id() => match self.cancel(handle, group).await {
+                Ok(Outcome::Committed(_) | Outcome::Forgotten) => errors::ended("asked to commit"),
+                Ok(_) => errors::not_open(),
+                Err(status) => status,
+            },
             None => Status::unavailable(
-                "the node that held this transaction is out of reach, or no longer knows it. This call did \
-                 nothing. Try again, or run the transaction again if you have not sent its commit.",
+                "the node that holds this transaction is out of reach. This call did nothing. Try again, or \
+                 run the transaction again if you have not sent its commit.",
             ),
         }
     }

@@ -112,7 +112,7 @@ impl Call<'_> {
         let open = self.transactions.lock().touch(handle.id, uptime()).map(|open| {
             (reads.is_empty() && *open.group.get_or_insert(group) == group).then(|| open.pinning.clone())
         });
-        let Some(pinning) = open else { return Err(self.refuse_read(handle)) };
+        let Some(pinning) = open else { return Err(self.refuse_read(handle, group).await) };
         let turn = pinning.ok_or_else(errors::several_groups)?.lock_owned().await;
         let pin = self.transactions.lock().touch(handle.id, uptime()).and_then(|open| open.pin);
         let _turn = pin.is_none().then_some(turn);
@@ -126,7 +126,7 @@ impl Call<'_> {
         let (reply, taken) = match self.node.read(group, how, pinning, read, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| pin.is_none())),
             Err(Error::PinLost) if !self.close(handle, Fate::Abandoned) => {
-                return Err(self.refuse_read(handle));
+                return Err(self.refuse_read(handle, group).await);
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),
         };
@@ -139,7 +139,7 @@ impl Call<'_> {
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
         taken.into_iter().for_each(|pin| self.node.unpin(pin));
-        Err(self.refuse_read(handle))
+        Err(self.refuse_read(handle, group).await)
     }
 }
 
