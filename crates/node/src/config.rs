@@ -170,9 +170,12 @@ impl Config {
 
     /// The peer addresses at which this node expects to be reachable, the likelier first.
     pub(crate) fn own_addresses(&self) -> Vec<String> {
+        if let Some(address) = &self.advertise {
+            return vec![address.clone()];
+        }
         let as_founder = self.cluster.founders.iter().find(|founder| founder.name == self.name);
         let listens_at = (!self.peer_listen.ip().is_unspecified()).then(|| self.peer_listen.to_string());
-        let addresses = [self.advertise.clone(), as_founder.map(|it| it.address.clone()), listens_at];
+        let addresses = [as_founder.map(|it| it.address.clone()), listens_at];
         let mut addresses: Vec<String> = addresses.into_iter().flatten().collect();
         addresses.dedup();
         addresses

@@ -15,7 +15,6 @@ use quorate_protocol::Seat;
 use quorate_storage::{Error, Store};
 use rand::seq::IteratorRandom;
 
-use crate::net::handshake::Purpose;
 use crate::net::peers::Addresses;
 use crate::{Member, Node};
 
@@ -114,10 +113,8 @@ impl Node {
 
     /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
     async fn locate(&self, address: &str, region: Option<Seat>) -> Option<Addresses> {
-        let dialed = self.transport.dial_address(address, region, Purpose::Locate).await.ok()?;
-        let peer = dialed.peer.name.clone();
+        let dialed = self.transport.locate(address, region).await.ok()?;
         let (map, addresses): (Bytes, Addresses) = dialed.answer().await.ok()?;
-        self.peers.named(&peer).ok()?;
         self.adopt_encoded(&map).await;
         Some(addresses)
     }

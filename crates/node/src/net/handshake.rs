@@ -1,5 +1,7 @@
 //! How a connection begins: who is calling, whom, and what for.
 
+mod admission;
+
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
@@ -82,7 +84,6 @@ struct Shape {
 type Welcome = Result<(Identity, Option<Refusal>), String>;
 
 pub struct Dialed {
-    pub peer: Identity,
     pub connection: Connection,
     pub round_trip: Duration,
 }
@@ -199,22 +200,6 @@ impl Transport {
         tokio::time::timeout(PATIENCE, dialing).await?
     }
 
-    /// Fails if a process other than `process` answers at `address` as this member of this cluster.
-    pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
-        let probe = async {
-            let socket = self.connect(address, Some(member.id.seat)).await?;
-            self.greet(socket, Some(member), Purpose::Probe).await
-        };
-        match tokio::time::timeout(PATIENCE, probe).await {
-            Ok(Ok(Greeted { peer, verdict: None, .. }))
-                if peer.membership.is_some() && peer.process != process =>
-            {
-                Err(Refusal::Duplicate { name: member.name.clone(), address: address.into() })
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// The random number by which peers know this process.
     pub fn process(&self) -> u64 {
         self.me.process
@@ -276,19 +261,10 @@ impl Transport {
     ) -> io::Result<Dialed> {
         let Greeted { opened, peer, verdict, round_trip } =
             self.greet(socket, member, purpose.clone()).await?;
-        let admitted = match self.admit(&peer, &purpose, Some(address), &opened.tripwire).await {
-            // A node that has been away may know none of today's members, and needs a map from one.
-            Err(Refusal::Unknown { .. }) if purpose == Purpose::Locate => Ok(()),
-            admitted => admitted,
-        };
-        // A retired node's word counts for nothing, and neither does a copy's.
-        if let (Some(peers), Some(Membership { id, .. })) = (&self.peers, peer.membership)
-            && matches!(admitted, Ok(()) | Err(Refusal::OtherCreation))
-        {
-            peers.note_verdict(id, admitted.as_ref().err().or(verdict.as_ref()));
-        }
-        admitted.and(verdict.map_or(Ok(()), Err)).map_err(io::Error::other)?;
-        Ok(Dialed { connection: opened.finish(&purpose), peer, round_trip })
+        self.note_verdict(&peer, verdict.as_ref());
+        verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
+        self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
+        Ok(Dialed { connection: opened.finish(&purpose), round_trip })
     }
 
     /// Exchanges introductions, and checks the callee's certificate.
@@ -341,65 +317,6 @@ impl Transport {
         admitted.map_err(io::Error::other)?;
         self.tune(&opened, &purpose);
         Ok(Accepted { connection: opened.finish(&purpose), from, purpose })
-    }
-
-    /// Decides whether to talk with a process whose name is proven. Both ends apply the same rules.
-    /// `reached_at` is the address that was dialed, if this node is the caller.
-    async fn admit(
-        self: &Arc<Self>,
-        peer: &Identity,
-        purpose: &Purpose,
-        reached_at: Option<&str>,
-        tripwire: &Arc<Tripwire>,
-    ) -> Result<(), Refusal> {
-        let (Some(peers), Some(ours)) = (&self.peers, self.me.membership) else {
-            let name = self.me.name.clone();
-            return if purpose.is_for_members() { Err(Refusal::Empty { name }) } else { Ok(()) };
-        };
-        if peer.membership.is_some_and(|theirs| theirs.cluster != ours.cluster) {
-            return Err(Refusal::OtherCreation);
-        }
-        peers.named(&peer.name)?;
-        if !purpose.is_for_members() {
-            return Ok(());
-        }
-        if peer.membership.is_none() {
-            return Err(Refusal::Empty { name: peer.name.clone() });
-        }
-        let member = peers.member(peer)?;
-        if member.id == ours.id && peer.process != self.me.process {
-            let address = self.me.addresses.first().cloned().unwrap_or(member.address);
-            return Err(Refusal::Duplicate { name: member.name, address });
-        }
-        if !peers.is_bound(member.id, peer.process) && reached_at != Some(&peers.address(&member)) {
-            self.bind_if_sole(peers, &member, peer).await?;
-        }
-        if reached_at.is_some() {
-            peers.bind(&member, peer, reached_at);
-        }
-        peers.track(peer, tripwire)
-    }
-
-    /// Takes a new process for the member, unless another one answers at the known address. Where
-    /// nothing answers, the probe outlasts this handshake, and then it serves the next one.
-    async fn bind_if_sole(
-        self: &Arc<Self>,
-        peers: &Arc<Peers>,
-        member: &Member,
-        peer: &Identity,
-    ) -> Result<(), Refusal> {
-        let turn = peers.probing(member.id).lock_owned().await;
-        let (transport, peers, member, peer) = (self.clone(), peers.clone(), member.clone(), peer.clone());
-        let probe = tokio::spawn(async move {
-            let _turn = turn;
-            if !peers.is_bound(member.id, peer.process) {
-                transport.check_sole(&member, &peers.address(&member), peer.process).await?;
-                peers.bind(&member, &peer, None);
-            }
-            Ok(())
-        });
-        // It is cancelled only when the process is ending, and then `track` refuses the connection.
-        probe.await.unwrap_or(Ok(()))
     }
 
     fn tune(&self, opened: &Opened, purpose: &Purpose) {
