@@ -73,7 +73,7 @@ impl Node {
             None => {
                 let (map, addresses) = cluster::await_membership(&config, &listener, ticket, waiting).await?;
                 store.set_local(OWNER, owner(&config).as_bytes())?;
-                cluster::save_addresses(&store, &addresses)?;
+                cluster::save_addresses(&store, &(addresses, Default::default()))?;
                 map
             }
         };
@@ -85,7 +85,7 @@ impl Node {
         cluster::found_seats(&store, &counter, &map, id, ticket, &mut saved)?;
         let home = Home::load(&store, &config, &saved)?;
 
-        let membership = Membership { cluster: map.creation.cluster, id };
+        let membership = Membership { cluster: map.creation.cluster, id, arrived: home.arrived };
         let directory = Directory::new(map);
         let peers = Peers::new(directory.clone(), cluster::load_addresses(&store)?);
         let transport = Arc::new(Transport::new(&config, Some((membership, peers.clone())))?);

@@ -1,12 +1,28 @@
 //! The short model checks. `quorate-sim models --long` runs the others too.
 
 use quorate_protocol::rules::Rule;
-use quorate_sim::model::Check;
+use quorate_sim::model::{Check, CreationBug};
 
 #[test]
 fn the_models_hold() {
     for check in Check::SHORT {
         assert_eq!(check.run(None, 2).counterexample, None, "{check:?}");
+    }
+}
+
+#[test]
+fn the_model_of_creation_catches_each_planted_bug() {
+    use CreationBug::*;
+    for (bug, founders) in [
+        (FoundOnTheWordOfWitnesses, 5),
+        (IgnoreTheTicket, 3),
+        (TrustTheDiskAlone, 3),
+        (TrustTheProcessAlone, 3),
+        (KeepLateMaps, 3),
+    ] {
+        let verdict = Check::Creation { founders, attempts: 2, mishaps: 3, bug: Some(bug) }.run(None, 2);
+        println!("{bug:?}: {verdict:?}");
+        assert!(verdict.counterexample.is_some(), "the model passes with {bug:?}");
     }
 }
 

@@ -15,7 +15,7 @@ use quorate_protocol::Seat;
 use quorate_storage::{Error, Store};
 use rand::seq::IteratorRandom;
 
-use crate::net::peers::Addresses;
+use crate::net::peers::{Addresses, Arrivals};
 use crate::{Member, Node};
 
 const STORED_AS: &str = "addresses";
@@ -26,14 +26,14 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const CONTACTS_ASKED: usize = 10;
 const MEMBERS_ASKED: usize = 2;
 
-/// The addresses that [`save_addresses`] last stored.
-pub fn load_addresses(store: &Store) -> Result<Addresses, Error> {
+/// What [`save_addresses`] last stored.
+pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
     Ok(store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
 }
 
 /// Stores the addresses, so that after a restart the node does not go back to earlier ones.
-pub fn save_addresses(store: &Store, addresses: &Addresses) -> Result<(), Error> {
-    store.set_local(STORED_AS, &postcard::to_stdvec(addresses).expect("addresses serialize"))
+pub fn save_addresses(store: &Store, known: &(Addresses, Arrivals)) -> Result<(), Error> {
+    store.set_local(STORED_AS, &postcard::to_stdvec(known).expect("addresses serialize"))
 }
 
 impl Node {
@@ -62,14 +62,14 @@ impl Node {
             }
         };
         let saving = async {
-            let mut saved = Addresses::new();
+            let mut saved = Default::default();
             loop {
                 tokio::time::sleep(LOOK_EVERY).await;
-                let (store, addresses) = (self.store.clone(), self.peers.addresses());
-                if addresses != saved {
-                    let save = move || save_addresses(&store, &addresses).map(|()| addresses);
-                    if let Ok(Ok(addresses)) = tokio::task::spawn_blocking(save).await {
-                        saved = addresses;
+                let (store, known) = (self.store.clone(), (self.peers.addresses(), self.peers.arrivals()));
+                if known != saved {
+                    let save = move || save_addresses(&store, &known).map(|()| known);
+                    if let Ok(Ok(known)) = tokio::task::spawn_blocking(save).await {
+                        saved = known;
                     }
                 }
             }

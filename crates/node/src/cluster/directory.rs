@@ -101,3 +101,27 @@ impl Node {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::Seat;
+
+    use crate::Role;
+    use crate::cluster::testing::{cluster, enrol};
+
+    #[test]
+    fn no_later_map_can_bring_a_retired_node_back_or_change_who_is_who() {
+        let mut ours = cluster(2, 4);
+        ours.members[0][1].role = Role::Retired;
+        let follows = |change: fn(&mut crate::ClusterMap)| {
+            let mut later = ours.clone();
+            change(&mut later);
+            later.can_follow(&ours)
+        };
+        assert!(follows(|map| drop(enrol(map, &Seat::ALL, 2..3))));
+        assert!(!follows(|map| map.members[0][1].role = Role::Spare));
+        assert!(!follows(|map| map.members[0][1].name = "another".into()));
+        assert!(!follows(|map| drop(map.members[0].pop())));
+        assert!(!follows(|map| map.creation.cluster += 1));
+    }
+}

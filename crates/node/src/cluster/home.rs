@@ -1,7 +1,7 @@
 //! What a data folder remembers of the place where it last served, so that a copy can notice that it is one.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use quorate_protocol::Saved;
 use quorate_storage::{Error, Store};
@@ -21,14 +21,17 @@ pub struct Home {
     machine: String,
     /// The freshness counter has been ahead of the disk. This is stored because recovery overwrites the counter.
     is_old: bool,
+    /// When the folder was made, or last started in a place other than its home. Peers are told this.
+    pub arrived: u64,
 }
 
 impl Home {
-    fn here(config: &Config) -> Home {
+    fn here(config: &Config, arrived: u64) -> Home {
         Home {
             address: config.own_addresses().into_iter().next().unwrap_or_default(),
             machine: std::fs::read_to_string("/etc/machine-id").unwrap_or_default(),
             is_old: false,
+            arrived,
         }
     }
 
@@ -36,7 +39,12 @@ impl Home {
     pub fn load(store: &Store, config: &Config, saved: &Saved) -> Result<Home, Error> {
         let stored: Option<Home> =
             store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
-        let mut home = stored.clone().unwrap_or_else(|| Home::here(config));
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        let here = Home::here(config, now);
+        let mut home = stored.clone().unwrap_or_else(|| here.clone());
+        if (&home.address, &home.machine) != (&here.address, &here.machine) {
+            home.arrived = now.max(home.arrived.saturating_add(1));
+        }
         home.is_old |= saved.counter.is_some_and(|counter| counter.seq > saved.stamp.seq);
         if stored.as_ref() != Some(&home) {
             home.save(store)?;
@@ -50,7 +58,7 @@ impl Home {
 
     /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
     pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
-        let here = Home::here(config);
+        let here = Home::here(config, self.arrived);
         let evidence = if self.is_old {
             "the freshness counter proves that this node has written more than its disk holds".into()
         } else if self.address != here.address {
@@ -92,7 +100,7 @@ impl Node {
             why = original_answers => return self.peers.expel(why),
             () = ready => {}
         }
-        let (here, store) = (Home::here(&self.config), self.store.clone());
+        let (here, store) = (Home::here(&self.config, before.arrived), self.store.clone());
         if here != before
             && let Ok(Ok(here)) = tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
         {

@@ -81,7 +81,16 @@ struct Shape {
 }
 
 /// The answer to a [`Hello`]. An error's encoding must stay the same in all versions.
-type Welcome = Result<(Identity, Option<Refusal>), String>;
+type Answer = Result<Welcome, String>;
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    from: Identity,
+    /// Why the callee refuses the caller, if it does.
+    verdict: Option<Refusal>,
+    /// The caller's [`Membership::arrived`], as the callee last knew it.
+    your_arrival: Option<u64>,
+}
 
 pub struct Dialed {
     pub connection: Connection,
@@ -285,12 +294,14 @@ impl Transport {
         let hello =
             Hello { preamble: PREAMBLE, cluster: self.shape.clone(), from: self.me.clone(), to, purpose };
         opened.connection.send(&hello).await?;
-        let welcome: Welcome = opened.connection.inbox.next().await?;
-        let (peer, verdict) = welcome.map_err(|why| io::Error::other(format!("the peer refused: {why}")))?;
+        let answer: Answer = opened.connection.inbox.next().await?;
+        let Welcome { from: peer, verdict, your_arrival } =
+            answer.map_err(|why| io::Error::other(format!("the peer refused: {why}")))?;
         if member.is_some_and(|member| member.name != peer.name) {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
+        self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
         Ok(Greeted { opened, peer, verdict, round_trip: sent.elapsed() })
     }
 
@@ -308,12 +319,15 @@ impl Transport {
         let Hello { from, purpose, .. } = match hello {
             Ok(hello) => hello,
             Err(error) => {
-                opened.connection.send(&Welcome::Err(error.to_string())).await?;
+                opened.connection.send(&Answer::Err(error.to_string())).await?;
                 return Err(error);
             }
         };
         let admitted = self.admit(&from, &purpose, None, &opened.tripwire).await;
-        opened.connection.send(&Welcome::Ok((self.me.clone(), admitted.clone().err()))).await?;
+        let your_arrival =
+            self.peers.as_ref().zip(from.membership).and_then(|(peers, it)| peers.arrival(it.id));
+        let welcome = Welcome { from: self.me.clone(), verdict: admitted.clone().err(), your_arrival };
+        opened.connection.send(&Answer::Ok(welcome)).await?;
         admitted.map_err(io::Error::other)?;
         self.tune(&opened, &purpose);
         Ok(Accepted { connection: opened.finish(&purpose), from, purpose })

@@ -21,6 +21,9 @@ pub struct Membership {
     /// The random identity that the cluster drew when it was created.
     pub cluster: u128,
     pub id: NodeId,
+    /// When its data folder came to its present address and machine, in microseconds since 1970. Of two
+    /// copies of a folder, the one that was moved has the later time.
+    pub arrived: u64,
 }
 
 /// Why a process will have nothing to do with another, although their configurations agree.
@@ -44,6 +47,11 @@ pub enum Refusal {
          folder of the node whose cluster is not wanted"
     )]
     OtherCreation,
+    #[error(
+        "one of the two nodes runs on a copy of the cluster's disks, which has served apart from the other's. \
+         Stop the nodes whose data is not wanted, and empty their data folders"
+    )]
+    Forked,
     #[error("{name} has an empty disk, and belongs to no cluster yet")]
     Empty { name: String },
 }

@@ -23,6 +23,9 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(10);
 /// Members' peer addresses, as one node knows them.
 pub type Addresses = BTreeMap<NodeId, String>;
 
+/// When each member's folder had arrived at its place, as of the last time that this node dialed it.
+pub type Arrivals = BTreeMap<NodeId, u64>;
+
 /// This node's knowledge of the other members' processes and addresses.
 pub struct Peers {
     directory: Arc<Directory>,
@@ -38,6 +41,8 @@ struct Peer {
     /// `None` stands for the address in the map, which is where the member was when it joined.
     address: Option<String>,
     process: Option<u64>,
+    /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
+    arrived: Option<u64>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -55,12 +60,14 @@ impl Peer {
 }
 
 impl Peers {
-    /// `addresses` are those that this node had saved, or was given when it joined.
-    pub fn new(directory: Arc<Directory>, addresses: Addresses) -> Arc<Peers> {
-        let peer = |(id, address)| (id, Peer { address: Some(address), ..Peer::default() });
+    /// Begins with what this node had saved, or was given when it joined.
+    pub fn new(directory: Arc<Directory>, (addresses, arrivals): (Addresses, Arrivals)) -> Arc<Peers> {
+        let mut peers = BTreeMap::<NodeId, Peer>::new();
+        addresses.into_iter().for_each(|(id, address)| peers.entry(id).or_default().address = Some(address));
+        arrivals.into_iter().for_each(|(id, arrived)| peers.entry(id).or_default().arrived = Some(arrived));
         Arc::new(Peers {
             directory,
-            peers: Mutex::new(addresses.into_iter().map(peer).collect()),
+            peers: Mutex::new(peers),
             refusals: Mutex::default(),
             expulsion: watch::Sender::new(None),
         })
@@ -75,6 +82,15 @@ impl Peers {
     /// Every address that this node has learnt.
     pub fn addresses(&self) -> Addresses {
         self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.address.clone()?))).collect()
+    }
+
+    /// Every arrival that this node has learnt of.
+    pub fn arrivals(&self) -> Arrivals {
+        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
+    }
+
+    pub(super) fn arrival(&self, id: NodeId) -> Option<u64> {
+        self.peers.lock().get(&id)?.arrived
     }
 
     /// The members that did not answer at their known addresses, with the addresses that they gave.
@@ -133,7 +149,9 @@ impl Peers {
         } else if peer.is_missing {
             after = reached_at;
         }
-        peer.is_missing &= reached_at.is_none();
+        if reached_at.is_some() {
+            (peer.is_missing, peer.arrived) = (false, identity.membership.map(|it| it.arrived));
+        }
         if let Some(address) = after.filter(|&address| address != before) {
             tracing::info!(peer = member.name, before, address, "a node has a new address");
             peer.address = Some(address.into());

@@ -5,11 +5,14 @@
 mod bad_input;
 mod bench;
 mod client;
+mod creation;
 mod demo;
 mod disks;
 mod divergence;
+mod identity;
 mod leases;
 mod load;
+mod machines;
 mod majority;
 mod membership;
 mod operator;

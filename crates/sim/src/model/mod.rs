@@ -1,6 +1,7 @@
-//! Exhaustive checks of three small models of the protocol. A real host has far too many states.
+//! Exhaustive checks of small models of the protocol. A real host has far too many states.
 
 mod agreement;
+mod creation;
 mod lease;
 mod recovery;
 
@@ -11,6 +12,8 @@ use quorate_protocol::rules::Rule;
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use self::agreement::Agreement;
+use self::creation::Creation;
+pub use self::creation::CreationBug;
 use self::lease::Leases;
 use self::recovery::{Mishap, Recovery};
 
@@ -18,6 +21,7 @@ use self::recovery::{Mishap, Recovery};
 #[derive(Clone, Debug)]
 pub enum Check {
     Agreement { slots: usize, ballots: u8 },
+    Creation { founders: usize, attempts: usize, mishaps: u8, bug: Option<CreationBug> },
     Leases { is_reader: [bool; 2], faults: u8 },
     Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
 }
@@ -35,6 +39,7 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 1, ballots: 3 },
+            Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
             Check::Leases { is_reader: [true, false], faults: 1 },
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
@@ -48,6 +53,8 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 2, ballots: 2 },
+            Check::Creation { founders: 3, attempts: 3, mishaps: 3, bug: None },
+            Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
             Check::Leases { is_reader: [true, false], faults: 3 },
             Check::Leases { is_reader: [true, true], faults: 2 },
             Check::Leases { is_reader: [false, true], faults: 2 },
@@ -65,6 +72,9 @@ impl Check {
     pub fn run(&self, without: Option<Rule>, threads: usize) -> Verdict {
         match *self {
             Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
+            Check::Creation { founders, attempts, mishaps, bug } => {
+                explore(Creation { bug, founders, attempts, mishaps }, threads)
+            }
             Check::Leases { is_reader, faults } => explore(Leases { without, is_reader, faults }, threads),
             Check::Recovery { mishaps, draws } => {
                 explore(Recovery { without, mishaps: mishaps.to_vec(), draws }, threads)

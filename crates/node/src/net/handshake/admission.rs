@@ -17,7 +17,9 @@ impl Transport {
     pub async fn locate(self: &Arc<Self>, address: &str, region: Option<Seat>) -> io::Result<Dialed> {
         let probe = async { self.greet(self.connect(address, region).await?, None, Purpose::Probe).await };
         let Greeted { peer, opened, .. } = tokio::time::timeout(PATIENCE, probe).await??;
-        self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire).await.map_err(io::Error::other)?;
+        self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire)
+            .await
+            .map_err(io::Error::other)?;
         self.dial_address(address, region, Purpose::Locate).await
     }
 
@@ -37,16 +39,34 @@ impl Transport {
         }
     }
 
-    /// Notes what a callee has said of this node. A retired node's word counts for nothing, and all
-    /// that another cluster can say is that it is another.
-    pub(super) fn note_verdict(&self, callee: &Identity, verdict: Option<&Refusal>) {
+    /// Fails if the callee belongs to another creation of the cluster, or to a fork of this one.
+    ///
+    /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
+    /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in turn
+    /// knows only an older copy of it. Each half happens alone without harm: a node returns after a clone has
+    /// stood in for it, or a node moves. Both at once mean that the two have had different histories.
+    pub(super) fn check_lineage(&self, callee: &Identity, ours_as_known: Option<u64>) -> Result<(), Refusal> {
         let (Some(peers), Some(ours), Some(theirs)) = (&self.peers, self.me.membership, callee.membership)
         else {
-            return;
+            return Ok(());
         };
-        if theirs.cluster != ours.cluster {
-            peers.note_verdict(theirs.id, Some(&Refusal::OtherCreation));
-        } else if peers.named(&callee.name).is_ok() {
+        let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
+            (ours.arrived > us && theirs.arrived < them) || (ours.arrived < us && theirs.arrived > them)
+        });
+        let refusal = match theirs.cluster == ours.cluster {
+            false => Refusal::OtherCreation,
+            true if has_forked => Refusal::Forked,
+            true => return Ok(()),
+        };
+        peers.note_verdict(theirs.id, Some(&refusal));
+        Err(refusal)
+    }
+
+    /// Notes what a callee has said of this node. A retired node's word counts for nothing.
+    pub(super) fn note_verdict(&self, callee: &Identity, verdict: Option<&Refusal>) {
+        if let Some((peers, theirs)) = self.peers.as_ref().zip(callee.membership)
+            && peers.named(&callee.name).is_ok()
+        {
             peers.note_verdict(theirs.id, verdict);
         }
     }

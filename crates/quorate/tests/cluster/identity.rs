@@ -1,0 +1,191 @@
+//! An address is not an identity: nodes may move, and copies and retired nodes are kept out.
+
+use nix::sys::signal::Signal;
+
+use crate::machines::{
+    Machine, all_become_ready, cluster, copy_folder, list_as_founders, new_host, newcomer,
+};
+
+const COPY: &str = "the cluster has refused this node: us-east-1 is already running at";
+const RETIRED: &str = "the cluster has refused this node: eu-east-2 has been retired";
+
+/// Copies of the machines' disks, on other machines. The originals are running again afterwards.
+async fn snapshots(nodes: &mut [Machine]) -> Vec<Machine> {
+    let mut copies = Vec::new();
+    for node in nodes.iter_mut() {
+        node.kill().await;
+        copies.push(node.duplicate());
+        node.start();
+    }
+    all_become_ready(nodes).await;
+    copies
+}
+
+/// Fault 18. Two nodes swap their addresses, and the node that joined later is in nobody's file.
+#[tokio::test]
+async fn every_address_may_change_at_once() {
+    let mut nodes = cluster().await;
+    let mut added = newcomer("us-east-2", &nodes);
+    added.start();
+    added.becomes_ready().await;
+    added.order("cluster add us-east-2 --at-once 4").await.unwrap();
+
+    let old = [nodes[1].host, nodes[0].host];
+    for node in nodes.iter_mut().chain([&mut added]) {
+        node.power_off().await;
+        node.host = new_host();
+    }
+    [nodes[0].host, nodes[1].host] = old;
+    list_as_founders(&mut nodes);
+    added.seeds = vec![nodes[4].peer()];
+    nodes.push(added);
+    nodes.iter_mut().for_each(Machine::start);
+    all_become_ready(&nodes).await;
+    for node in &nodes {
+        assert_eq!(node.count(1).await, 1);
+    }
+}
+
+/// Fault 20, with a copy that has the original's very file, one with an address of its own, and an empty one.
+#[tokio::test]
+async fn a_copy_is_told_why_it_is_refused_and_does_not_wait_for_the_original_to_stop() {
+    let mut nodes = cluster().await;
+    let mut copies = snapshots(&mut nodes[..1]).await;
+    copies.extend([copies[0].duplicate(), newcomer("us-east-1", &nodes)]);
+    copies[1].settings = format!("advertise = {:?}", copies[1].peer());
+    for copy in &mut copies {
+        copy.start();
+        copy.complains(COPY).await;
+    }
+    for node in &mut nodes {
+        node.kill().await;
+        node.start();
+        node.becomes_ready().await;
+    }
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    assert!(nodes[1].order("cluster list").await.unwrap().contains(&nodes[0].peer()));
+    for copy in &copies {
+        copy.complains(COPY).await;
+    }
+}
+
+/// The old machine has no way to notice by itself, since it is where its folder last served.
+#[tokio::test]
+async fn peers_refuse_the_old_machine_of_a_node_that_has_moved() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let mut moved = nodes[0].duplicate();
+    moved.settings = format!("advertise = {:?}", moved.peer());
+    moved.start();
+    moved.becomes_ready().await;
+    assert_eq!(moved.client().mark(1, 2).await.unwrap(), 2);
+    for node in &nodes[1..] {
+        let knows = async || node.order("cluster list").await.unwrap().contains(&moved.peer());
+        crate::rig::eventually("every peer knows the new address", knows).await;
+    }
+
+    nodes[0].start();
+    nodes[0].complains(&format!("{COPY} {}", moved.peer())).await;
+    assert_eq!(moved.count(1).await, 2);
+}
+
+/// Fault 15.
+#[tokio::test]
+async fn restored_snapshots_of_all_nodes_stop_beside_the_live_cluster() {
+    let mut nodes = cluster().await;
+    let mut copies = snapshots(&mut nodes).await;
+    list_as_founders(&mut copies);
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    copies.iter_mut().for_each(Machine::start);
+    for copy in &copies {
+        copy.complains("is already running at").await;
+    }
+    nodes[0].power_off().await;
+    nodes[0].start();
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
+/// While the live nodes are silent, the copies cannot be told from a cluster whose addresses have all changed.
+/// Here their files even go on naming the live nodes, as seeds.
+#[tokio::test]
+async fn snapshots_that_formed_a_cluster_during_a_partition_stay_apart_afterwards() {
+    let mut nodes = cluster().await;
+    let mut copies = snapshots(&mut nodes).await;
+    list_as_founders(&mut copies);
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    nodes.iter().for_each(|node| node.signal(Signal::SIGSTOP));
+    for copy in &mut copies {
+        copy.seeds = nodes.iter().map(Machine::peer).collect();
+        copy.start();
+    }
+    all_become_ready(&copies).await;
+    for mark in 3..6 {
+        copies[0].client().mark(1, mark).await.unwrap();
+    }
+    // With one of their own off, the copies keep searching, and so they keep calling the live nodes.
+    copies[4].kill().await;
+    nodes.iter().for_each(|node| node.signal(Signal::SIGCONT));
+
+    for index in 0..nodes.len() {
+        nodes[index].power_off().await;
+        nodes[index].start();
+        all_become_ready(&nodes).await;
+        assert_eq!(nodes[index].count(1).await, 2);
+    }
+}
+
+/// Fault 22.
+#[tokio::test]
+async fn vouching_is_refused_for_a_folder_that_has_moved_or_is_known_to_be_old() {
+    let mut nodes = cluster().await;
+    let mut moved = snapshots(&mut nodes[..1]).await.remove(0);
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    for index in [0, 3, 4] {
+        nodes[index].kill().await;
+    }
+    std::fs::remove_dir_all(nodes[0].data()).unwrap();
+    copy_folder(&moved.data(), &nodes[0].data());
+    // The second start shows that the evidence outlasts the counter.
+    for _ in 0..2 {
+        nodes[0].start();
+        nodes[0].complains("is recovering").await;
+        assert!(nodes[0].order("vouch us-east-1").await.unwrap_err().contains("freshness counter"));
+        nodes[0].power_off().await;
+    }
+
+    moved.settings = format!("advertise = {:?}", moved.peer());
+    moved.start();
+    moved.complains("is recovering").await;
+    assert!(moved.order("vouch us-east-1").await.unwrap_err().contains(&nodes[0].peer()));
+}
+
+/// Fault 34.
+#[tokio::test]
+async fn a_retired_node_is_cut_off_and_can_never_return() {
+    let mut nodes = cluster().await;
+    let mut spare = newcomer("eu-east-2", &nodes);
+    spare.start();
+    assert_eq!(spare.count(1).await, 1);
+    spare.signal(Signal::SIGSTOP);
+    let mut stale = spare.duplicate();
+    nodes[0].order("cluster replace eu-east-2").await.unwrap();
+    spare.signal(Signal::SIGCONT);
+    spare.complains(RETIRED).await;
+    assert!(spare.client().count(1).await.unwrap_err().message().contains("retired"));
+
+    // The stale copy's own map says that it is a member, and the peers have been restarted since.
+    for node in &mut nodes {
+        let knows = async || node.order("cluster list").await.unwrap().contains("retired");
+        crate::rig::eventually("every peer knows", knows).await;
+        node.kill().await;
+        node.start();
+    }
+    stale.start();
+    stale.complains(RETIRED).await;
+    for name in ["eu-east-2", "EU-EAST-2"] {
+        spare.wipe().await;
+        spare.name = name.into();
+        spare.start();
+        spare.complains(RETIRED).await;
+    }
+}
