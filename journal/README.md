@@ -25,7 +25,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 
 | | |
 |---|---|
-| [creating-a-cluster](creating-a-cluster.md) | Why `--create` cannot let a wiped node vote |
+| [creating-a-cluster](creating-a-cluster.md) | Why only an operator creates a cluster, and why a wiped founder cannot vote |
+| [an-address-is-not-an-identity](an-address-is-not-an-identity.md) | Nodes that move, copies of nodes, and retired nodes |
 | [moving-shards](moving-shards.md) | The shard map, with no master, and moves under load |
 | [a-move-is-not-a-lost-disk](a-move-is-not-a-lost-disk.md) | Two ways in which a move stopped shards for good |
 | [state-transfer-and-verify](state-transfer-and-verify.md) | Copying a group whole, and proving that copies agree |

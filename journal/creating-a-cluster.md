@@ -1,20 +1,34 @@
-# `--create` must not let a wiped node vote
+# Only an operator creates a cluster
 
-**The problem.** At creation, and only then, a seat with an empty disk votes. If a flag alone said so, then a
-flag left in a service file would let a node that has lost its disk vote as if it had never promised anything.
-All of this entry is reasoning, but for the test at its end.
+*2027-01-01.*
+
+**The problem.** At creation, and only then, a seat with an empty disk votes. A node that has lost its disk looks
+exactly like a new one, so something else must tell the two apart.
+
+**What we had, and how it failed.** A founder started with `--create` asked the first founder of each other region whether
+it had run before, and needed three "no"s. We argued that a second founding took three lost disks. The outside audit showed
+that they need not be in one shard, and that a witness which started late had never been asked. A wiped founder voted, and
+10 of 16 acknowledged writes were missed (fault 21). An empty node also made up a map from its own `founders`
+(faults 19 and 23), and a freshness counter left in memory blocked a second creation (25). Our one test wiped one founder
+of five, and the argument was in no model.
 
 **Options.**
-- *Refuse the flag unless the folder is empty.* A wiped folder is empty.
-- *Also refuse it if the freshness counter exists.* We do, but a new disk usually comes with a reboot.
-- *A separate command that writes the first folder.* Provisioning scripts run again on a fresh machine.
-- *Let others remember.* Chosen. The first founder of each region says yes once to each founder of the other
-  regions, durably, and a founder needs three of its four. A second founding would need two wiped witnesses
-  besides itself, which is three lost disks. A node that is refused recovers like any other.
+- *Demand all four witnesses.* It passes the audit's script, but any start of a node can still create a cluster.
+- *A command that formats each founder's folder.* Provisioning runs it again on a fresh machine, which is fault 21 again.
+- *A command that claims the founders and then commits.* Two commands can each claim some, so claims must be released, and
+  that is a consensus protocol of its own.
+- *Derive the cluster's identity from the founders' random numbers*, so that concurrent commands agree. One restart
+  between two surveys then makes two clusters.
+- *The command asks the first founder to do it.* Chosen. One process takes attempts in turn, so there are no claims. It collects a
+  random ticket from every founder, and writes them all, with a random identity for the cluster, into the first map.
 
-**The price.** Four regions must be up to create a cluster. A founder that crashes between asking and writing
-its seats is refused the second time, and recovers instead; if three do, the cluster must be created again under
-a new id. It holds no data yet. In return the flag is harmless ever after, so it is ignored and not an error.
+**The ticket has two halves.** Our first design kept it only in memory. Then a power cut during creation leaves founders
+with empty seats, and three of those wait for ever. Kept only on disk, it lets an image from before creation vote twice. So a
+founder whose process and disk both match votes at once, and one whose disk alone matches gets its seats as after a reboot.
 
-`membership::create_does_not_let_a_wiped_and_rebooted_node_vote` darkens two regions, wipes a third, deletes
-its counter, starts it with the flag, and demands that no write succeeds until the others are back.
+**Evidence.** `sim/src/model/creation.rs` has the old witnesses, each half of the ticket alone, no ticket, and late maps
+as planted bugs, and catches all five. For the witnesses it finds the audit's own history: two wiped, and one never asked.
+`tests/cluster/creation.rs` runs each fault with real processes.
+
+**The price.** Every founder must be up for creation. A wiped founder cannot pass requests on until it has reached one member.
+If every founder is empty and no member can be reached, the command makes a new cluster; only its identity keeps it from the old one.

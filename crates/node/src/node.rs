@@ -30,9 +30,7 @@ use crate::porters::Porters;
 use crate::questions::Question;
 use crate::request::Miss;
 use crate::spill::{Plea, Spillway};
-use crate::{
-    ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Refused, Service, disk,
-};
+use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
 
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
@@ -271,12 +269,6 @@ impl Node {
         self.home.lock().check_vouch(&self.config)?;
         tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
         Ok(self.driver.act(|host, now| host.vouch(now)))
-    }
-
-    /// Returns when the cluster has refused this process, as a retired node or as a copy of a running
-    /// one. The caller must then stop serving.
-    pub async fn refused(&self) -> Refused {
-        Refused(self.peers.expelled().await.to_string())
     }
 
     /// `Ok` when all its seats are in good standing and a majority is in reach; otherwise why not.

@@ -25,6 +25,8 @@ use crate::spill::Spillway;
 use crate::{Config, Crew, Node, disk};
 
 const OWNER: &str = "owner";
+/// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
+const RETIRED: &str = "retired";
 /// Half of what a link may queue.
 const MOST_BYTES_COMMITTING: usize = 64 << 20;
 /// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
@@ -79,7 +81,7 @@ impl Node {
         };
         Directory::save(&store, &map)?;
         let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
-        if map.is_retired(id) {
+        if map.is_retired(id) || store.local(RETIRED)?.is_some() {
             return Err(Refused(Refusal::Retired { name: config.name }.to_string()).into());
         }
         cluster::found_seats(&store, &counter, &map, id, ticket, &mut saved)?;
@@ -97,14 +99,32 @@ impl Node {
         std::thread::Builder::new().name("quorate-pacer".into()).spawn(move || pacing.pace())?;
         node.spawn_tasks(listener);
         // A transaction that a wrong clock has stamped as old would be answered "outcome unknown".
-        let began = Instant::now();
-        while !node.clock.is_settled() && began.elapsed() < LONGEST_WAIT_FOR_CLOCKS {
-            tokio::time::sleep(POLL_EVERY).await;
+        let clocks_compared = async {
+            while !node.clock.is_settled() {
+                tokio::time::sleep(POLL_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            refused = node.refused() => return Err(refused.into()),
+            _ = tokio::time::timeout(LONGEST_WAIT_FOR_CLOCKS, clocks_compared) => {}
         }
         if !node.clock.is_settled() {
             tracing::warn!("too few regions answer, so this node refuses writes until more do");
         }
         Ok(node)
+    }
+
+    /// Returns when the cluster has refused this process, as a retired node or as a copy of a running
+    /// one. The caller must then stop serving. A retirement is remembered, and refuses later starts too.
+    pub async fn refused(&self) -> Refused {
+        let refusal = self.peers.expelled().await;
+        if matches!(refusal, Refusal::Retired { .. })
+            && let Err(error) = tokio::task::block_in_place(|| self.store.set_local(RETIRED, b"yes"))
+        {
+            tracing::warn!(%error, "cannot record this node's retirement on its disk");
+        }
+        Refused(refusal.to_string())
     }
 
     #[allow(clippy::too_many_arguments, reason = "it only gathers the parts that `start` has made")]

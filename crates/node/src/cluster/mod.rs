@@ -22,7 +22,7 @@ mod placement;
 mod salvage;
 mod system;
 #[cfg(test)]
-mod testing;
+pub mod testing;
 
 pub use addresses::{load_addresses, save_addresses};
 pub use commands::{Command, Progress, Share};

@@ -42,3 +42,8 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
     let answering = map.members().map(|member| member.id).filter(|id| !silent.contains(id));
     Census(answering.map(|id| (id, holdings(id))).collect())
 }
+
+pub fn with_retired(mut map: ClusterMap, id: NodeId) -> ClusterMap {
+    map.member_mut(id).role = Role::Retired;
+    map
+}

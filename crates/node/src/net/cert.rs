@@ -52,6 +52,13 @@ pub fn issue_certificate(
     let (authority_key, authority) = (read("ca.key")?, read("ca.pem")?);
     let authority_key = KeyPair::from_pem(&authority_key).map_err(io::Error::other)?;
     let issuer = Issuer::new(authority_params(cluster), authority_key);
+    if let Some(host) =
+        hosts.iter().find(|host| host.to_lowercase().trim_end_matches('.').ends_with(".quorate"))
+    {
+        return Err(io::Error::other(format!(
+            "the host {host} ends in .quorate, so the certificate could pass for another node's. Choose another"
+        )));
+    }
     let subjects = [node_subject(cluster, node), cluster_subject(cluster)];
     let mut params = CertificateParams::new([&subjects, hosts].concat()).map_err(io::Error::other)?;
     params.distinguished_name.push(DnType::CommonName, node);

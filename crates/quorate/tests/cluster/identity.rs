@@ -188,4 +188,11 @@ async fn a_retired_node_is_cut_off_and_can_never_return() {
         spare.start();
         spare.complains(RETIRED).await;
     }
+
+    // Once told, it needs nobody to tell it again.
+    for node in nodes.iter_mut().chain([&mut stale]) {
+        node.kill().await;
+    }
+    stale.start();
+    stale.complains(RETIRED).await;
 }

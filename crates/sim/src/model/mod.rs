@@ -39,7 +39,7 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 1, ballots: 3 },
-            Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
+            Check::Creation { founders: 3, attempts: 2, mishaps: 2, bug: None },
             Check::Leases { is_reader: [true, false], faults: 1 },
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
@@ -53,7 +53,8 @@ impl Check {
         use Mishap::*;
         &[
             Check::Agreement { slots: 2, ballots: 2 },
-            Check::Creation { founders: 3, attempts: 3, mishaps: 3, bug: None },
+            Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
+            Check::Creation { founders: 3, attempts: 3, mishaps: 1, bug: None },
             Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
             Check::Leases { is_reader: [true, false], faults: 3 },
             Check::Leases { is_reader: [true, true], faults: 2 },

@@ -85,6 +85,7 @@ async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
     assert!(!server.admits(&stranger).await);
 
     assert!(Tls::new(&b, CLUSTER, "c").is_err());
+    assert!(issue_certificate(ours.path(), CLUSTER, "b", &["*.ours.quorate".into()], 1).is_err());
     assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
 }
 
@@ -167,4 +168,36 @@ async fn a_caller_that_has_left_is_noticed_behind_what_it_sent() {
         }
     };
     tokio::time::timeout(10 * PATIENCE, noticed).await.unwrap();
+}
+
+/// A member of the cluster that `map` describes, under whatever name and number it likes.
+fn member(map: &crate::ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
+    let mut transport = transport(CLUSTER, name, None);
+    transport.me.membership = Some(Membership { cluster: map.creation.cluster, id, arrived: 0 });
+    transport.peers = Some(Peers::new(crate::cluster::Directory::new(map.clone()), Default::default()));
+    Arc::new(transport)
+}
+
+#[tokio::test]
+async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_open() {
+    let map = crate::cluster::testing::cluster(1, 1);
+    let [a, b, ..] = Seat::ALL.map(|seat| map.region(seat)[0].clone());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
+    let peers = server.peers.clone().unwrap();
+    tokio::spawn(async move { server.listen(&listener, move |accepted| drop(admit.send(accepted))).await });
+
+    let outside = NodeId { number: 1, ..b.id };
+    for (name, id) in [("stranger", outside), ("stranger", b.id), (&b.name, outside)] {
+        let error = member(&map, name, id).dial_address(&address, None, Purpose::Calls).await.err().unwrap();
+        assert_eq!(refusal(&error), Some(&Refusal::Unknown { name: name.into() }));
+    }
+
+    let _open = member(&map, &b.name, b.id).dial_address(&address, None, Purpose::Calls).await.unwrap();
+    let mut accepted: Accepted = admitted.recv().await.unwrap();
+    let reading = tokio::spawn(async move { accepted.connection.inbox.fill().await });
+    tokio::task::yield_now().await;
+    peers.enforce(&crate::cluster::testing::with_retired(map, b.id));
+    assert!(tokio::time::timeout(10 * PATIENCE, reading).await.unwrap().unwrap().is_err());
 }
