@@ -4,6 +4,7 @@
 //! arrival into calls by `client`, and check the answers; `report` says what came of it.
 
 mod client;
+mod cores;
 mod hot;
 mod load;
 mod mail;

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub struct Sample {
     /// All that the running nodes have used, in the kernel too.
     pub cpu_micros: u64,
+    /// The same, for each region.
+    pub cpu_micros_by_region: [u64; 5],
     pub resident_bytes: [u64; 5],
     pub wan_bytes_received: [u64; 5],
 }
@@ -24,6 +26,7 @@ impl Sample {
         for node in cluster.nodes().await? {
             if let Some((cpu_micros, resident_bytes)) = node.pid.and_then(usage) {
                 sample.cpu_micros += cpu_micros;
+                sample.cpu_micros_by_region[node.region.index()] += cpu_micros;
                 sample.resident_bytes[node.region.index()] += resident_bytes;
             }
         }

@@ -23,6 +23,9 @@ pub struct SiteOptions {
     /// A bearer token that may read and write the project `bench`
     #[arg(long, env = "QUORATE_TOKEN", hide_env_values = true)]
     pub token: Option<String>,
+    /// Have this `quorate` binary run the demo, so that the same load generator measures another version
+    #[arg(long, value_name = "FILE", conflicts_with = "endpoints")]
+    pub server: Option<PathBuf>,
     #[command(flatten)]
     pub demo: DemoOptions,
     /// Decides the data and the arrivals [default: a fresh one]

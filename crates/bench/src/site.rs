@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use quorate_lab::{Cluster, Demo, DemoOptions, Region};
+use quorate_lab::{ChildDemo, Cluster, Demo, Region};
 use tempfile::TempDir;
 
 use crate::client::{Credentials, Endpoint, Routes, parse_region};
@@ -19,8 +19,10 @@ pub struct Site {
     pub crew: Crew,
     /// Absent for mere endpoints, which cannot be metered or broken from here.
     pub cluster: Option<Cluster>,
-    // Dropped in this order: the nodes stop before their folder goes.
+    /// The demo that `--server` started.
+    pub server_demo: Option<ChildDemo>,
     _demo: Option<Demo>,
+    // Dropped last, so that the nodes stop before their folder goes.
     _folder: Option<TempDir>,
 }
 
@@ -29,10 +31,10 @@ impl Site {
         let seed = options.seed.unwrap_or_else(|| fastrand::u32(..));
         _ = writeln!(std::io::stderr(), "seed {seed}");
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
-        let (mut cluster, mut demo, mut folder) = (None, None, None);
+        let (mut cluster, mut demo, mut server_demo, mut folder) = (None, None, None, None);
         let (mut addresses, mut threads) = (listed(&options.endpoints)?, cores);
         if addresses.is_empty() {
-            let found = find_or_start(options.demo.clone(), &mut demo, &mut folder).await?;
+            let found = find_or_start(options, &mut demo, &mut server_demo, &mut folder).await?;
             addresses = found.nodes().await?.into_iter().map(|node| (node.region, node.endpoint)).collect();
             (cluster, threads) = (Some(found), cores.div_ceil(6));
         }
@@ -56,7 +58,7 @@ impl Site {
             gather,
             goes_first: false,
         };
-        Ok(Site { seed, crew, cluster, _demo: demo, _folder: folder })
+        Ok(Site { seed, crew, cluster, server_demo, _demo: demo, _folder: folder })
     }
 
     pub fn demo(&self) -> Result<&Cluster> {
@@ -65,10 +67,12 @@ impl Site {
 }
 
 async fn find_or_start(
-    mut options: DemoOptions,
+    site: &SiteOptions,
     demo: &mut Option<Demo>,
+    server_demo: &mut Option<ChildDemo>,
     folder: &mut Option<TempDir>,
 ) -> Result<Cluster> {
+    let mut options = site.demo.clone();
     if options.dir == Path::new(TEMPORARY) {
         // Here and not in /tmp, which may be memory, where an fsync costs nothing.
         let made = tempfile::Builder::new().prefix("bench-data-").tempdir_in(".");
@@ -79,12 +83,15 @@ async fn find_or_start(
         let set_up =
             options.readers.is_some() || options.optimistic_reads || options.nodes_per_region.is_some();
         ensure!(
-            !set_up && options.settings.is_empty(),
-            "that demo is running already, so its settings cannot change"
+            !set_up && options.settings.is_empty() && site.server.is_none(),
+            "that demo is running already, so its server and its settings cannot change"
         );
         return Ok(running);
     }
-    Ok(Cluster::clone(demo.insert(Demo::start(options).await?)))
+    Ok(match &site.server {
+        Some(server) => Cluster::clone(server_demo.insert(ChildDemo::start(server, &options).await?)),
+        None => Cluster::clone(demo.insert(Demo::start(options).await?)),
+    })
 }
 
 fn listed(endpoints: &[String]) -> Result<Vec<(Region, String)>> {

@@ -5,6 +5,7 @@
 //! WAN's byte counters. This crate knows the nodes only as a user does: by their command line,
 //! configuration file and ports.
 
+mod child_demo;
 mod cluster;
 mod control;
 mod demo;
@@ -23,6 +24,7 @@ mod supervisor;
 mod sys;
 mod wan;
 
+pub use child_demo::ChildDemo;
 pub use cluster::{Cluster, NodeInfo, NodeState, Traffic};
 pub use demo::Demo;
 pub use fault::Fault;

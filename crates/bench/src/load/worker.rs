@@ -171,6 +171,15 @@ impl Worker {
         Ok(())
     }
 
+    /// An operation that is due at this moment, unless the schedule has ended.
+    pub fn due_now(&self) -> Option<Due> {
+        let at = std::time::Instant::now();
+        let since_start = at.saturating_duration_since(self.clock.start);
+        let is_running =
+            |&(_, first, phase): &(_, u32, &Phase)| since_start.as_secs() < u64::from(first + phase.seconds);
+        self.schedule.spans().find(is_running).map(|(phase, ..)| Due { at, phase, since_start })
+    }
+
     /// Starts an operation, which is a failure of `measure` if there is no room for it.
     pub fn launch(
         self: &Rc<Self>,

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::Result;
 use quorate_lab::Region;
 use rustc_hash::FxHashMap;
+use tokio::task::JoinSet;
 
+use super::USERS_FOR_EACH_WRITE;
 use super::data::Data;
 use super::history::History;
 use super::ledger::{Ledger, Sight, Verdict};
@@ -104,6 +106,32 @@ impl Mailer {
             }
         };
         worker.offer(random, rate, arrive).await
+    }
+
+    /// Keeps `in_flight` reads of `home`'s users in flight, until the first phase without reads. Users are
+    /// as popular as they are in `mail` at the rate that goes with their number.
+    pub async fn keep_reading(self: Rc<Self>, home: Region, in_flight: u32) -> Result<()> {
+        let (count, slice) = (self.data.users.count, self.worker.share.slice());
+        let popularity = Popularity::new(count, f64::from(count) / USERS_FOR_EACH_WRITE);
+        tokio::time::sleep_until(self.worker.clock.start.into()).await;
+        let mut readers = JoinSet::new();
+        for reader in 0..in_flight {
+            let (mailer, mut random) = (self.clone(), dice((self.data.users.seed, slice.index, reader)));
+            readers.spawn_local(async move {
+                let has_reads = |due: &Due| mailer.worker.schedule.phases[due.phase].reads > 0.0;
+                while let Some(due) = mailer.worker.due_now().filter(has_reads) {
+                    let picked = popularity.pick(slice, &mut random);
+                    if let Some(user) =
+                        picked.map(|user| Users::neighbour(user, home)).filter(|&user| user < count)
+                    {
+                        let kind = Kind::some_read(&mut random);
+                        mailer.perform(due, Operation { user, origin: home, kind }).await;
+                    }
+                }
+            });
+        }
+        readers.join_all().await;
+        Ok(())
     }
 
     /// Its latency is filed under `also` too.

@@ -55,6 +55,11 @@ impl Users {
         Region::ALL[user as usize % 5]
     }
 
+    /// The user who lives in `home`, is about as busy as `user`, and is in the same slice.
+    pub fn neighbour(user: u32, home: Region) -> u32 {
+        user / 5 * 5 + home.index() as u32
+    }
+
     pub fn second_region(&self, user: u32) -> Option<Region> {
         let draw = dice((self.seed, user, "second")).usize(..40);
         (draw < 4).then(|| Region::ALL[(user as usize + 1 + draw) % 5])
@@ -104,6 +109,7 @@ impl Slice {
 }
 
 /// Zipf's law with its head cut flat, so that no mailbox gets more than one write a second.
+#[derive(Clone, Copy)]
 pub struct Popularity {
     users: f64,
     /// The users at the cap.

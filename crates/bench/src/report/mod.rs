@@ -20,6 +20,8 @@ pub struct Report {
     format: u32,
     pub command: String,
     seed: u32,
+    /// What a reader must know about how the run was set up, by subject.
+    conditions: BTreeMap<&'static str, String>,
     wrong_answers: u64,
     wrong_examples: Vec<String>,
     /// Entities read back after the run.
@@ -130,6 +132,11 @@ pub(crate) struct Curve {
 impl Report {
     pub(crate) fn new(seed: u32) -> Report {
         Report { format: 1, seed, ..Report::default() }
+    }
+
+    /// States one of the conditions of the run.
+    pub(crate) fn condition(&mut self, subject: &'static str, statement: impl Into<String>) {
+        self.conditions.insert(subject, statement.into());
     }
 
     /// Adds a run, after those already here.

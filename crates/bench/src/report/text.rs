@@ -20,6 +20,9 @@ impl Display for Report {
             "{}\nseed {}; latencies in ms, from when each operation was due",
             self.command, self.seed
         )?;
+        for (subject, statement) in &self.conditions {
+            writeln!(f, "{subject}: {statement}")?;
+        }
         self.write_timeline(f)?;
         for phase in self.phases.iter().filter(|phase| !phase.interlude) {
             if self.brief.is_empty() {

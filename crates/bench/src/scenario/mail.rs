@@ -252,6 +252,8 @@ pub(super) fn summarise(report: &mut Report, outcome: &Outcome) {
         outcome.record.client_cpu.as_micros() as f64,
         operations,
     );
+    let (cpu, seconds) = (outcome.record.client_cpu.as_secs_f64(), outcome.schedule.seconds());
+    report.figures.add_ratio("client_cores", cpu, seconds.into());
 }
 
 /// Each kind bears all of the idle cost when it runs alone, so these two err on the high side.

@@ -8,6 +8,7 @@ mod hot;
 mod large;
 mod mail;
 mod parts;
+mod reads;
 mod rejoin;
 mod travel;
 
@@ -21,6 +22,7 @@ use crate::site::Site;
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
     Mail(mail::Options),
+    Reads(reads::Options),
     Dark(faults::Dark),
     Slow(faults::Slow),
     Hot(hot::Options),
@@ -38,6 +40,7 @@ impl Benchmark {
     pub async fn run(&self) -> Result<Report> {
         match self {
             Benchmark::Mail(options) => options.run().await,
+            Benchmark::Reads(options) => options.run().await,
             Benchmark::Dark(options) => options.run().await,
             Benchmark::Slow(options) => options.run().await,
             Benchmark::Hot(options) => options.run().await,

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Report;
 use crate::load::{Outcome, Slice};
 
-const HEADER: &[u8] = b"quorate bench part, format 2\n";
+const HEADER: &[u8] = b"quorate bench part, format 3\n";
 
 /// What one process of many saw.
 #[derive(Serialize, Deserialize)]
