@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -93,6 +94,9 @@ func (s *Storms) revenant() bool {
 		s.inject("dark", nodes[0].Region) // Then only its own region can tell it that it is retired.
 	}
 	s.episode(nodes[0], 2*time.Second+s.lasting(), func(m *member, lasts time.Duration) {
+		if bytes.Contains(m.log(), []byte("the cluster has refused this node")) {
+			s.toldOfRetirement.Store(m.Name, true)
+		}
 		if wiped {
 			s.inject("wipe", m.Name)
 		}

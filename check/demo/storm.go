@@ -34,6 +34,8 @@ type Storms struct {
 	members  []*member
 	// retired are the nodes that were replaced in earlier storms, and are down.
 	retired []*member
+	// toldOfRetirement has the names of those that have logged their refusal.
+	toldOfRetirement sync.Map
 	// visitors are the clones and retired nodes that clients use just now. The audience is these and the members.
 	visitors      []Node
 	audience      atomic.Pointer[[]Node]

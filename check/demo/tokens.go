@@ -32,6 +32,8 @@ type token struct {
 	secret string
 	// refused says since when every node must refuse each kind of read, and is nil until then.
 	refused [2]atomic.Pointer[int64]
+	// untold are the retired nodes that the revocation named as not having been told. It is set before refused.
+	untold []string
 }
 
 // read is a kind of request with which a token is tried.
@@ -70,8 +72,8 @@ type tokens struct {
 
 // tokenChange is what `quorate token --json` prints.
 type tokenChange struct {
-	Token       string
-	Unconfirmed []string
+	Token                string
+	Unconfirmed, Retired []string
 	// Provisional means that no majority has stored the change.
 	Provisional *bool
 }
@@ -172,6 +174,7 @@ func (s *Storms) revoke(via *member, victim *token) error {
 	change, err := s.changeToken(via, "revoke", victim.secret)
 	now, everywhere := history.Now(), err == nil && len(change.Unconfirmed) == 0
 	if everywhere {
+		victim.untold = change.Retired
 		victim.refused[snapshotRead].Store(&now)
 	}
 	byMajority := everywhere || err == nil && change.Provisional != nil && !*change.Provisional
@@ -194,9 +197,9 @@ func (s *Storms) hold(node Node, victim *token, kind read, release <-chan struct
 		since = victim.refused[kind].Load()
 		return 0, io.EOF
 	})
-	body := kind.body()
+	body, knewOfRetirement := kind.body(), s.knowsOfRetirement(node)
 	status, _ := s.tokens.show(node, victim, io.MultiReader(bytes.NewReader(body[:len(body)-1]), wait, bytes.NewReader(body[len(body)-1:])))
-	if status == http.StatusOK && since != nil {
+	if status == http.StatusOK && since != nil && (knewOfRetirement || !victim.leavesOut(node, kind)) {
 		s.honoured(node, victim, kind, "was completed")
 	}
 }
@@ -253,17 +256,30 @@ func (s *Storms) probe(ctx context.Context) {
 			if _, busy := waiting.LoadOrStore(key, true); !busy {
 				go func() {
 					defer waiting.Delete(key)
+					judged := s.knowsOfRetirement(node) || !victim.leavesOut(node, kind)
 					status, err := s.tokens.show(node, victim, bytes.NewReader(kind.body()))
 					if err == nil {
 						s.tokens.shown.Add(1)
 					}
-					if status == http.StatusOK {
+					if status == http.StatusOK && judged {
 						s.honoured(node, victim, kind, "began")
 					}
 				}()
 			}
 		}
 	}
+}
+
+// leavesOut reports whether the revocation itself warned that this read may still be served. A retired
+// node that has not heard of its retirement cannot tell itself from a member that is cut off.
+func (t *token) leavesOut(node Node, kind read) bool {
+	return kind == snapshotRead && slices.Contains(t.untold, node.Name)
+}
+
+// knowsOfRetirement reports whether the node had been told that it is retired before it was last started.
+func (s *Storms) knowsOfRetirement(node Node) bool {
+	_, told := s.toldOfRetirement.Load(node.Name)
+	return told
 }
 
 func (s *Storms) honoured(node Node, victim *token, kind read, how string) {
