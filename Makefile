@@ -39,7 +39,9 @@ check: build checker ## try to break the promises of docs/guarantees.md; pass fl
 
 test-check: build checker
 	cd check && test -z "$$(gofmt -l .)" && go vet ./... && go test ./...
-	target/release/quorate-check --length 45s --storm 10s --rate 400 --secure
+	target/release/quorate-check --length 45s --storm 10s --rate 400
+	target/release/quorate-check --length 25s --storm 8s --rate 400 --secure --hostile "" --calm 0 \
+		--faults full-disk,power-cut,damage,clone,readdress,clock,tokens,cut
 
 test-console: build
 	npm ci --prefix tests/console --no-audit --no-fund --ignore-scripts

@@ -89,6 +89,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [making-the-simulator-bite](making-the-simulator-bite.md) | Switching off each safety rule, to see if a seed fails |
 | [bugs-the-simulator-found](bugs-the-simulator-found.md) | And one that it missed |
 | [independent-check](independent-check.md) | Judging millions of operations from clients' records alone |
+| [faults-that-the-check-lacked](faults-that-the-check-lacked.md) | How our checks missed thirty faults of disks, identity, clocks and tokens |
 | [hostile-clients](hostile-clients.md) | How our checks missed fourteen faults that need only a request, and what they send now |
 | [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |

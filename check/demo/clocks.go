@@ -1,9 +1,14 @@
 package demo
 
 import (
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"time"
+
+	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/protobuf/proto"
 )
 
 // mostWrongClocks keeps to assumption D: most regions' wall clocks are right.
@@ -42,7 +47,7 @@ func (s *Storms) wrongClock() bool {
 
 func (s *Storms) setClocks(region string, offset time.Duration) {
 	s.note("set the clocks of %s off by %s", region, offset)
-	s.clockErrors[region] = offset
+	s.clockErrors[region], s.stampsInDoubt = offset, true
 	for _, m := range s.members {
 		if m.Region == region {
 			s.control(m, clockOffsetSeconds, int64(offset.Seconds()))
@@ -55,4 +60,49 @@ func (s *Storms) correctClocks() {
 		s.setClocks(region, 0)
 	}
 	clear(s.clockErrors)
+}
+
+// stampTolerance is how far ahead of every right clock the guarantees allow a write's timestamp to be.
+const stampTolerance = 2 * time.Minute
+
+// checkStamps writes through every node of a calm cluster in which clocks have been wrong. A timestamp
+// must never lie in the future, and must return to the present now that every clock is right.
+func (s *Storms) checkStamps() error {
+	if !s.stampsInDoubt {
+		return nil
+	}
+	s.stampsInDoubt = false
+	deadline := time.Now().Add(recoveryLimit)
+	for _, m := range s.members {
+		for {
+			stamp, err := m.stamp()
+			ahead := time.Until(stamp)
+			if err == nil && ahead.Abs() <= stampTolerance {
+				break
+			}
+			if err == nil && ahead > 0 || time.Now().After(deadline) {
+				return fmt.Errorf("BROKEN: wrong clocks in a minority do not set the time\nAt %s, %s stamped a write with %s (error: %v)", time.Now().UTC(), m.Name, stamp, err)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+// stamp writes to a new group, and returns the time that the store gave the write.
+func (n Node) stamp() (time.Time, error) {
+	key := &pb.Key{Path: []*pb.Key_PathElement{{Kind: "Probe", IdType: &pb.Key_PathElement_Id{Id: time.Now().UnixMicro()}}}}
+	request, _ := proto.Marshal(&pb.CommitRequest{ // It is a valid message.
+		Mode:      pb.CommitRequest_NON_TRANSACTIONAL,
+		Mutations: []*pb.Mutation{{Operation: &pb.Mutation_Upsert{Upsert: &pb.Entity{Key: key}}}},
+	})
+	body, err := n.send(http.MethodPost, "/v1/projects/check:commit", request)
+	if err != nil {
+		return time.Time{}, err
+	}
+	var reply pb.CommitResponse
+	if err := proto.Unmarshal([]byte(body), &reply); err != nil || len(reply.MutationResults) != 1 {
+		return time.Time{}, fmt.Errorf("the commit has no result: %v", err)
+	}
+	return reply.MutationResults[0].GetUpdateTime().AsTime(), nil
 }

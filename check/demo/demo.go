@@ -197,12 +197,17 @@ var admin = struct {
 }{web: &web, scheme: "http"}
 
 // Get returns the body of a node's answer to an HTTP GET, sent with TLS and a token if the demo is a secure one.
-func (n Node) Get(path string) (string, error) {
+func (n Node) Get(path string) (string, error) { return n.send(http.MethodGet, path, nil) }
+
+func (n Node) send(method, path string, protobuf []byte) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), web.Timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin.scheme+"://"+n.Endpoint+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, admin.scheme+"://"+n.Endpoint+path, bytes.NewReader(protobuf))
 	if err != nil {
 		return "", err
+	}
+	if protobuf != nil {
+		request.Header.Set("Content-Type", "application/x-protobuf")
 	}
 	if admin.token != "" {
 		request.Header.Set("Authorization", "Bearer "+admin.token)

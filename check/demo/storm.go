@@ -42,6 +42,8 @@ type Storms struct {
 	audienceMutex sync.Mutex
 	// clockErrors has the regions whose wall clocks are wrong.
 	clockErrors map[string]time.Duration
+	// stampsInDoubt means that a clock has been set since timestamps were last checked.
+	stampsInDoubt bool
 	// tokens is nil unless the demo is a secure one.
 	tokens *tokens
 	// Skipped says why some kinds of fault cannot be injected on this system, if any.
@@ -170,7 +172,7 @@ func (s *Storms) Calm() error {
 	if err := s.awaitReady(); err != nil {
 		return err
 	}
-	return s.reconcileTokens()
+	return errors.Join(s.reconcileTokens(), s.checkStamps())
 }
 
 func (s *Storms) awaitReady() error {
