@@ -27,9 +27,22 @@ fn fields(mut rest: &[u8]) -> impl Iterator<Item = (u64, Field<'_>)> {
     })
 }
 
-/// Looks for the end first, because prost's error allocates.
+/// Nearly all tags and lengths take one or two bytes. prost is not asked at the end, because its error allocates.
+#[inline(always)]
 fn decode_varint_or_end(rest: &mut &[u8]) -> Option<u64> {
-    if rest.is_empty() { None } else { decode_varint(rest).ok() }
+    let (value, after) = match *rest {
+        [] => return None,
+        [only @ ..0x80, after @ ..] => (u64::from(*only), after),
+        [low, high @ ..0x80, after @ ..] => (u64::from(low & 0x7f) | u64::from(*high) << 7, after),
+        _ => return decode_long_varint(rest),
+    };
+    *rest = after;
+    Some(value)
+}
+
+#[inline(never)]
+fn decode_long_varint(rest: &mut &[u8]) -> Option<u64> {
+    decode_varint(rest).ok()
 }
 
 fn all(message: &[u8], tag: u64) -> impl Iterator<Item = &[u8]> {
@@ -70,29 +83,56 @@ impl<'a> Row<'a> {
         Row { root: number(root, 2), kind: first(leaf, 1), id: number(leaf, 2), entity }
     }
 
-    fn value(&self, name: &str) -> &'a [u8] {
-        let entry = all(self.entity, 3).find(|entry| first(entry, 1) == name.as_bytes());
-        first(entry.unwrap_or_default(), 2)
+    /// Every property, with its name. One pass over these is cheaper than asking for several by name.
+    pub fn properties(&self) -> impl Iterator<Item = (&'a [u8], Value<'a>)> + use<'a> {
+        all(self.entity, 3).map(|entry| {
+            let (mut name, mut value) = (&[][..], Value::default());
+            for field in fields(entry) {
+                match field {
+                    (1, Field::Bytes(bytes)) => name = bytes,
+                    (2, Field::Bytes(bytes)) => value = Value(bytes),
+                    _ => {}
+                }
+            }
+            (name, value)
+        })
+    }
+
+    fn value(&self, name: &str) -> Value<'a> {
+        self.properties().find(|(other, _)| *other == name.as_bytes()).unwrap_or_default().1
     }
 
     pub fn is(&self, kind: &str) -> bool {
         self.kind == kind.as_bytes()
     }
 
-    pub fn boolean(&self, name: &str) -> bool {
-        number(self.value(name), 1) != 0
-    }
-
     pub fn integer(&self, name: &str) -> i64 {
-        number(self.value(name), 2)
-    }
-
-    pub fn text(&self, name: &str) -> &'a [u8] {
-        first(self.value(name), 17)
+        self.value(name).integer()
     }
 
     pub fn blob(&self, name: &str) -> &'a [u8] {
-        first(self.value(name), 18)
+        first(self.value(name).0, 18)
+    }
+}
+
+/// A property's value. One of another type reads as zero or empty.
+#[derive(Clone, Copy, Default)]
+pub struct Value<'a>(&'a [u8]);
+
+impl<'a> Value<'a> {
+    /// The value, if it is a boolean.
+    pub fn boolean(self) -> bool {
+        number(self.0, 1) != 0
+    }
+
+    /// The value, if it is an integer.
+    pub fn integer(self) -> i64 {
+        number(self.0, 2)
+    }
+
+    /// The value's bytes, if it is a string.
+    pub fn text(self) -> &'a [u8] {
+        first(self.0, 17)
     }
 }
 
@@ -166,7 +206,7 @@ mod tests {
         let found = Found(response().into());
         let row = found.of_kind("Message").unwrap();
         assert_eq!((row.root, row.id, row.integer("n"), row.integer("absent")), (7, 9, -3, 0));
-        assert_eq!((row.text("t"), row.boolean("b")), (&b"hello"[..], true));
+        assert_eq!((row.value("t").text(), row.value("b").boolean()), (&b"hello"[..], true));
         assert_eq!((found.answered(), &found.transaction()[..]), (1, &b"id"[..]));
     }
 

@@ -19,12 +19,12 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tonic::{Code, Status};
 
+use super::wire::{FRAME_HEADER, Wire};
+
 /// A node that has not answered a ping or a handshake for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(3);
 /// The pause before a node that could not be reached is tried again.
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
-/// A compression flag and a length come before each gRPC message.
-const FRAME_HEADER: usize = 5;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -93,12 +93,11 @@ impl Endpoint {
         *request.method_mut() = http::Method::POST;
         *request.uri_mut() = self.uris[method as usize].clone();
         let headers = request.headers_mut();
+        // Left to itself, the map would take room for six.
+        headers.reserve(3 + usize::from(self.credentials.authorization.is_some()));
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
         headers.insert(header::TE, HeaderValue::from_static("trailers"));
-        // In tenths of a second, so that the header repeats and compresses.
-        let tenths = deadline.saturating_duration_since(Instant::now()).as_millis() / 100;
-        let timeout = HeaderValue::try_from(format!("{}00m", tenths.max(1))).expect("digits are valid");
-        headers.insert(HeaderName::from_static("grpc-timeout"), timeout);
+        headers.insert(HeaderName::from_static("grpc-timeout"), timeout_header(deadline));
         if let Some(authorization) = &self.credentials.authorization {
             headers.insert(header::AUTHORIZATION, authorization.clone());
         }
@@ -106,13 +105,17 @@ impl Endpoint {
     }
 }
 
+/// The time left, in tenths of a second, so that the header repeats and compresses. Most calls are sent within
+/// a tenth of a second of when they were due, and so have the same.
+fn timeout_header(deadline: Instant) -> HeaderValue {
+    match deadline.saturating_duration_since(Instant::now()).as_millis() / 100 {
+        99 => HeaderValue::from_static("9900m"),
+        tenths => HeaderValue::try_from(format!("{}00m", tenths.max(1))).expect("digits are valid"),
+    }
+}
+
 pub fn frame(message: &impl prost::Message) -> Bytes {
-    let length = message.encoded_len();
-    let mut frame = Vec::with_capacity(FRAME_HEADER + length);
-    frame.push(0);
-    frame.extend((length as u32).to_be_bytes());
-    message.encode(&mut frame).expect("a vector grows as needed");
-    frame.into()
+    Wire::frame(message.encoded_len(), |wire| wire.fields_of(message))
 }
 
 pub struct Channel {
@@ -219,12 +222,16 @@ async fn exchange(
     let (response, mut sending) = sender.ready().await?.send_request(request, false)?;
     sending.send_data(frame, true)?;
     let (head, mut body) = response.await?.into_parts();
-    let mut chunks = Vec::with_capacity(1);
-    while let Some(chunk) = body.data().await.transpose()? {
-        body.flow_control().release_capacity(chunk.len())?;
-        chunks.push(chunk);
+    // Most answers come in one piece, which needs no list.
+    let (mut message, mut pieces) = (Bytes::new(), Vec::new());
+    while let Some(piece) = body.data().await.transpose()? {
+        body.flow_control().release_capacity(piece.len())?;
+        if message.is_empty() { message = piece } else { pieces.push(piece) }
     }
-    let mut message = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
+    if !pieces.is_empty() {
+        pieces.insert(0, message);
+        message = pieces.concat().into();
+    }
     // A refusal may come with no body, and then its status is among the headers.
     let trailers = body.trailers().await?.unwrap_or(head.headers);
     message.advance(FRAME_HEADER.min(message.len()));

@@ -7,6 +7,7 @@ mod answer;
 mod channel;
 pub mod request;
 mod session;
+mod wire;
 
 use std::rc::Rc;
 use std::str::FromStr;
@@ -21,6 +22,7 @@ pub use channel::{Credentials, Endpoint};
 pub use channel::{frame, tls_config};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use session::{Reading, Session};
+pub use wire::{Listing, Path};
 
 use crate::load::{Clock, Share};
 use channel::Channel;

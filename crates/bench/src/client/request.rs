@@ -111,6 +111,7 @@ impl Query {
         self
     }
 
+    #[cfg(test)]
     pub fn highest(mut self, count: usize, property: &str) -> Query {
         let direction = pb::property_order::Direction::Descending.into();
         self.query.order.push(pb::PropertyOrder { property: reference(property), direction });

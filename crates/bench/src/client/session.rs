@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use prost::Message;
 use quorate_lab::Region;
 use tokio::time::{sleep, timeout_at};
 use tonic::{Code, Status};
@@ -13,6 +12,7 @@ use super::channel::{Method, frame};
 use super::pb::commit_request::{Mode, TransactionSelector};
 use super::pb::read_options::{ConsistencyType, ReadConsistency};
 use super::request::{PROJECT, Query};
+use super::wire::{Key, Listing, Wire};
 use super::{Client, Row, pb};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
@@ -83,14 +83,14 @@ impl<'a> Session<'a> {
         }
     }
 
-    pub async fn lookup(&mut self, keys: Vec<pb::Key>, reading: Reading) -> Result<Found, Status> {
-        let asked = keys.len();
-        let read_options = reading.options();
-        let request = frame(&pb::LookupRequest {
-            project_id: PROJECT.into(),
-            keys,
-            read_options,
-            ..Default::default()
+    pub async fn lookup<K: Key>(&mut self, keys: impl AsRef<[K]>, reading: Reading) -> Result<Found, Status> {
+        let asked = keys.as_ref().len();
+        let request = Wire::frame(32 + 64 * asked, |request| {
+            if let Some(options) = reading.options() {
+                request.message(1, &options);
+            }
+            keys.as_ref().iter().for_each(|key| key.write(3, request));
+            request.text(8, PROJECT);
         });
         let found = Found(self.call(Method::Lookup, request).await?);
         if found.answered() != asked {
@@ -108,6 +108,11 @@ impl<'a> Session<'a> {
             ..Default::default()
         });
         self.call(Method::RunQuery, request).await.map(Page)
+    }
+
+    /// Runs a current query of the most common shape, which is cheaper to encode than any `Query`.
+    pub async fn list(&mut self, listing: Listing<'_>) -> Result<Page, Status> {
+        self.call(Method::RunQuery, listing.frame()).await.map(Page)
     }
 
     /// Visits all of a query's rows, however many pages they take.
@@ -164,13 +169,15 @@ impl<'a> Session<'a> {
         transaction_selector: Option<TransactionSelector>,
         mutations: Vec<pb::Mutation>,
     ) -> Result<Committed, Status> {
-        self.commit_bytes = mutations.iter().map(|mutation| mutation.encoded_len() as u64).sum();
-        let request = frame(&pb::CommitRequest {
-            project_id: PROJECT.into(),
-            mode: mode.into(),
-            mutations,
-            transaction_selector,
-            ..Default::default()
+        let request = Wire::frame(512 * mutations.len(), |request| {
+            request.fields_of(&pb::CommitRequest {
+                mode: mode.into(),
+                transaction_selector,
+                ..Default::default()
+            });
+            self.commit_bytes =
+                mutations.into_iter().map(|mutation| request.message(6, &mutation) as u64).sum();
+            request.text(8, PROJECT);
         });
         let began = Instant::now();
         let answer = self.call(Method::Commit, request).await;

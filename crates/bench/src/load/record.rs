@@ -11,6 +11,18 @@ use tonic::Status;
 use super::{Count, Due, Histogram, Measure};
 
 const WRONG_EXAMPLES: usize = 10;
+/// Filing this many latencies holds a worker up for some tens of microseconds.
+const FILED_TOGETHER: usize = 1024;
+
+/// A latency that is in no histogram yet.
+#[derive(Clone, Debug)]
+struct Unfiled {
+    phase: usize,
+    due: Duration,
+    measure: Measure,
+    region: Region,
+    latency: Option<Duration>,
+}
 
 /// An operation belongs to the phase and the second in which it was due.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,16 +42,33 @@ pub struct Record {
     pub audit_failure: Option<String>,
     /// What the load cost the workers themselves.
     pub client_cpu: Duration,
+    /// Between one operation and the next, the histograms leave the processor's cache. So they are filled in batches.
+    #[serde(skip)]
+    unfiled: Vec<Unfiled>,
 }
 
 impl Record {
-    /// `None` is a failure.
+    /// `None` is a failure. The latency shows in the histograms after the next `file_latencies`.
     pub fn time(&mut self, due: Due, measure: Measure, region: Region, latency: Option<Duration>) {
-        self.by_phase.entry((due.phase, measure, region)).or_default().add(latency, Histogram::FINE);
+        self.unfiled.push(Unfiled { phase: due.phase, due: due.since_start, measure, region, latency });
+        if self.unfiled.len() >= FILED_TOGETHER {
+            self.file_latencies();
+        }
+    }
+
+    /// Brings the histograms up to date.
+    pub fn file_latencies(&mut self) {
+        let mut unfiled = std::mem::take(&mut self.unfiled);
+        unfiled.drain(..).for_each(|latency| self.file(latency));
+        self.unfiled = unfiled;
+    }
+
+    fn file(&mut self, Unfiled { phase, due, measure, region, latency }: Unfiled) {
+        self.by_phase.entry((phase, measure, region)).or_default().add(latency, Histogram::FINE);
         if !measure.has_timeline() {
             return;
         }
-        let after = |time: Duration| ((due.since_start + time).as_secs() as u32, measure, region);
+        let after = |time: Duration| ((due + time).as_secs() as u32, measure, region);
         self.by_second.entry(after(Duration::ZERO)).or_default().add(latency, Histogram::COARSE);
         if let Some(latency) = latency {
             *self.finished.entry(after(latency)).or_default() += 1;
@@ -64,7 +93,8 @@ impl Record {
         }
     }
 
-    pub fn merge(&mut self, other: Record) {
+    pub fn merge(&mut self, mut other: Record) {
+        other.file_latencies();
         for (key, histogram) in other.by_phase {
             self.by_phase.entry(key).or_default().merge(&histogram);
         }

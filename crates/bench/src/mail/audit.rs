@@ -69,7 +69,7 @@ impl Mailer {
         let found = self
             .worker
             .patient_session(region)
-            .lookup(batch.iter().map(key).collect(), Reading::Current)
+            .lookup(batch.iter().map(key).collect::<Vec<_>>(), Reading::Current)
             .await?;
         let rows: Vec<_> = found.rows().collect();
         for &(user, written) in batch {

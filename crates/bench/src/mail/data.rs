@@ -1,11 +1,13 @@
 //! The entities. What a message says follows from its key, so any process can check any answer.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use quorate_lab::Region;
 
 use super::users::Users;
-use crate::client::request::{self, Operator, Query, boolean, entity, indexed, integer, text};
-use crate::client::{Row, pb};
+use crate::client::request::{self, Query, boolean, entity, indexed, integer, text};
+use crate::client::{Listing, Path, Row, pb};
 use crate::load::dice;
 
 pub const PAGE: usize = 20;
@@ -25,7 +27,22 @@ pub struct Tally(pub [u32; 5]);
 
 impl Tally {
     pub fn read(row: Option<Row>) -> Tally {
-        row.map_or_else(Tally::default, |row| Tally(TALLIES.map(|name| row.integer(name) as u32)))
+        Tally::read_with_modseq(row).0
+    }
+
+    /// Also returns the modification number, which must be the tally's total.
+    pub fn read_with_modseq(row: Option<Row>) -> (Tally, i64) {
+        let (mut tally, mut modseq) = (Tally::default(), 0);
+        for (name, value) in row.iter().flat_map(Row::properties) {
+            match name {
+                [b'b', b'y', digit @ b'0'..=b'4'] => {
+                    tally.0[usize::from(digit - b'0')] = value.integer() as u32
+                }
+                b"modseq" => modseq = value.integer(),
+                _ => {}
+            }
+        }
+        (tally, modseq)
     }
 
     pub fn total(self) -> i64 {
@@ -80,8 +97,37 @@ impl Flags {
     pub const NEW: Flags = Flags { revision: 1, in_inbox: true, unread: true };
 
     pub fn read(row: Row) -> Flags {
-        let revision = row.integer("revision") as u32;
-        Flags { revision, in_inbox: row.text("folder") == b"inbox", unread: row.boolean("unread") }
+        Message::read(row).flags
+    }
+}
+
+/// What an answer says of a message.
+#[derive(Clone, Copy)]
+pub struct Message<'a> {
+    /// The id of the `User` that it belongs to.
+    pub root: i64,
+    /// Its own id.
+    pub id: i64,
+    /// The properties that can change.
+    pub flags: Flags,
+    /// The text that follows from its key.
+    pub headers: &'a [u8],
+}
+
+impl<'a> Message<'a> {
+    /// Reads all properties in one pass.
+    pub fn read(row: Row<'a>) -> Message<'a> {
+        let (mut flags, mut headers) = (Flags { revision: 0, in_inbox: false, unread: false }, &[][..]);
+        for (name, value) in row.properties() {
+            match name {
+                b"folder" => flags.in_inbox = value.text() == b"inbox",
+                b"headers" => headers = value.text(),
+                b"revision" => flags.revision = value.integer() as u32,
+                b"unread" => flags.unread = value.boolean(),
+                _ => {}
+            }
+        }
+        Message { root: row.root, id: row.id, flags, headers }
     }
 }
 
@@ -106,23 +152,32 @@ impl Data {
         Data { users, large_bodies, namespace: format!("{:x}", users.seed), letters, noise }
     }
 
+    /// The key of an item, for a lookup.
+    pub fn path(&self, user: u32, item: Item) -> Path<'_> {
+        let child = (item != Item::User).then(|| (item.kind(), item.id(user)));
+        Path { namespace: &self.namespace, root: (Item::User.kind(), Item::User.id(user)), child }
+    }
+
+    /// The key of a message or a body, for a lookup.
+    pub fn child_path<'a>(&'a self, user: u32, kind: &'a str, id: i64) -> Path<'a> {
+        Path { child: Some((kind, id)), ..self.path(user, Item::User) }
+    }
+
     pub fn key(&self, user: u32, item: Item) -> pb::Key {
-        match item {
-            Item::User => request::root(&self.namespace, item.kind(), item.id(user)),
-            _ => self.child(user, item.kind(), item.id(user)),
-        }
+        self.path(user, item).into()
     }
 
     pub fn child(&self, user: u32, kind: &str, id: i64) -> pb::Key {
-        request::child(self.key(user, Item::User), kind, id)
+        self.child_path(user, kind, id).into()
     }
 
     pub fn messages(&self, user: u32) -> Query {
         Query::new(self.key(user, Item::User), "Message")
     }
 
-    pub fn newest_in_inbox(&self, user: u32) -> Query {
-        self.messages(user).filter("folder", Operator::Equal, text("inbox")).highest(PAGE, "time")
+    pub fn newest_in_inbox(&self, user: u32) -> Listing<'_> {
+        let ancestor = self.path(user, Item::User);
+        Listing { ancestor, kind: "Message", equal: ("folder", "inbox"), highest: (PAGE, "time") }
     }
 
     pub fn user(&self, user: u32, unread: i64, next: i64, tally: Tally) -> pb::Entity {
@@ -147,13 +202,14 @@ impl Data {
             ("time", indexed(request::timestamp(time))),
             ("unread", boolean(flags.unread)),
             ("revision", integer(flags.revision.into())),
-            ("headers", text(self.headers(user, id))),
+            ("headers", text(self.letters(user, id, HEADERS_BYTES))),
         ];
         entity(self.child(user, "Message", id), properties)
     }
 
-    pub fn headers(&self, user: u32, id: i64) -> &str {
-        self.letters(user, id, HEADERS_BYTES)
+    /// These are bytes because slicing a string reads it, and the reader would wait for memory twice.
+    pub fn headers(&self, user: u32, id: i64) -> &[u8] {
+        &self.letters.as_bytes()[self.stretch(user, id, HEADERS_BYTES)]
     }
 
     pub fn has_body(&self, user: u32, id: i64) -> bool {
@@ -161,10 +217,13 @@ impl Data {
     }
 
     pub fn body(&self, user: u32, id: i64) -> pb::Entity {
-        entity(self.child(user, "Body", id), [("text", request::blob(self.body_text(user, id)))])
+        entity(
+            self.child(user, "Body", id),
+            [("text", request::blob(self.noise.slice_ref(self.body_text(user, id))))],
+        )
     }
 
-    pub fn body_text(&self, user: u32, id: i64) -> Bytes {
+    pub fn body_text(&self, user: u32, id: i64) -> &[u8] {
         let mut random = dice((self.users.seed, user, id, "body"));
         let length = if random.u16(..1000) == 0 && self.large_bodies {
             random.usize(200_000..=1_000_000)
@@ -174,7 +233,7 @@ impl Data {
             200_000.min((2048.0 * (0.8 * normal).exp()) as usize)
         };
         let start = random.usize(..self.noise.len() - length);
-        self.noise.slice(start..start + length)
+        &self.noise[start..start + length]
     }
 
     pub fn attachment(&self, user: u32) -> pb::Entity {
@@ -184,8 +243,12 @@ impl Data {
     }
 
     fn letters(&self, user: u32, id: i64, length: usize) -> &str {
+        &self.letters[self.stretch(user, id, length)]
+    }
+
+    fn stretch(&self, user: u32, id: i64, length: usize) -> Range<usize> {
         let start = dice((self.users.seed, user, id)).usize(..self.letters.len() - length);
-        &self.letters[start..start + length]
+        start..start + length
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use tonic::Status;
 
-use super::data::{Flags, Item, PAGE, Tally, is_preloaded};
+use super::data::{Flags, Item, Message, PAGE, Tally, is_preloaded};
 use super::history::Access;
 use super::ledger::{Ledger, Verdict};
 use super::mailer::{Mailer, Operation};
@@ -34,7 +34,7 @@ impl Mailer {
     ) -> Result<(), Status> {
         let (user, current, sent) = (read.user, matches!(reading, Reading::Current), Instant::now());
         let before = self.ledger(user);
-        let found = session.lookup(vec![self.data.key(user, Item::User)], reading).await?;
+        let found = session.lookup([self.data.path(user, Item::User)], reading).await?;
         let row = found.of_kind("User");
         // A snapshot read may be as old as it likes, but not torn.
         let known = if current { &before } else { &Ledger::default() };
@@ -57,13 +57,13 @@ impl Mailer {
     ) -> Result<(), Status> {
         let before = self.ledger(user);
         let id = self.pick_message(&before, user, 2).0;
-        let keys = ["Message", "Body"].map(|kind| self.data.child(user, kind, id));
-        let found = session.lookup(keys.into(), Reading::Current).await?;
+        let keys = ["Message", "Body"].map(|kind| self.data.child_path(user, kind, id));
+        let found = session.lookup(keys, Reading::Current).await?;
         let (message, body) = (found.of_kind("Message"), found.of_kind("Body"));
         self.judge(user, origin, self.check_message(&before, user, id, message));
         let expected =
             (message.is_some() && self.data.has_body(user, id)).then(|| self.data.body_text(user, id));
-        if body.map(|body| body.blob("text")) != expected.as_deref() {
+        if body.map(|body| body.blob("text")) != expected {
             self.judge(user, origin, Err(format!("message {id} and its body do not match")));
         }
         let seen = message.map(Flags::read);
@@ -77,10 +77,10 @@ impl Mailer {
         let Operation { user, origin, .. } = read;
         let (before, mut rows) = (self.ledger(user), Vec::with_capacity(PAGE));
         let preloaded = self.data.users.preloaded_messages(user);
-        let page = session.query(self.data.newest_in_inbox(user), Reading::Current).await?;
-        for row in page.rows() {
-            self.judge(user, origin, self.check_content(user, row));
-            rows.push((row.id, Flags::read(row)));
+        let page = session.list(self.data.newest_in_inbox(user)).await?;
+        for message in page.rows().map(Message::read) {
+            self.judge(user, origin, self.check_content(user, preloaded, message));
+            rows.push((message.id, message.flags));
         }
         self.judge(
             user,
@@ -105,8 +105,8 @@ impl Mailer {
     }
 
     pub(super) fn check_item(&self, before: &Ledger, user: u32, item: Item, row: Option<Row>) -> Verdict {
-        let tally = Tally::read(row);
-        let whole = |row: Row| row.root == Item::User.id(user) && row.integer("modseq") == tally.total();
+        let (tally, modseq) = Tally::read_with_modseq(row);
+        let whole = |row: Row| row.root == Item::User.id(user) && modseq == tally.total();
         let verdict = match row {
             None if item == Item::User => Err("it is missing".into()),
             Some(row) if !whole(row) => Err("it is another user's, or shows part of a write".into()),
@@ -119,17 +119,21 @@ impl Mailer {
         if row.is_some_and(|row| row.id != id) {
             return Err(format!("another message came in place of {id}"));
         }
-        row.map_or(Ok(()), |row| self.check_content(user, row))?;
-        before.note(id).check(&self.ledger(user).note(id), row.map(Flags::read), self.sight(user))
+        let (message, preloaded) = (row.map(Message::read), self.data.users.preloaded_messages(user));
+        message.map_or(Ok(()), |message| self.check_content(user, preloaded, message))?;
+        let flags = message.map(|message| message.flags);
+        before.note(id).check(&self.ledger(user).note(id), flags, self.sight(user))
     }
 
-    fn check_content(&self, user: u32, row: Row) -> Verdict {
-        let invented = is_preloaded(row.id) && row.id > self.data.users.preloaded_messages(user).into();
-        if invented
-            || row.root != Item::User.id(user)
-            || row.text("headers") != self.data.headers(user, row.id).as_bytes()
-        {
-            return Err(format!("message {} is not what was written", row.id));
+    fn check_content(
+        &self,
+        user: u32,
+        preloaded: u32,
+        Message { root, id, headers, .. }: Message,
+    ) -> Verdict {
+        let invented = is_preloaded(id) && id > preloaded.into();
+        if invented || root != Item::User.id(user) || headers != self.data.headers(user, id) {
+            return Err(format!("message {id} is not what was written"));
         }
         Ok(())
     }

@@ -111,9 +111,9 @@ impl Mailer {
     async fn attempt(&self, session: &mut Session<'_>, write: Operation, edit: Edit) -> Result<(), Status> {
         let (Operation { user, origin, .. }, item) = (write, edit.item());
         let (before, sent) = (self.ledger(user), Instant::now());
-        let mut keys = vec![self.data.key(user, item)];
+        let mut keys = vec![self.data.path(user, item)];
         if let Edit::Change(id, _) = edit {
-            keys.push(self.data.child(user, "Message", id));
+            keys.push(self.data.child_path(user, "Message", id));
         }
         let found = session.lookup(keys, Reading::ForUpdate).await?;
         let mut verdict = self.check_item(&before, user, item, found.of_kind(item.kind()));
