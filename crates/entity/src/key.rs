@@ -18,6 +18,7 @@ const MOST_NAME_BYTES: usize = 1500;
 pub struct Scope<'a> {
     project: &'a str,
     database: &'a str,
+    is_the_clusters: bool,
 }
 
 impl<'a> Scope<'a> {
@@ -25,12 +26,18 @@ impl<'a> Scope<'a> {
         require!(!project.is_empty(), "the request names no project");
         check_dimension("project", project, ":~")?;
         check_dimension("database", database, "")?;
-        Ok(Scope { project, database })
+        Ok(Scope { project, database, is_the_clusters: false })
     }
 
     /// Stands for the project wherever a node shares its time among projects.
     pub fn tenant(self) -> Tenant {
-        tenant_of(self.project.as_bytes())
+        if self.is_the_clusters { Tenant::default() } else { tenant_of(self.project.as_bytes()) }
+    }
+
+    /// For the cluster's own data. Its requests never share a limit with a client's, whatever project that names.
+    #[must_use]
+    pub fn of_the_cluster(self) -> Scope<'a> {
+        Scope { is_the_clusters: true, ..self }
     }
 
     /// Checks a key for AllocateIds (`complete` false) or ReserveIds, and fills in its partition.

@@ -45,6 +45,11 @@ impl PropertyPath {
         Ok(path)
     }
 
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.names().map(|name| 32 + name.len()).sum()
+    }
+
     fn names(&self) -> impl Iterator<Item = &String> {
         self.parents.iter().chain([&self.name])
     }
@@ -139,7 +144,7 @@ impl Mask {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        self.0.iter().flat_map(PropertyPath::names).map(|name| 32 + name.len()).sum()
+        self.0.iter().map(PropertyPath::size).sum()
     }
 
     /// Makes `to` agree with `from` in the masked properties, which may delete some.

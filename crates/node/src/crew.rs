@@ -13,6 +13,7 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
+use futures_util::future::BoxFuture;
 use futures_util::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
@@ -28,7 +29,7 @@ const TURN: Duration = Duration::from_micros(200);
 /// With tokio's defaults a node under load answered pings so late that it lost its leases.
 const TASKS_BETWEEN_POLLS: u32 = 5;
 const TASKS_BETWEEN_OUTSIDERS: u32 = 2;
-/// Long reads, and other work that may block, at once.
+/// The node's own work that may block, at once. Clients' requests never use these threads.
 const BLOCKING_THREADS: usize = 32;
 
 pub struct Crew {
@@ -93,6 +94,25 @@ impl Crew {
         task
     }
 
+    /// Runs `work` in the calling task. If the caller is dropped after that has begun, a task of its own finishes it.
+    pub(crate) async fn see_through<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        struct Unfinished<'a, T: Send + 'static>(&'a Arc<Crew>, Option<BoxFuture<'static, T>>);
+
+        impl<T: Send + 'static> Drop for Unfinished<'_, T> {
+            fn drop(&mut self) {
+                self.1.take().into_iter().for_each(|work| self.0.spawn(work).detach());
+            }
+        }
+
+        let mut unfinished = Unfinished(self, None);
+        let result = unfinished.1.insert(Box::pin(work)).await;
+        unfinished.1 = None;
+        result
+    }
+
     fn add(&self, runnable: Runnable) {
         if self.ready.add(runnable, Duration::ZERO) && !self.has_help() {
             self.foreman.wake();
@@ -154,6 +174,17 @@ mod tests {
             Poll::<()>::Pending
         }));
         runtime.block_on(crew.spawn(async { tokio::time::sleep(Duration::from_millis(1)).await }));
+    }
+
+    #[test]
+    fn work_that_is_seen_through_outlives_its_caller() {
+        let (runtime, crew) = Crew::of(1, Arc::default()).unwrap();
+        let ((go, started), (done, finished)) =
+            (tokio::sync::oneshot::channel(), tokio::sync::oneshot::channel());
+        let work = crew.see_through(async { done.send(started.await) });
+        assert!(futures_util::FutureExt::now_or_never(work).is_none());
+        go.send(7).unwrap();
+        assert_eq!(runtime.block_on(finished), Ok(Ok(7)));
     }
 
     /// Each task holds its thread until all three run at once.

@@ -1,98 +1,145 @@
 //! Answering a read from the store, on the cheapest thread that it will not hold up.
+//!
+//! Nobody knows beforehand what a read will take. So it starts with a small budget on the thread that received
+//! it, and whenever it runs out it starts again, on the same view, with a larger budget and a lower priority:
+//!
+//! | Where | Work | For |
+//! |---|---|---|
+//! | The thread that received it | about 0.25 ms, from memory | nearly all reads |
+//! | The porters | the same, from the disk | cold groups |
+//! | The pool for medium reads | about 8 ms | large entities, and full batches |
+//! | The pool for long reads | about 2 s | scans of large groups |
 
-use std::cell::Cell;
-use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use quorate_entity::{Read, Reply, Rows, Visit};
+use quorate_entity::{Meter, Read, Reply, Signal, Stopped, Unanswered, read_metered};
 use quorate_protocol::GroupId;
-use quorate_storage::{Error, Reach, View};
+use quorate_storage::{Error, Reach, Store, View};
 
-use crate::Node;
 use crate::request::Miss;
+use crate::{Node, SYSTEM_GROUP};
 
-/// How much a read may do on a thread that others are waiting for, in bytes: about 200 µs.
-const SHORT: usize = 256 << 10;
-const BYTES_PER_ROW: usize = 512;
+/// The most work on a thread that others are waiting for.
+const SHORT: u64 = 256 << 10;
+/// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
+const ORDINARY: u64 = 96 << 10;
+/// Enough for a full reply.
+const MEDIUM: u64 = 8 << 20;
+/// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
+const HURRY_AFTER: Duration = Duration::from_millis(500);
+/// What sending one byte of a reply costs on other threads, in nanoseconds.
+const NANOS_PER_REPLY_BYTE: u64 = 2;
+
+/// One try at a read, which can be sent to another thread.
+struct Attempt {
+    store: Arc<Store>,
+    group: GroupId,
+    /// `None` if even taking a view needs the disk.
+    view: Option<View>,
+    read: Read,
+}
+
+impl Attempt {
+    fn run(self, meter: &Meter) -> Result<(Result<Reply, Unanswered>, View), Error> {
+        let view =
+            self.view.map_or_else(|| self.store.view(self.group, Reach::Disk), Ok)?.reaching(Reach::Disk);
+        Ok((read_metered(&view, view.head().applied, &self.read, meter)?, view.reaching(Reach::Memory)))
+    }
+}
 
 impl Node {
-    /// Tries on this thread. A read that turns out cold starts again at the porters, and a long one
-    /// on a thread of its own.
+    /// Stops at the deadline, or when it is dropped.
     pub(crate) async fn evaluate(
         &self,
         group: GroupId,
         view: Result<View, Error>,
         read: &Read,
+        deadline: Instant,
     ) -> Result<(Reply, View), Miss> {
-        let budget = Cell::new(SHORT);
-        let earlier = match view {
-            Ok(view) => match read_within(&budget, &view, read) {
-                Err(Error::WouldBlock) => Some(view),
-                result => return self.conclude(group, result.map(|reply| (reply, view))),
-            },
-            Err(Error::WouldBlock) => None,
-            Err(error) => return self.conclude(group, Err(error)),
-        };
-        let from_disk = |budget: usize| {
-            let (store, view, read) = (self.store.clone(), earlier.clone(), read.clone());
-            move || {
-                let view = view.map_or_else(|| store.view(group, Reach::Disk), Ok)?.reaching(Reach::Disk);
-                Ok((read_within(&budget.into(), &view, &read)?, view.reaching(Reach::Memory)))
+        let (tenant, debts) = (read.tenant(), &self.pools.medium_reads.debts);
+        let short = if debts.delay(tenant).is_some() { ORDINARY } else { SHORT };
+        let inline = match view {
+            Err(Error::WouldBlock) => Err(None),
+            view => {
+                let view = self.or_halt(view)?;
+                match read_metered(&view, view.head().applied, read, &Meter::allowing(short)) {
+                    Err(Error::WouldBlock) => Err(Some(view)),
+                    result => Ok((self.or_halt(result)?, view)),
+                }
             }
         };
-        if budget.into_inner() > 0 {
-            match self.porters.run(from_disk(SHORT)).await {
-                Err(Error::WouldBlock) => {}
-                result => return self.conclude(group, result),
+        let (result, view) = match inline {
+            Ok(done) => done,
+            Err(cold) => {
+                let attempt = self.attempt(group, cold, read);
+                self.or_halt(self.porters.run(move || attempt.run(&Meter::allowing(short))).await)?
             }
+        };
+        let work = result.as_ref().map_or(short, |reply| reply.work);
+        if work > ORDINARY {
+            debts.charge(tenant, Duration::from_nanos(work));
         }
-        let long = tokio::task::spawn_blocking(from_disk(usize::MAX));
-        self.conclude(group, long.await.map_err(|_| Miss::Elsewhere)?)
-    }
-
-    fn conclude(&self, group: GroupId, result: Result<(Reply, View), Error>) -> Result<(Reply, View), Miss> {
-        let (mut reply, view) = result.map_err(|error| {
-            self.driver.halt(error);
-            Miss::Elsewhere
-        })?;
+        let (mut reply, view) = match result {
+            Ok(reply) => (reply, view),
+            Err(_) => Box::pin(self.evaluate_aside(group, view, read, deadline)).await?,
+        };
         if let Some(index) = reply.wanted.take() {
             self.store.want_index(group, index);
         }
+        if reply.work > ORDINARY {
+            debts.charge(tenant, Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE));
+        }
         Ok((reply, view))
     }
-}
 
-fn read_within(left: &Cell<usize>, view: &View, read: &Read) -> Result<Reply, Error> {
-    quorate_entity::read(&Budgeted { view, left }, view.head().applied, read)
-}
-
-/// Rows that give up once they have been used for too long.
-struct Budgeted<'a> {
-    view: &'a View,
-    left: &'a Cell<usize>,
-}
-
-impl Budgeted<'_> {
-    fn spend(&self, bytes: usize) -> Result<(), Error> {
-        self.left.set(self.left.get().saturating_sub(bytes + BYTES_PER_ROW));
-        if self.left.get() == 0 { Err(Error::WouldBlock) } else { Ok(()) }
+    /// For a read that is too long for a thread that others are waiting for.
+    async fn evaluate_aside(
+        &self,
+        group: GroupId,
+        view: View,
+        read: &Read,
+        deadline: Instant,
+    ) -> Result<(Reply, View), Miss> {
+        let attempt = || self.attempt(group, Some(view.clone()), read);
+        if group == SYSTEM_GROUP {
+            // The cluster's map never waits behind clients.
+            let attempt = attempt();
+            let done = tokio::task::spawn_blocking(move || attempt.run(&Meter::allowing(Meter::MOST_WORK)));
+            let (result, view) = self.or_halt(done.await.map_err(|_| Miss::Elsewhere)?)?;
+            return Ok((result.map_err(|_| Miss::Elsewhere)?, view));
+        }
+        let mut wanted = None;
+        for (pool, most) in [(&self.pools.medium_reads, MEDIUM), (&self.pools.long_reads, Meter::MOST_WORK)] {
+            let attempt = attempt();
+            let done = pool.run(read.tenant(), read.size(), deadline, move |is_abandoned| {
+                let hurry = Instant::now() + HURRY_AFTER;
+                attempt.run(&Meter::new(most, &|| match is_abandoned() {
+                    true => Signal::Abandon,
+                    false if most > MEDIUM && Instant::now() >= hurry => Signal::Hurry,
+                    false => Signal::Proceed,
+                }))
+            });
+            match self.or_halt(done.await.ok_or(Miss::OverShare)?)? {
+                (Ok(reply), view) => return Ok((reply, view)),
+                (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => return Err(Miss::OverShare),
+                (Err(unanswered), _) => wanted = unanswered.wanted,
+            }
+        }
+        if let Some(index) = wanted {
+            self.store.want_index(group, index);
+        }
+        Err(Miss::TooMuchWork)
     }
-}
 
-impl Rows for Budgeted<'_> {
-    type Error = Error;
-
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        let value = self.view.get(key)?;
-        self.spend(value.as_ref().map_or(0, Bytes::len))?;
-        Ok(value)
+    fn attempt(&self, group: GroupId, view: Option<View>, read: &Read) -> Attempt {
+        Attempt { store: self.store.clone(), group, view, read: read.clone() }
     }
 
-    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Error> {
-        self.view.scan(range, reverse, &mut |key, value| match self.spend(value.len()) {
-            Ok(()) => visit(key, value),
-            Err(_) => ControlFlow::Break(()),
-        })?;
-        self.spend(0)
+    fn or_halt<T>(&self, result: Result<T, Error>) -> Result<T, Miss> {
+        result.map_err(|error| {
+            self.driver.halt(error);
+            Miss::Elsewhere
+        })
     }
 }

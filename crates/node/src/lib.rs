@@ -3,7 +3,7 @@
 //! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
 //! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which
 //! talks to the other regions over links (`net`). `cluster` decides who holds what, and `crew` and
-//! `sideline` which thread does the work.
+//! `sideline` which thread does the work. Expensive requests run in `pools`, which projects share fairly.
 
 mod admission;
 mod beat;
@@ -12,9 +12,11 @@ mod cluster;
 mod config;
 mod control;
 mod crew;
+mod debts;
 mod disk;
 mod driver;
 mod evaluate;
+mod fair_pool;
 mod line;
 mod net;
 mod node;
@@ -22,6 +24,7 @@ mod notices;
 mod pacer;
 mod pins;
 mod pool;
+mod pools;
 mod porters;
 mod questions;
 mod request;

@@ -11,12 +11,12 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, Standing, Txn};
+use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, Standing, Tenant, Txn};
 use quorate_storage::Store;
-use tokio::sync::{SemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::admission::{Gate, WaitingGate};
+use crate::admission::{Gate, Room, WaitingGate};
 use crate::clock::WallClock;
 use crate::cluster::{Directory, Home};
 use crate::driver::Driver;
@@ -26,6 +26,7 @@ use crate::net::links::Links;
 use crate::net::peers::Peers;
 use crate::pacer::Pacer;
 use crate::pins::Pins;
+use crate::pools::Pools;
 use crate::porters::Porters;
 use crate::questions::Question;
 use crate::request::Miss;
@@ -35,6 +36,8 @@ use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pin
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
 const LONGEST_DRAIN: Duration = Duration::from_millis(4500);
+/// What all replicas together spend on one byte of a large commit: sending, logging, applying and compacting it.
+const NANOS_PER_COMMITTED_BYTE: u64 = 50;
 const NO_MAJORITY: &str = "no majority of the regions is in reach";
 
 type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
@@ -55,6 +58,7 @@ pub struct Node {
     /// Where this disk was when the node was last ready.
     pub(crate) home: Mutex<Home>,
     pub(crate) pins: Pins,
+    pub(crate) pools: Pools,
     pub(crate) porters: Porters,
     pub(crate) pacer: Pacer,
     pub(crate) spillway: Spillway,
@@ -116,11 +120,12 @@ impl Node {
     }
 
     /// Call once for each client request, with its size, and hold the permit until it is answered.
-    pub fn admit(&self, bytes: usize) -> Result<Permit, Error> {
+    pub fn admit(&self, tenant: Tenant, bytes: usize) -> Result<Permit, Error> {
         if self.closed.load(Relaxed) {
             return Err(Error::Unavailable { why: format!("{} is stopping", self.config.name), sent: false });
         }
-        self.clients.admit(bytes).ok_or_else(|| self.overloaded(self.id, false))
+        self.pools.neighbours.note(tenant);
+        self.clients.admit(tenant, bytes).ok_or_else(|| self.overloaded(self.id, false))
     }
 
     /// Clients' requests that have been admitted and not answered.
@@ -140,16 +145,19 @@ impl Node {
         let read = &read;
         let attempt = |node, plea, deadline| async move {
             if node == self.id {
-                return self.read_here(group, how, pinning, read).await;
+                return self.read_here(group, how, pinning, read, deadline).await;
             }
-            self.ask(node, Question::Read { group, how, pinning, read: Cow::Borrowed(read), plea }, deadline)
-                .await
+            let question = Question::Read { group, how, pinning, read: Cow::Borrowed(read), plea };
+            let (reply, pin) = self.ask(node, question, deadline).await?;
+            Ok((self.count_reply(read, reply)?, pin))
         };
         let Pinning::Reuse(pin) = pinning else {
-            return self.route(self.shard_of(group), deadline, attempt).await;
+            return self.route(read.tenant(), self.shard_of(group), deadline, attempt).await;
         };
         match timeout_at(deadline.into(), attempt(pin.node, Plea::Plain, deadline)).await {
             Ok(Err(Miss::Overloaded | Miss::Shed)) => Err(self.overloaded(pin.node, false)),
+            Ok(Err(Miss::OverShare)) => Err(self.over_share(pin.node, false)),
+            Ok(Err(Miss::TooMuchWork)) => Err(Error::too_much_work()),
             Ok(result) => result.map_err(|_| Error::PinLost),
             Err(_) => Err(Error::Deadline { sent: false }),
         }
@@ -166,7 +174,7 @@ impl Node {
         let txn = &txn;
         let mut _room = None;
         if txn.body.len() > self.large_entry {
-            _room = Some(Box::pin(self.await_room_to_route(txn.body.len(), deadline)).await?);
+            _room = Some(Box::pin(self.await_room_to_route(txn.tenant, txn.body.len(), deadline)).await?);
         }
         let attempt = |node, plea, deadline| async move {
             if node == self.id {
@@ -174,19 +182,26 @@ impl Node {
             }
             self.ask(node, Question::Commit { group, txn: txn.clone(), fare, plea }, deadline).await
         };
-        let outcome: Bytes = self.route(self.shard_of(group), deadline, attempt).await?;
+        let outcome: Bytes = self.route(txn.tenant, self.shard_of(group), deadline, attempt).await?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
     }
 
     async fn await_room_to_route(
         &self,
+        tenant: Tenant,
         bytes: usize,
         deadline: Instant,
-    ) -> Result<SemaphorePermit<'_>, Error> {
+    ) -> Result<Room, Error> {
+        let turn = async {
+            self.pools.large_commits.settled(tenant).await;
+            self.pools
+                .large_commits
+                .charge(tenant, Duration::from_nanos(bytes as u64 * NANOS_PER_COMMITTED_BYTE));
+        };
         tokio::select! {
             biased;
-            room = timeout_at(deadline.into(), self.routing_large.admit(bytes)) => {
-                room.ok().flatten().ok_or_else(|| self.overloaded(self.id, false))
+            room = timeout_at(deadline.into(), self.routing_large.admit_after(tenant, bytes, turn)) => {
+                room.ok().flatten().ok_or_else(|| self.over_share(self.id, false))
             }
             () = self.cut_off() => Err(Error::Unavailable { why: NO_MAJORITY.into(), sent: false }),
         }

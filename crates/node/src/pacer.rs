@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use quorate_protocol::Tenant;
+
 use crate::retries::Retries;
 use crate::throttle::{StandingDelay, Throttle};
 use crate::turnstile::{Backlog, Caller, Turnstile};
@@ -49,7 +51,7 @@ impl Pacer {
             reads: Turnstile::new(config.runtime_threads(), config.max_requests.div_ceil(2)),
             // These have been admitted, and must leave room for new requests.
             commits: Throttle::new(50.0 * COMMIT_COST as f64, config.max_requests.div_ceil(3)),
-            uploads: Uploads::new(config.max_requests.div_ceil(3)),
+            uploads: Uploads::new(config.max_requests.div_ceil(32)),
             retries: Retries::new(HELD_FOR_EACH_REQUEST * config.max_requests),
             runtime_delay: StandingDelay::default(),
         }
@@ -81,18 +83,25 @@ impl Node {
 
     /// Call before serving a client's request, which must be refused if this returns false. One with the
     /// same bytes as one that was just refused waits until there is capacity to spare.
-    pub async fn await_turn(&self, request: &[u8], is_read: bool, caller: Caller, deadline: Instant) -> bool {
-        if let Some(turn) = self.pacer.retries.queue(request, deadline - DELIVERY)
+    pub async fn await_turn(
+        &self,
+        tenant: Tenant,
+        request: &[u8],
+        is_read: bool,
+        caller: Caller,
+        deadline: Instant,
+    ) -> bool {
+        if let Some(turn) = self.pacer.retries.queue(tenant, request, deadline - DELIVERY)
             && !turn.await
         {
             return false;
         }
-        !is_read || self.pacer.reads.pass(caller, deadline - DELIVERY).await
+        !is_read || self.pacer.reads.pass(tenant, caller, deadline - DELIVERY).await
     }
 
     /// Call before reading the rest of a large request, which must be refused if this returns false.
-    pub async fn await_upload(&self, bytes: usize) -> bool {
-        let Some(turn) = self.pacer.uploads.queue(bytes) else { return true };
+    pub async fn await_upload(&self, tenant: Tenant, bytes: usize) -> bool {
+        let Some(turn) = self.pacer.uploads.queue(tenant, bytes) else { return true };
         tokio::select! {
             turn = turn => turn.is_ok(),
             // It may be a snapshot read, which needs no majority.

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quorate_entity::Read;
-use quorate_protocol::{GroupId, NodeId, Shard, Txn};
+use quorate_protocol::{GroupId, NodeId, Shard, Tenant, Txn};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -52,7 +52,17 @@ impl Question<'_> {
             Question::Commit { txn: Txn { body, .. }, .. }
             | Question::Call(_, body)
             | Question::AdoptMap(body) => body.len(),
+            Question::Read { read, .. } => read.size(),
             _ => 0,
+        }
+    }
+
+    /// The project that it is asked for. The cluster's own questions have a share of their own.
+    fn tenant(&self) -> Tenant {
+        match self {
+            Question::Read { read, .. } => read.tenant(),
+            Question::Commit { txn, .. } => txn.tenant,
+            _ => Tenant::default(),
         }
     }
 }
@@ -121,8 +131,13 @@ impl Node {
             Question::Map | Question::AdoptMap(_) | Question::Call(Service::Tokens, _) => {
                 drop(tokio::spawn(self.clone().answer(question, responder)))
             }
+            // A client's call is admitted as such, under its project, by the service that answers it.
+            question @ Question::Call(Service::Transactions, _) => {
+                self.crew.spawn(self.clone().answer(question, responder)).detach();
+            }
             question => {
-                let Some(permit) = self.forwarded.admit(responder.size) else {
+                self.pools.neighbours.note(question.tenant());
+                let Some(permit) = self.forwarded.admit(question.tenant(), responder.size) else {
                     return responder.send::<()>(Err(Miss::Overloaded));
                 };
                 let node = self.clone();
@@ -135,21 +150,35 @@ impl Node {
         }
     }
 
-    async fn answer(self: Arc<Self>, question: Question<'static>, responder: Responder) {
+    async fn answer(self: Arc<Self>, question: Question<'static>, mut responder: Responder) {
         let deadline = responder.deadline;
         if Instant::now() >= deadline {
             return responder.send::<()>(Err(Miss::Elsewhere));
         }
-        if matches!(question, Question::Read { .. }) && !self.pacer.reads.pass(Caller::Light, deadline).await
+        if matches!(question, Question::Read { .. })
+            && !self.pacer.reads.pass(question.tenant(), Caller::Light, deadline).await
         {
             return responder.send::<()>(Err(Miss::Overloaded));
         }
         match question {
             Question::Read { group, how, pinning, read, .. } => {
-                responder.send(self.read_here(group, how, pinning, &read).await)
+                let reading = self.read_here(group, how, pinning, &read, deadline);
+                if let Some(answer) = responder.unless_abandoned(reading).await {
+                    let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
+                    responder.send_in_turn(bytes, answer).await;
+                }
             }
             Question::Commit { group, txn, fare, .. } => {
                 responder.send(self.commit_here(group, txn, fare).await)
+            }
+            Question::Call(Service::Transactions, request) => {
+                let calling = self.call_here(Service::Transactions, request, deadline);
+                if let Some(answer) = responder.unless_abandoned(calling).await {
+                    let count =
+                        |body| self.pools.count_reply(Tenant::default(), body).ok_or(Miss::Overloaded);
+                    let answer = answer.and_then(count);
+                    responder.send_in_turn(answer.as_ref().map_or(0, Bytes::len), answer).await;
+                }
             }
             Question::Call(service, request) => {
                 responder.send(self.call_here(service, request, deadline).await)

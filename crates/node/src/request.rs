@@ -74,6 +74,13 @@ impl Error {
         Error::Invalid(Invalid::Argument(why.to_string()))
     }
 
+    pub(crate) fn too_much_work() -> Error {
+        Error::refusal(
+            "the read exceeds the limit on the work of one request, which is about two seconds of one core, or \
+             1 GB of entities scanned. Nothing was read. Narrow it with filters or cursors, or declare an index for it",
+        )
+    }
+
     /// Whether a commit or a call that ended so may have taken effect, or still may.
     pub fn may_take_effect(&self) -> bool {
         match self {
@@ -103,6 +110,10 @@ pub(crate) enum Miss {
     Shed,
     /// It has stopped the group, because the replicas differ and no majority agrees. It has done nothing.
     Stopped,
+    /// The project has had its share of the node's time or memory for expensive requests. The node has done nothing.
+    OverShare,
+    /// The read needs more work than any may take.
+    TooMuchWork,
     PinLost,
 }
 

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::Tenant;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::oneshot;
 
@@ -94,7 +95,12 @@ impl Retries {
     }
 
     /// `None` if the request may go ahead at once. Otherwise says in the end whether it may.
-    pub fn queue(&self, request: &[u8], until: Instant) -> Option<impl Future<Output = bool> + use<>> {
+    pub fn queue(
+        &self,
+        tenant: Tenant,
+        request: &[u8],
+        until: Instant,
+    ) -> Option<impl Future<Output = bool> + use<>> {
         let fingerprint = self.is_in_use().then(|| fingerprint(request))??;
         let mut state = self.state.lock();
         if !state.refused.iter_mut().rev().any(|refused| take_one(refused, fingerprint)) {
@@ -105,7 +111,7 @@ impl Retries {
             state.allowance -= 1.0;
             return None;
         }
-        let turn = state.held.join(until.min(Instant::now() + LONGEST_HOLD), 1);
+        let turn = state.held.join(tenant, until.min(Instant::now() + LONGEST_HOLD), 1);
         state.ever_held += 1;
         let (pardon, pardoned) = oneshot::channel();
         state.pardons.insert(fingerprint, pardon);
@@ -161,8 +167,8 @@ mod tests {
     fn each_refusal_holds_one_request_with_the_same_bytes_until_there_is_room() {
         let retries = without_room();
         retries.note_refusal(b"ada");
-        assert!(retries.queue(b"bob", Instant::now() + MEMORY).is_none());
-        let mut turn = Box::pin(retries.queue(b"ada", Instant::now() + MEMORY).unwrap());
+        assert!(retries.queue(Tenant(1), b"bob", Instant::now() + MEMORY).is_none());
+        let mut turn = Box::pin(retries.queue(Tenant(1), b"ada", Instant::now() + MEMORY).unwrap());
         assert_eq!((&mut turn).now_or_never(), None);
         retries.release(STEP);
         assert_eq!(turn.now_or_never(), Some(true));
@@ -172,8 +178,8 @@ mod tests {
     fn a_request_that_was_taken_for_a_retry_goes_when_the_retry_comes() {
         let retries = without_room();
         retries.note_refusal(b"ada");
-        let innocent = retries.queue(b"ada", Instant::now() + MEMORY).unwrap();
-        assert!(retries.queue(b"ada", Instant::now() + MEMORY).is_none());
+        let innocent = retries.queue(Tenant(1), b"ada", Instant::now() + MEMORY).unwrap();
+        assert!(retries.queue(Tenant(1), b"ada", Instant::now() + MEMORY).is_none());
         assert_eq!(innocent.now_or_never(), Some(true));
     }
 
@@ -181,7 +187,7 @@ mod tests {
     fn refusals_of_the_same_bytes_are_counted() {
         let retries = without_room();
         (0..2).for_each(|_| retries.note_refusal(b"ada"));
-        let are_held = [(); 3].map(|()| retries.queue(b"ada", Instant::now() + MEMORY).is_some());
+        let are_held = [(); 3].map(|()| retries.queue(Tenant(1), b"ada", Instant::now() + MEMORY).is_some());
         assert_eq!(are_held, [true, true, false]);
         assert_eq!(retries.ever_held(), 2);
     }
@@ -191,6 +197,6 @@ mod tests {
         let retries = without_room();
         retries.note_refusal(b"ada");
         (0..2).for_each(|_| retries.adjust(false, MEMORY));
-        assert!(!retries.is_in_use() && retries.queue(b"ada", Instant::now() + MEMORY).is_none());
+        assert!(!retries.is_in_use() && retries.queue(Tenant(1), b"ada", Instant::now() + MEMORY).is_none());
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat, Seats, Shard};
+use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat, Seats, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
 use crate::request::Miss;
@@ -33,12 +33,15 @@ struct Search<'a, T> {
     stopped: Seats,
     /// An attempt that has ended may have had an effect.
     sent: bool,
+    /// A node that refused because the project has had its share.
+    over_share: Option<NodeId>,
 }
 
 impl Node {
     /// `attempt` is given a node to ask, and the time after which nobody waits for its answer.
     pub(crate) async fn route<T: Send, F: Future<Output = Result<T, Miss>> + Send>(
         &self,
+        tenant: Tenant,
         shard: Shard,
         deadline: Instant,
         attempt: impl Fn(NodeId, Plea, Instant) -> F,
@@ -69,6 +72,7 @@ impl Node {
             silent: Seats::NONE,
             stopped: Seats::NONE,
             sent: false,
+            over_share: None,
         };
         match miss {
             Some(miss) => self.note(&mut search, first, miss)?,
@@ -80,7 +84,7 @@ impl Node {
         while Instant::now() < give_up {
             // Requests that cannot succeed must leave room for those that can, such as snapshot reads.
             if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
-                stalled = Some(self.stalled.admit(0).ok_or_else(|| self.unavailable(&search))?);
+                stalled = Some(self.stalled.admit(tenant, 0).ok_or_else(|| self.unavailable(&search))?);
             }
             let mut wait = HEDGE_AFTER;
             match untried.pop() {
@@ -123,6 +127,9 @@ impl Node {
             Miss::Overloaded | Miss::Shed if search.running.is_empty() => {
                 return Err(self.overloaded(node, search.sent));
             }
+            Miss::TooMuchWork => return Err(Error::too_much_work()),
+            Miss::OverShare if search.running.is_empty() => return Err(self.over_share(node, search.sent)),
+            Miss::OverShare => search.over_share = Some(node),
             Miss::Elsewhere | Miss::Overloaded | Miss::Shed | Miss::PinLost => {}
             Miss::Stopped => {
                 search.stopped = search.stopped.with(node.seat);
@@ -144,7 +151,18 @@ impl Node {
         Error::Overloaded { why, sent }
     }
 
+    pub(crate) fn over_share(&self, node: NodeId, sent: bool) -> Error {
+        let why = format!(
+            "this project has reached the limit of its share of {} for large or expensive requests",
+            self.directory.name(node)
+        );
+        Error::Overloaded { why, sent }
+    }
+
     fn unavailable<T>(&self, search: &Search<T>) -> Error {
+        if let Some(node) = search.over_share {
+            return self.over_share(node, search.may_take_effect());
+        }
         let silent = Seat::ALL
             .into_iter()
             .filter(|&seat| search.silent.contains(seat) || self.distance(seat) == Duration::MAX);

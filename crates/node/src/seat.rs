@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::Either::{Left, Right};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Seats, Shard, Standing, Stop, Txn};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Seats, Shard, Standing, Stop, Tenant, Txn};
 use quorate_storage::Reach;
 
 use crate::pacer::COMMIT_COST;
@@ -15,6 +15,8 @@ use crate::{Consistency, Fare, Node, Pin, Pinning};
 
 /// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
 const ABORT_JITTER: Duration = Duration::from_millis(40);
+/// What a commit holds in the protocol beside its body.
+const COMMIT_BYTES: usize = 2 << 10;
 const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -25,15 +27,17 @@ impl Node {
         how: Consistency,
         pinning: Pinning,
         read: &Read,
+        deadline: Instant,
     ) -> Result<(Reply, Option<Pin>), Miss> {
         if let Pinning::Reuse(pin) = pinning {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
-            return Ok((self.evaluate(group, Ok(view), read).await?.0, Some(pin)));
+            let (reply, _) = self.evaluate(group, Ok(view), read, deadline).await?;
+            return Ok((self.count_reply(read, reply)?, Some(pin)));
         }
         self.check_in_service()?;
         if how == Consistency::ForUpdate {
             // A refused commit wastes its transaction, so the commit's turn is waited for here.
-            self.wait_to_commit(0).await?;
+            self.wait_to_commit(read.tenant(), 0).await?;
         }
         let shard = self.shard_of(group);
         let tenure = self.driver.tenure(shard);
@@ -54,7 +58,9 @@ impl Node {
         } else if !self.holds_data(group) {
             return Err(self.miss(group, Answer::Elsewhere));
         }
-        let (reply, view) = self.evaluate(group, self.store.view(group, Reach::Memory), read).await?;
+        let (reply, view) =
+            self.evaluate(group, self.store.view(group, Reach::Memory), read, deadline).await?;
+        let reply = self.count_reply(read, reply)?;
         if self.driver.tenure(shard) != tenure {
             return Err(Miss::Elsewhere);
         }
@@ -68,24 +74,36 @@ impl Node {
         Ok((reply, pin))
     }
 
+    /// Counts the reply's memory until its body is dropped.
+    pub(crate) fn count_reply(&self, read: &Read, reply: Reply) -> Result<Reply, Miss> {
+        Ok(Reply { body: self.pools.count_reply(read.tenant(), reply.body).ok_or(Miss::OverShare)?, ..reply })
+    }
+
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
         if group != crate::SYSTEM_GROUP && self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) {
-            return Err(Miss::Shed);
+            return Err(Miss::OverShare);
         }
-        let _room = match txn.body.len() {
+        let tenant = txn.tenant;
+        let room = match txn.body.len() {
             bytes if bytes > self.large_entry => {
-                Left(self.committing_large.admit(bytes).await.ok_or(Miss::Shed)?)
+                Left(self.committing_large.admit(tenant, bytes).await.ok_or(Miss::Shed)?)
             }
-            bytes => Right(self.committing.admit(bytes).ok_or(Miss::Overloaded)?),
+            bytes => Right(self.committing.admit(tenant, COMMIT_BYTES + bytes).ok_or(Miss::Overloaded)?),
         };
         // Large requests were paced as they came in. Their full cost would keep hundreds of small ones out.
         let bytes = txn.body.len().min(self.large_entry);
         self.check_in_service()?;
         match fare {
-            Fare::Due => self.wait_to_commit(bytes).await?,
+            Fare::Due => self.wait_to_commit(tenant, bytes).await?,
             Fare::Paid => self.pacer.commits.charge(bytes as u64),
         }
-        match self.driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await {
+        // The commit goes on if its caller leaves, so it keeps its room until it is answered.
+        let driver = self.driver.clone();
+        let answer = self.crew.see_through(async move {
+            let _room = room;
+            driver.ask(|host, now, ticket| host.commit(now, ticket, group, txn)).await
+        });
+        match answer.await {
             Answer::Decided(outcome) => {
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
                     self.driver.act(|host, now| host.note_conflict(now, group));
@@ -133,8 +151,13 @@ impl Node {
         if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
     }
 
-    async fn wait_to_commit(&self, bytes: usize) -> Result<(), Miss> {
-        self.pacer.commits.pass(COMMIT_COST + bytes as u64).await.then_some(()).ok_or(Miss::Overloaded)
+    async fn wait_to_commit(&self, tenant: Tenant, bytes: usize) -> Result<(), Miss> {
+        self.pacer
+            .commits
+            .pass(tenant, COMMIT_COST + bytes as u64)
+            .await
+            .then_some(())
+            .ok_or(Miss::Overloaded)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.

@@ -20,6 +20,7 @@ use crate::net::identity::{Membership, Refusal};
 use crate::net::links::Links;
 use crate::net::peers::Peers;
 use crate::pacer::Pacer;
+use crate::pools::Pools;
 use crate::porters::Porters;
 use crate::spill::Spillway;
 use crate::{Config, Crew, Node, disk};
@@ -32,6 +33,8 @@ const MOST_BYTES_COMMITTING: usize = 64 << 20;
 /// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
 /// there, so it would take a long one for a loss, and send everything again.
 const MOST_BYTES_IN_BULK: u32 = 12 << 20;
+/// One project may use all of that, so this much more is kept for the others.
+const BULK_FOR_OTHERS: u32 = 4 << 20;
 /// Large commits wait where they came in, and at their seat only for less than would make routing try another.
 const LONGEST_WAIT_TO_ROUTE: Duration = Duration::from_millis(3500);
 const LONGEST_WAIT_FOR_BULK: Duration = Duration::from_millis(700);
@@ -138,6 +141,8 @@ impl Node {
         peers: Arc<Peers>,
         home: Home,
     ) -> io::Result<Arc<Node>> {
+        let large =
+            |patience| WaitingGate::new(MOST_BYTES_IN_BULK + BULK_FOR_OTHERS, MOST_BYTES_IN_BULK, patience);
         let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
         Ok(Arc::new(Node {
             id,
@@ -148,12 +153,13 @@ impl Node {
             forwarded: gate(config.max_requests),
             stalled: gate(config.max_requests.div_ceil(4)),
             committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
-            committing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_FOR_BULK),
-            routing_large: WaitingGate::new(MOST_BYTES_IN_BULK, LONGEST_WAIT_TO_ROUTE),
+            committing_large: large(LONGEST_WAIT_FOR_BULK),
+            routing_large: large(LONGEST_WAIT_TO_ROUTE),
             large_entry: config.settings().large_entry,
             spillway: Spillway::new(),
             pacer: Pacer::new(&config),
             pins: Default::default(),
+            pools: Pools::start(&config)?,
             porters: Porters::hire()?,
             distances: Default::default(),
             is_cut_off: Default::default(),

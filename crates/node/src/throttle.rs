@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::Tenant;
 
 use crate::line::{Line, Turn};
 
@@ -111,8 +112,8 @@ impl Throttle {
     }
 
     /// Returns whether the work may go ahead.
-    pub async fn pass(&self, cost: u64) -> bool {
-        let passed = match self.queue(cost) {
+    pub async fn pass(&self, tenant: Tenant, cost: u64) -> bool {
+        let passed = match self.queue(tenant, cost) {
             Some(turn) => turn.await.is_ok(),
             None => true,
         };
@@ -128,13 +129,13 @@ impl Throttle {
         }
     }
 
-    fn queue(&self, cost: u64) -> Option<Turn> {
+    fn queue(&self, tenant: Tenant, cost: u64) -> Option<Turn> {
         let mut state = self.is_engaged().then(|| self.state.lock())?;
         if state.allowance > 0.0 {
             state.allowance -= cost as f64;
             return None;
         }
-        Some(state.waiting.join(Instant::now() + LONGEST_WAIT, cost))
+        Some(state.waiting.join(tenant, Instant::now() + LONGEST_WAIT, cost))
     }
 
     pub fn release(&self, now: Instant, elapsed: Duration) {
@@ -193,13 +194,14 @@ mod tests {
         [Some(WORST), None, Some(Duration::ZERO), Some(WORST)]
             .into_iter()
             .for_each(|excess| throttle.adjust(excess, STEP));
-        assert_eq!(throttle.pass(1).now_or_never(), Some(true));
+        assert_eq!(throttle.pass(Tenant(1), 1).now_or_never(), Some(true));
     }
 
     #[test]
     fn the_newest_is_served_and_the_oldest_refused() {
         let throttle = strained();
-        let (mut older, mut newer) = (Box::pin(throttle.pass(5)), Box::pin(throttle.pass(5)));
+        let (mut older, mut newer) =
+            (Box::pin(throttle.pass(Tenant(1), 5)), Box::pin(throttle.pass(Tenant(1), 5)));
         assert_eq!(((&mut older).now_or_never(), (&mut newer).now_or_never()), (None, None));
         throttle.release(Instant::now() + 2 * LONGEST_WAIT, STEP);
         assert_eq!((older.now_or_never(), newer.now_or_never()), (Some(false), Some(true)));
@@ -209,7 +211,7 @@ mod tests {
     fn what_was_charged_is_waited_for_by_what_follows() {
         let throttle = strained();
         throttle.charge(100);
-        let mut next = Box::pin(throttle.pass(1));
+        let mut next = Box::pin(throttle.pass(Tenant(1), 1));
         assert_eq!((&mut next).now_or_never(), None);
         throttle.release(Instant::now(), STEP);
         assert_eq!(next.now_or_never(), None);

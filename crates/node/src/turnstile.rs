@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::Tenant;
 use tokio::sync::Notify;
 
 use crate::line::Line;
@@ -73,7 +74,7 @@ impl Turnstile {
     }
 
     /// Returns whether the read may go ahead.
-    pub async fn pass(&self, caller: Caller, until: Instant) -> bool {
+    pub async fn pass(&self, tenant: Tenant, caller: Caller, until: Instant) -> bool {
         let line = match caller {
             Caller::Light => 0,
             Caller::Heavy => 1,
@@ -87,7 +88,7 @@ impl Turnstile {
             }
             return true;
         }
-        let turn = self.waiting.lock()[line].join(until.min(Instant::now() + LONGEST_WAIT), 1);
+        let turn = self.waiting.lock()[line].join(tenant, until.min(Instant::now() + LONGEST_WAIT), 1);
         self.is_low.notify_one();
         if caller == Caller::Light {
             self.light_waits.notify_one();
@@ -167,8 +168,9 @@ mod tests {
     #[tokio::test]
     async fn a_flood_passes_a_batch_at_a_time_and_loses_its_oldest() {
         let turnstile = Turnstile::new(1, BATCH);
-        let mut reads: Vec<_> =
-            (0..3 * BATCH).map(|_| Box::pin(turnstile.pass(Caller::Heavy, Instant::now()))).collect();
+        let mut reads: Vec<_> = (0..3 * BATCH)
+            .map(|_| Box::pin(turnstile.pass(Tenant(1), Caller::Heavy, Instant::now())))
+            .collect();
         reads.retain_mut(|read| read.now_or_never().is_none());
         tokio::select! {
             passed = join_all(reads) => assert_eq!(passed, [[false; BATCH], [true; BATCH]].concat()),
@@ -181,8 +183,8 @@ mod tests {
         let turnstile = Turnstile::new(1, BATCH);
         let callers =
             [[Caller::Heavy; BATCH], [Caller::Light; BATCH], [Caller::Heavy; BATCH], [Caller::Heavy; BATCH]];
-        let mut reads =
-            callers.map(|callers| callers.map(|caller| Box::pin(turnstile.pass(caller, Instant::now()))));
+        let mut reads = callers
+            .map(|callers| callers.map(|caller| Box::pin(turnstile.pass(Tenant(1), caller, Instant::now()))));
         reads.as_flattened_mut().iter_mut().for_each(|read| _ = read.now_or_never());
         (0..2).for_each(|_| _ = turnstile.release_batch());
         assert_eq!(reads[1].each_mut().map(|read| read.now_or_never()), [Some(true); BATCH]);
@@ -195,7 +197,8 @@ mod tests {
         tokio::spawn(async move { turning.turn().await });
         let _backlog = turnstile.note_backlog();
         for _ in 0..3 {
-            let reads = join_all((0..BATCH).map(|_| turnstile.pass(Caller::Light, Instant::now())));
+            let reads =
+                join_all((0..BATCH).map(|_| turnstile.pass(Tenant(1), Caller::Light, Instant::now())));
             let laps = async {
                 for _ in 0..100 {
                     tokio::task::yield_now().await;
@@ -214,8 +217,8 @@ mod tests {
         let turning = turnstile.clone();
         tokio::spawn(async move { turning.turn().await });
         let backlog = turnstile.note_backlog();
-        join_all((0..BATCH).map(|_| turnstile.pass(Caller::Heavy, Instant::now()))).await;
-        let mut read = Box::pin(turnstile.pass(Caller::Heavy, Instant::now()));
+        join_all((0..BATCH).map(|_| turnstile.pass(Tenant(1), Caller::Heavy, Instant::now()))).await;
+        let mut read = Box::pin(turnstile.pass(Tenant(1), Caller::Heavy, Instant::now()));
         for _ in 0..10 {
             assert_eq!((&mut read).now_or_never(), None);
             tokio::task::yield_now().await;

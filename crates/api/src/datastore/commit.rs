@@ -1,19 +1,51 @@
 //! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use futures_util::{StreamExt, stream};
+use futures_util::StreamExt;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Mutation, Observed, Outcome, pb};
-use quorate_node::{Fare, uptime};
+use quorate_node::{Error, Fare, uptime};
 use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
-use super::{Call, errors, fence, ids, invalid};
+use super::{Call, MOST_INLINE_WEIGHT, errors, fence, in_slices};
 use crate::transaction::{Fate, Handle, Open, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
+/// A commit over more groups than this is charged to its project, at what each costs all replicas together.
+const FREE_GROUPS: usize = 16;
+const COST_PER_GROUP: Duration = Duration::from_micros(500);
+
+/// What a commit is to write.
+pub struct Writes {
+    /// The id of its transaction, or a new one if it names none.
+    pub id: TxnId,
+    pub transactional: bool,
+    pub mutations: Vec<Mutation>,
+}
+
+/// Whether the commit is transactional.
+pub fn check_mode(request: &pb::CommitRequest, handle: Option<Handle>, writes: bool) -> Result<bool, Status> {
+    let read_only = match (Mode::try_from(request.mode), &request.transaction_selector) {
+        (Ok(Mode::NonTransactional), None) => return Ok(false),
+        (Ok(Mode::Transactional | Mode::Unspecified), Some(selector)) => match selector {
+            TransactionSelector::SingleUseTransaction(options) => is_read_only(options.clone())?,
+            TransactionSelector::Transaction(_) => handle.is_some_and(|handle| handle.read_only),
+        },
+        _ => {
+            return Err(Status::invalid_argument(
+                "a commit is either TRANSACTIONAL and has a transaction, or NON_TRANSACTIONAL and has none.",
+            ));
+        }
+    };
+    if read_only && writes {
+        return Err(Status::invalid_argument("a read-only transaction cannot write. Nothing was written."));
+    }
+    Ok(true)
+}
 
 /// A transaction that takes no more reads, and no other commit.
 struct Sealed {
@@ -25,13 +57,8 @@ struct Sealed {
 }
 
 impl Call<'_> {
-    pub(super) async fn commit(&self, request: pb::CommitRequest) -> Result<pb::CommitResponse, Status> {
-        let transactional = self.check_mode(&request)?;
-        let id = self.handle.map_or_else(|| TxnId(unguessable()), |handle| handle.id);
-        let allocate = |place| ids::derive(id, place);
-        let mutations =
-            Mutation::of_commit(self.scope, request.mutations, transactional, allocate).map_err(invalid)?;
-
+    pub(super) async fn commit(&self, writes: Writes) -> Result<pb::CommitResponse, Status> {
+        let Writes { id, transactional, mutations } = writes;
         let allocated: Vec<_> = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
         let group = mutations.first().map(|mutation| mutation.group);
         let in_one_group = mutations.iter().all(|mutation| Some(mutation.group) == group);
@@ -48,26 +75,15 @@ impl Call<'_> {
         Ok(pb::CommitResponse { mutation_results: results, index_updates: 0, commit_time })
     }
 
-    /// Whether the commit is transactional.
-    fn check_mode(&self, request: &pb::CommitRequest) -> Result<bool, Status> {
-        let read_only = match (Mode::try_from(request.mode), &request.transaction_selector) {
-            (Ok(Mode::NonTransactional), None) => return Ok(false),
-            (Ok(Mode::Transactional | Mode::Unspecified), Some(selector)) => match selector {
-                TransactionSelector::SingleUseTransaction(options) => is_read_only(options.clone())?,
-                TransactionSelector::Transaction(_) => self.handle.is_some_and(|handle| handle.read_only),
-            },
-            _ => {
-                return Err(Status::invalid_argument(
-                    "a commit is either TRANSACTIONAL and has a transaction, or NON_TRANSACTIONAL and has none.",
-                ));
+    /// Encodes and compresses a commit that holds about `bytes`, and sends it to its group.
+    async fn send(&self, group: GroupId, commit: Commit, bytes: usize, fare: Fare) -> Result<Outcome, Error> {
+        let txn = match bytes > MOST_INLINE_WEIGHT {
+            true => {
+                self.node.prepare(self.scope.tenant(), bytes, self.deadline, || commit.into_txn()).await?
             }
+            false => commit.into_txn(),
         };
-        if read_only && !request.mutations.is_empty() {
-            return Err(Status::invalid_argument(
-                "a read-only transaction cannot write. Nothing was written.",
-            ));
-        }
-        Ok(true)
+        self.node.commit(group, txn, fare, self.deadline).await
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
@@ -89,8 +105,9 @@ impl Call<'_> {
         }
         let Some(group) = group else { return Ok(None) };
         let fare = if open.pin.is_some() { Fare::Paid } else { Fare::Due };
-        let txn = Commit::new(handle.id, handle.begun, now, open.observed, mutations).into_txn();
-        match self.node.commit(group, txn, fare, self.deadline).await {
+        let bytes = open.observed.size() + mutations.iter().map(Mutation::size).sum::<usize>();
+        let commit = Commit::new(handle.id, handle.begun, now, open.observed, mutations);
+        match self.send(group, commit, bytes, fare).await {
             Ok(outcome) => {
                 self.learn(handle, group, &outcome);
                 errors::verdict(outcome).map(Some)
@@ -162,8 +179,9 @@ impl Call<'_> {
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Status> {
         let now = self.stamp().await?;
-        let txn = Commit::new(id, now, now, Observed::default(), mutations).into_txn();
-        match self.node.commit(group, txn, Fare::Due, self.deadline).await {
+        let bytes = mutations.iter().map(Mutation::size).sum();
+        let commit = Commit::new(id, now, now, Observed::default(), mutations);
+        match self.send(group, commit, bytes, Fare::Due).await {
             Ok(outcome) => errors::verdict(outcome),
             Err(error) if error.may_take_effect() => Err(errors::failed(
                 error,
@@ -180,12 +198,20 @@ impl Call<'_> {
         for (place, mutation) in mutations.into_iter().enumerate() {
             groups.entry(mutation.group).or_default().extend([(place, mutation)]);
         }
-        let commits = stream::iter(groups).map(|(group, (places, mutations))| async move {
+        let (at_once, is_wide) =
+            (self.permit.lock().widen(groups.len().min(GROUPS_AT_ONCE)), groups.len() > FREE_GROUPS);
+        let commits = in_slices(groups).map(|(group, (places, mutations))| async move {
+            if is_wide {
+                self.node
+                    .pay(self.scope.tenant(), COST_PER_GROUP, self.deadline)
+                    .await
+                    .map_err(errors::failed_harmlessly)?;
+            }
             self.commit_blind(TxnId(unguessable()), group, mutations)
                 .await
                 .map(|committed| (places, committed))
         });
-        let mut commits = commits.buffer_unordered(GROUPS_AT_ONCE);
+        let mut commits = commits.buffer_unordered(at_once);
         while let Some((places, committed)) = commits.next().await.transpose().map_err(partly_done)? {
             places.into_iter().zip(committed.results()).for_each(|(place, result)| results[place] = result);
         }

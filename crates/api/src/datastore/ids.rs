@@ -46,10 +46,8 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 impl Call<'_> {
     pub(super) async fn allocate_ids(
         &self,
-        request: pb::AllocateIdsRequest,
+        mut keys: Vec<pb::Key>,
     ) -> Result<pb::AllocateIdsResponse, Status> {
-        let mut keys = request.keys;
-        keys.iter_mut().try_for_each(|key| self.scope.check_writable(key, false)).map_err(invalid)?;
         let stock = tokio::time::timeout(PATIENCE, self.ids.lock()).await;
         let mut stock =
             stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
@@ -60,15 +58,6 @@ impl Call<'_> {
             last.id_type = Some(IdType::Id(id));
         }
         Ok(pb::AllocateIdsResponse { keys })
-    }
-
-    /// There is nothing to record: ids from elsewhere are out of the counter's way, and random ones are checked.
-    pub(super) fn reserve_ids(
-        &self,
-        mut request: pb::ReserveIdsRequest,
-    ) -> Result<pb::ReserveIdsResponse, Status> {
-        request.keys.iter_mut().try_for_each(|key| self.scope.check_writable(key, true)).map_err(invalid)?;
-        Ok(pb::ReserveIdsResponse {})
     }
 
     async fn take_block(&self) -> Result<Range<i64>, Status> {

@@ -6,16 +6,22 @@ mod fence;
 mod forward;
 mod ids;
 mod lifecycle;
+mod lookup;
+mod prepare;
 mod read;
 mod request;
+mod survey;
 
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures_util::{Stream, stream};
 use parking_lot::Mutex;
-use quorate_entity::{Scope, pb};
-use quorate_node::{Caller, Node, uptime};
+use quorate_entity::{Scope, pb, tenant_of};
+use quorate_node::{Caller, Node, Permit, uptime};
+use quorate_protocol::Tenant;
 use tonic::Status;
 
 use crate::access::{Access, Pass};
@@ -23,8 +29,16 @@ use crate::metrics::Stopwatch;
 use crate::port::Message;
 use crate::transaction::{Handle, Table};
 pub use errors::invalid;
-use request::Request;
+use prepare::{Action, Prepared, prepare};
 pub use request::{Method, PROJECT_FIELD};
+use survey::{Envelope, Part};
+
+/// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
+const MOST_INLINE_WEIGHT: usize = 256 << 10;
+/// A prepared request of up to this size is bounded by the number of requests in progress.
+const ORDINARY_BYTES: usize = 16 << 10;
+/// A call that has many groups starts this many, and then lets other calls have the thread.
+const GROUPS_PER_SLICE: usize = 8;
 
 pub struct Datastore {
     node: Arc<Node>,
@@ -45,6 +59,8 @@ struct Call<'a> {
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
     began: Instant,
+    /// Its place among the requests in progress.
+    permit: Mutex<Permit>,
     deadline: Instant,
 }
 
@@ -72,13 +88,28 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
+        watch.stop(self.take_turn(method, bytes, pass, caller, deadline).await)
+    }
+
+    async fn take_turn(
+        &self,
+        method: Method,
+        bytes: Bytes,
+        pass: Option<&Pass>,
+        caller: Caller,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
+        let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
+        // Nobody may use the share of a project that is not theirs.
+        pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
+        let tenant = tenant_of(project.as_bytes());
         // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
-        let answer = watch.stop(match self.node.await_turn(&bytes, method.reads(), caller, deadline).await {
-            true => Box::pin(self.admit(method, bytes.clone(), pass, deadline)).await,
+        let answer = match self.node.await_turn(tenant, &bytes, method.reads(), caller, deadline).await {
+            true => Box::pin(self.admit(tenant, method, bytes.clone(), pass, deadline)).await,
             false => Err(errors::overloaded()),
-        });
+        };
         let is_refused = answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable);
-        if is_refused && !method.ends_a_transaction(&bytes) {
+        if is_refused && !ends_a_transaction {
             self.node.note_refusal(&bytes, deadline);
         }
         answer
@@ -86,24 +117,29 @@ impl Datastore {
 
     async fn admit(
         &self,
+        tenant: Tenant,
         method: Method,
         bytes: Bytes,
         pass: Option<&Pass>,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let _permit = self.node.admit(bytes.len()).map_err(errors::failed_harmlessly)?;
-        let (request, [project, database]) = Request::decode(method, bytes.clone())?;
-        let check = |access| pass.map_or(Ok(()), |pass| pass.grant.check(access, Some(&project)));
-        check(request.needs())?;
-        let database = [project.as_str(), database.as_str()];
-        let scope = Scope::new(database[0], database[1]).map_err(invalid)?;
-        let handle = request.transaction().map(|bytes| Handle::parse(database, bytes)).transpose()?;
-        if handle.is_some_and(|handle| !handle.read_only) {
-            check(Access::Write)?;
+        let mut permit = self.node.admit(tenant, bytes.len()).map_err(errors::failed_harmlessly)?;
+        let prepared = if Part::Request(method).outweighs(&bytes, MOST_INLINE_WEIGHT) {
+            let (request, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
+            let step = move || prepare(method, &request, grant.as_deref());
+            Box::pin(self.node.prepare(tenant, 0, deadline, step)).await.map_err(errors::failed_harmlessly)?
+        } else {
+            prepare(method, &bytes, pass.map(|pass| &*pass.grant))
+        };
+        let Prepared { database, handle, action, size, is_snapshot_read } = prepared?;
+        if size > ORDINARY_BYTES && !permit.grow(size) {
+            return Err(errors::overloaded());
         }
+        let database = database.each_ref().map(String::as_str);
+        let scope = Scope::new(database[0], database[1]).map_err(invalid)?;
         // The body may have taken minutes to arrive, and the call may have waited for its turn since.
         match pass {
-            Some(pass) if request.is_snapshot_read() => pass.confirm_if_possible(deadline).await?,
+            Some(pass) if is_snapshot_read => pass.confirm_if_possible(deadline).await?,
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }
@@ -116,6 +152,7 @@ impl Datastore {
             handle,
             pass,
             began: Instant::now(),
+            permit: Mutex::new(permit),
             deadline,
         };
         let forwarded = match call.distant_home() {
@@ -124,7 +161,7 @@ impl Datastore {
         };
         let reply = match forwarded {
             Some(answer) => answer?,
-            None => call.answer(request).await?,
+            None => call.answer(action).await?,
         };
         // A read may have waited for seconds, and what it found may be newer than a revocation.
         pass.filter(|_| method.reads()).map_or(Ok(()), Pass::recheck)?;
@@ -143,23 +180,31 @@ impl Call<'_> {
         Ok(stamp)
     }
 
-    async fn answer(&self, request: Request) -> Result<Message, Status> {
-        let (reads, options) = match request {
-            Request::Lookup(request) => self.plan_lookup(request)?,
-            Request::RunQuery(request) => self.plan_query(request)?,
-            Request::RunAggregationQuery(request) => self.plan_aggregation(request)?,
-            Request::BeginTransaction(request) => {
-                let (_, transaction) = self.begin(request.transaction_options.unwrap_or_default()).await?;
-                return Ok(Message::of(&pb::BeginTransactionResponse { transaction }));
+    async fn answer(&self, action: Action) -> Result<Message, Status> {
+        match action {
+            Action::Read(reads, options) => self.read(reads, options).await,
+            Action::Begin(options) => {
+                let (_, transaction) = self.begin(options).await?;
+                Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
             // Boxed, so that a read's task is no larger than it needs to be.
-            Request::Commit(request) => return Ok(Message::of(&Box::pin(self.commit(request)).await?)),
-            Request::Rollback(_) => return Ok(Message::of(&Box::pin(self.rollback()).await?)),
-            Request::AllocateIds(request) => {
-                return Ok(Message::of(&Box::pin(self.allocate_ids(request)).await?));
-            }
-            Request::ReserveIds(request) => return Ok(Message::of(&self.reserve_ids(request)?)),
-        };
-        self.read(reads, options).await
+            Action::Commit(writes) => Ok(Message::of(&Box::pin(self.commit(writes)).await?)),
+            Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
+            Action::AllocateIds(keys) => Ok(Message::of(&Box::pin(self.allocate_ids(keys)).await?)),
+            Action::ReserveIds => Ok(Message::of(&pb::ReserveIdsResponse {})),
+        }
     }
+}
+
+/// The groups of a call, with a pause after every few, so that starting all of them does not hold up the thread.
+fn in_slices<T>(groups: impl IntoIterator<Item = T>) -> impl Stream<Item = T> + Unpin {
+    let (mut groups, mut started) = (groups.into_iter(), 0);
+    stream::poll_fn(move |cx| {
+        started += 1;
+        if started % (GROUPS_PER_SLICE + 1) == 0 {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(groups.next())
+    })
 }

@@ -3,20 +3,15 @@
 use std::mem::take;
 
 use bytes::Bytes;
-use prost::encoding::{DecodeContext, decode_key, skip_field};
-use prost::{DecodeError, Message};
+use prost::Message;
 use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-use crate::access::Access;
-
 /// The number of `project_id`, in every request.
 pub const PROJECT_FIELD: u32 = 8;
-/// Two bytes on the wire can be a mutation of hundreds in memory, so their number has a limit of its own.
-const MOST_FIELDS: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
@@ -54,10 +49,9 @@ impl Method {
         matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery)
     }
 
-    pub fn ends_a_transaction(self, request: &Bytes) -> bool {
-        matches!(self, Method::Commit | Method::Rollback)
-            && Request::decode(self, request.clone())
-                .is_ok_and(|(request, _)| request.transaction().is_some())
+    /// The refusal of bytes that are not a request of this method.
+    pub fn malformed(self, why: impl std::fmt::Display) -> Status {
+        Status::invalid_argument(format!("this is not a {self:?} request: {why}."))
     }
 }
 
@@ -75,18 +69,11 @@ pub enum Request {
 impl Request {
     /// The request, and the project and database that it names.
     pub fn decode(method: Method, bytes: Bytes) -> Result<(Request, [String; 2]), Status> {
-        let malformed =
-            |error| Status::invalid_argument(format!("this is not a {method:?} request: {error}."));
-        if bytes.len() > 2 * MOST_FIELDS && count_fields(&bytes).map_err(malformed)? > MOST_FIELDS {
-            return Err(Status::invalid_argument(format!(
-                "the request has more than {MOST_FIELDS} keys or mutations. Nothing was written. Split it up."
-            )));
-        }
         macro_rules! decode {
             ($($name:ident: $kind:ident),*) => {
                 match method {
                     $(Method::$name => {
-                        let mut request = pb::$kind::decode(bytes).map_err(malformed)?;
+                        let mut request = pb::$kind::decode(bytes).map_err(|error| method.malformed(error))?;
                         let database = [take(&mut request.project_id), take(&mut request.database_id)];
                         Ok((Request::$name(request), database))
                     })*
@@ -103,15 +90,6 @@ impl Request {
             AllocateIds: AllocateIdsRequest,
             ReserveIds: ReserveIdsRequest
         )
-    }
-
-    /// What its token must allow. A commit of nothing is how a reader's transaction ends.
-    pub fn needs(&self) -> Access {
-        match self {
-            Request::Commit(request) if !request.mutations.is_empty() => Access::Write,
-            Request::AllocateIds(_) | Request::ReserveIds(_) => Access::Write,
-            _ => Access::Read,
-        }
     }
 
     /// The transaction that it belongs to, if an earlier call began one.
@@ -144,14 +122,4 @@ impl Request {
             _ => None,
         }
     }
-}
-
-fn count_fields(mut bytes: &[u8]) -> Result<usize, DecodeError> {
-    let mut count = 0;
-    while !bytes.is_empty() {
-        let (number, wire_type) = decode_key(&mut bytes)?;
-        skip_field(wire_type, number, &mut bytes, DecodeContext::default())?;
-        count += 1;
-    }
-    Ok(count)
 }

@@ -6,6 +6,7 @@ use bytes::{Bytes, BytesMut};
 use http_body::Body;
 use http_body_util::BodyExt;
 use quorate_node::Node;
+use quorate_protocol::Tenant;
 use tonic::Status;
 
 use super::connections::{Charge, Full};
@@ -35,6 +36,7 @@ impl From<Full> for Status {
 pub async fn collect(
     mut body: impl Source,
     most: usize,
+    tenant: Tenant,
     charge: &mut Charge,
     node: &Node,
 ) -> Result<Bytes, Status> {
@@ -54,7 +56,7 @@ pub async fn collect(
             return Err(too_large());
         }
         if expected > LARGE && !std::mem::replace(&mut has_had_turn, true) {
-            Box::pin(await_turn(expected, charge, node)).await?;
+            Box::pin(await_turn(tenant, expected, charge, node)).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
             return Ok(piece);
@@ -65,13 +67,13 @@ pub async fn collect(
 }
 
 /// Flow control holds the rest back meanwhile, and lets the connection's other calls by.
-async fn await_turn(bytes: usize, charge: &Charge, node: &Node) -> Result<(), Status> {
+async fn await_turn(tenant: Tenant, bytes: usize, charge: &Charge, node: &Node) -> Result<(), Status> {
     if charge.is_a_strangers() {
         // Its lane paces it, and it must not use up the clients' turns with bytes that it never sends.
         return Ok(());
     }
     let _unread = charge.beside(LARGE)?;
-    node.await_upload(bytes).await.then_some(()).ok_or_else(|| {
+    node.await_upload(tenant, bytes).await.then_some(()).ok_or_else(|| {
         Status::unavailable(
             "the node is too busy for a request this large. This call did nothing. Try again later.",
         )

@@ -11,7 +11,9 @@ use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
 use http::{HeaderValue, Request, Response};
 use hyper::body::Incoming;
 use prost::encoding::string;
+use quorate_entity::tenant_of;
 use quorate_node::{Caller, Node, Sideline};
+use quorate_protocol::Tenant;
 use tonic::{Code, Status};
 use tower_service::Service;
 
@@ -19,7 +21,7 @@ use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::{Message, body, grpc, health, rest};
-use crate::access::{Guard, Pass};
+use crate::access::{Access, Grant, Guard, Pass};
 use crate::datastore::{Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -50,7 +52,7 @@ impl Dispatcher {
             let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request =
-                grpc::unframe(body::collect(incoming, health::MOST_BYTES, &mut charge, node).await?)?;
+                grpc::unframe(body::collect(incoming, health::MOST_BYTES, Tenant::default(), &mut charge, node).await?)?;
             let reply = health::check(guard.readiness(node).is_ok(), request)?;
             return Ok(body::charged(reply.into_framed(), charge));
         }
@@ -64,9 +66,10 @@ impl Dispatcher {
         }
         let (pass, method) = allowed?;
         let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
+        let tenant = uploader(grpc::project(&head.headers), pass.as_ref().map(|pass| &*pass.grant));
         drop(head);
         let request = grpc::unframe(
-            body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?,
+            body::collect(incoming, body::MOST_BYTES, tenant, &mut charge, &self.services.node).await?,
         )?;
         deliver(method, self.call(method, request, pass, deadline).await?, charge)
     }
@@ -80,7 +83,7 @@ impl Dispatcher {
     ) -> Result<Message, Status> {
         self.credit.note_call();
         let answer = if request.len() > body::LARGE {
-            // Decoding and compressing it would hold up other calls for milliseconds.
+            // Sorting its mutations and encoding their results would hold up other calls for milliseconds.
             let datastore = self.services.datastore.clone();
             let call =
                 async move { datastore.call(method, request, pass.as_ref(), Caller::Aside, deadline).await };
@@ -129,8 +132,10 @@ impl Dispatcher {
         let (head, incoming) = request.into_parts();
         let pass = self.guard.for_rest(&head).await?;
         let (project, method) = rest::parse(&head)?;
-        let mut request =
-            Vec::from(body::collect(incoming, body::MOST_BYTES, &mut charge, &self.services.node).await?);
+        let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
+        let mut request = Vec::from(
+            body::collect(incoming, body::MOST_BYTES, tenant, &mut charge, &self.services.node).await?,
+        );
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         deliver(method, self.call(method, request.into(), pass, Instant::now() + PATIENCE).await?, charge)
@@ -146,7 +151,7 @@ impl Dispatcher {
             charge.succeeded();
         }
         let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
-        let whole = Body::from(body::collect(incoming, most, &mut charge, &self.services.node).await?);
+        let whole = Body::from(body::collect(incoming, most, Tenant::default(), &mut charge, &self.services.node).await?);
         // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
         let needs_majority = !head.method.is_safe() && head.uri.path() != crate::admin::REVOKE;
         if let Some(pass) = &pass {
@@ -169,6 +174,14 @@ impl Dispatcher {
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
     }
+}
+
+/// Whose turn a large request waits for. Its body names the project only at its end, so this goes by what
+/// its head claims, if its token allows that, and otherwise by its token.
+fn uploader(claimed: Option<&str>, grant: Option<&Grant>) -> Tenant {
+    let claimed = claimed.filter(|_| grant.is_none_or(|grant| grant.check(Access::Read, claimed).is_ok()));
+    let granted = || grant?.projects.as_ref()?.first().map(String::as_str);
+    tenant_of(claimed.or_else(granted).unwrap_or_default().as_bytes())
 }
 
 /// A reply that the connection has no room for is dropped, unless it reports a write.

@@ -32,6 +32,12 @@ pub fn timeout(headers: &HeaderMap) -> Option<Duration> {
     unit.checked_mul(digits.parse().ok()?)
 }
 
+/// The project that the official clients name in a header, for load balancers to route by.
+pub fn project(headers: &HeaderMap) -> Option<&str> {
+    let parameters = headers.get("x-goog-request-params")?.to_str().ok()?;
+    parameters.split('&').find_map(|parameter| parameter.strip_prefix("project_id="))
+}
+
 /// How long the message is that begins so, with its header.
 pub fn framed_length(beginning: &[u8]) -> Option<usize> {
     Some(HEADER + u32::from_be_bytes(*beginning.get(1..)?.first_chunk()?) as usize)

@@ -64,11 +64,11 @@ impl Mutation {
     /// Checks one request's mutations, each and together. `allocate` is told the place of the one that asks.
     pub fn of_commit(
         scope: Scope,
-        given: Vec<pb::Mutation>,
+        given: impl IntoIterator<Item = pb::Mutation>,
         transactional: bool,
         allocate: impl Fn(usize) -> i64,
     ) -> Result<Vec<Mutation>, Invalid> {
-        let (mut mutations, mut bytes) = (Vec::with_capacity(given.len()), 0);
+        let (mut mutations, mut bytes) = (Vec::new(), 0);
         for (place, mutation) in given.into_iter().enumerate() {
             let mutation = Mutation::new(scope, mutation, || allocate(place))?;
             bytes += mutation.change.size();
@@ -132,6 +132,11 @@ impl Mutation {
         Ok(Mutation { group, allocated, tenant: scope.tenant(), change })
     }
 
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        size_of::<Mutation>() + self.change.row.len() + self.change.size()
+    }
+
     /// Datastore's rules for several mutations of one entity in one request.
     fn check_repeats(mutations: &[Mutation], transactional: bool) -> Result<(), Invalid> {
         let mut last = HashMap::with_capacity(mutations.len());
@@ -151,9 +156,10 @@ impl Mutation {
 }
 
 impl Change {
-    /// The bytes of its values.
+    /// The bytes of its values and of its paths.
     fn size(&self) -> usize {
-        self.entity.len() + self.transforms.iter().filter_map(Transform::array_bytes).sum::<usize>()
+        let transforms = self.transforms.iter().map(Transform::size);
+        self.entity.len() + self.mask.as_ref().map_or(0, Mask::size) + transforms.sum::<usize>()
     }
 
     pub fn describe(&self) -> String {

@@ -56,6 +56,11 @@ impl Transform {
         })
     }
 
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        self.path.size() + self.operand.len()
+    }
+
     /// The size of its elements, if it goes through a whole array.
     pub fn array_bytes(&self) -> Option<usize> {
         matches!(self.action, Action::Append | Action::Remove).then_some(self.operand.len())

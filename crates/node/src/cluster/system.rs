@@ -17,7 +17,7 @@ const LONGEST_BACK_OFF: Duration = Duration::from_millis(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 fn scope() -> Result<Scope<'static>, Invalid> {
-    Scope::new("quorate-system", "")
+    Scope::new("quorate-system", "").map(Scope::of_the_cluster)
 }
 
 fn key() -> pb::Key {

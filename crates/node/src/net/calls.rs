@@ -224,7 +224,7 @@ impl Channel {
     }
 }
 
-/// A call's place among those that wait, which it gives up when dropped.
+/// A call's place among those that wait, which it gives up when dropped. The peer is then told to stop.
 struct Call<'a> {
     line: &'a Line,
     id: u64,
@@ -232,7 +232,9 @@ struct Call<'a> {
 
 impl Drop for Call<'_> {
     fn drop(&mut self) {
-        self.line.take(self.id);
+        if self.line.take(self.id).is_some() {
+            self.line.outbox.send(&Header { id: self.id, patience: Duration::ZERO });
+        }
     }
 }
 

@@ -1,11 +1,14 @@
 //! The answering side of [`calls`](super::calls).
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::frame::{Connection, Inbox, Outbox, decode};
@@ -15,6 +18,15 @@ use crate::request::Miss;
 pub const PING: u64 = 0;
 const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
 
+/// A larger answer waits until the connection's backlog is short, so that small ones never wait behind many.
+const LARGE_ANSWER: usize = 64 << 10;
+const SHORT_BACKLOG: usize = 1 << 20;
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+
+/// The calls of one connection that are being answered. Removing one tells its responder that the caller has left.
+type Open = Mutex<FxHashMap<u64, oneshot::Sender<()>>>;
+
+/// Comes before each question. Without a question, it says that nobody waits for that call's answer any more.
 #[derive(Serialize, Deserialize)]
 pub struct Header {
     pub id: u64,
@@ -25,6 +37,8 @@ pub struct Header {
 /// The way back to one caller.
 pub struct Responder {
     outbox: Arc<Outbox>,
+    open: Weak<Open>,
+    abandoned: oneshot::Receiver<()>,
     id: u64,
     pub deadline: Instant,
     /// The bytes of the question.
@@ -34,6 +48,33 @@ pub struct Responder {
 impl Responder {
     pub fn send<A: Serialize>(self, answer: Result<A, Miss>) {
         self.outbox.send(&(self.id, answer));
+    }
+
+    /// Sends an answer of about `bytes`, once there is room for it, unless the caller has left by then.
+    pub async fn send_in_turn<A: Serialize>(mut self, bytes: usize, answer: Result<A, Miss>) {
+        while bytes > LARGE_ANSWER && self.outbox.backlog() > SHORT_BACKLOG {
+            if self.unless_abandoned(tokio::time::sleep(LOOK_EVERY)).await.is_none() {
+                return;
+            }
+        }
+        self.send(answer);
+    }
+
+    /// Drops `work` when the caller gives the call up, or its connection ends. After that, nothing may be sent.
+    pub async fn unless_abandoned<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            _ = &mut self.abandoned => None,
+            result = work => Some(result),
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        if let Some(open) = self.open.upgrade() {
+            open.lock().remove(&self.id);
+        }
     }
 }
 
@@ -54,6 +95,7 @@ async fn listen<Q: DeserializeOwned>(
     outbox: Arc<Outbox>,
     answer: impl Fn(Q, Responder),
 ) -> io::Result<()> {
+    let open = Arc::new(Open::default());
     loop {
         inbox.fill().await?;
         let (now, mut whole) = (Instant::now(), false);
@@ -65,8 +107,15 @@ async fn listen<Q: DeserializeOwned>(
                 outbox.send(&PING);
                 continue;
             }
-            let deadline = now + patience.min(LONGEST_PATIENCE);
-            answer(decode(question)?, Responder { outbox: outbox.clone(), id, deadline, size: frame.len() });
+            if question.is_empty() {
+                open.lock().remove(&id);
+                continue;
+            }
+            let (deadline, size) = (now + patience.min(LONGEST_PATIENCE), frame.len());
+            let (waiting, abandoned) = oneshot::channel();
+            open.lock().insert(id, waiting);
+            let (outbox, open) = (outbox.clone(), Arc::downgrade(&open));
+            answer(decode(question)?, Responder { outbox, open, abandoned, id, deadline, size });
         }
         // The caller's pings are stuck behind the large question that is still arriving.
         if !whole {

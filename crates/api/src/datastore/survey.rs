@@ -1,0 +1,226 @@
+//! Looking at an encoded request without decoding it: whose it is, and what decoding it would take.
+//!
+//! Two bytes on the wire can become a kilobyte in memory, so a request's length says little about its cost.
+
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tonic::Status;
+
+use super::request::{Method, PROJECT_FIELD};
+
+/// The number of `transaction` in a commit, and that of `mutations`.
+const TRANSACTION_FIELD: u32 = 1;
+pub const MUTATIONS_FIELD: u32 = 6;
+/// The most keys or mutations in a request.
+const MOST_FIELDS: usize = 100_000;
+/// Protobuf's own limit.
+const MOST_NESTING: usize = 100;
+/// What any string or message weighs, beside its content.
+const FIELD_WEIGHT: usize = 160;
+const NUMBER_WEIGHT: usize = 8;
+
+/// What a node needs to know of a request before it is that request's turn.
+pub struct Envelope<'a> {
+    /// The project that the request names.
+    pub project: &'a str,
+    /// The request commits or rolls back a transaction that an earlier call began.
+    pub ends_a_transaction: bool,
+}
+
+impl<'a> Envelope<'a> {
+    /// Steps over the request's outermost fields.
+    pub fn of(method: Method, mut request: &'a [u8]) -> Result<Envelope<'a>, Status> {
+        let (mut project, mut ends_a_transaction) = (&[][..], false);
+        for _ in 0..=MOST_FIELDS {
+            if request.is_empty() {
+                let project = str::from_utf8(project).map_err(|error| method.malformed(error))?;
+                return Ok(Envelope { project, ends_a_transaction });
+            }
+            match next_field(&mut request).ok_or_else(|| method.malformed("it is not valid protobuf"))? {
+                (PROJECT_FIELD, Some(name)) => project = name,
+                (TRANSACTION_FIELD, _) => {
+                    ends_a_transaction = matches!(method, Method::Commit | Method::Rollback)
+                }
+                _ => {}
+            }
+        }
+        Err(Status::invalid_argument(format!(
+            "the request has more than {MOST_FIELDS} keys or mutations. Nothing was written. Split it up."
+        )))
+    }
+}
+
+/// Takes one field: its number, and its content if it is a string or a message. `None` if it is malformed.
+pub fn next_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>)> {
+    match decode_key(message).ok()? {
+        (number, WireType::LengthDelimited) => {
+            let length = decode_varint(message).ok()?.try_into().ok()?;
+            Some((number, Some(message.split_off(..length)?)))
+        }
+        // Datastore's messages have no groups, and skipping one could take long.
+        (_, WireType::StartGroup) => None,
+        (number, wire_type) => {
+            skip_field(wire_type, number, message, DecodeContext::default()).ok().map(|()| (number, None))
+        }
+    }
+}
+
+/// The messages of Datastore's API that can hold any number of others.
+#[derive(Clone, Copy)]
+pub enum Part {
+    Request(Method),
+    Mutation,
+    Transform,
+    Mask,
+    Entity,
+    /// An entry of an entity's properties, or a parameter of a GQL query.
+    Property,
+    Value,
+    Array,
+    Key,
+    Query,
+    Filter,
+    CompositeFilter,
+    PropertyFilter,
+    Aggregation,
+    Gql,
+    NamedParameter,
+}
+
+impl Part {
+    /// Whether decoding and checking `message` would take more than about `most` bytes of memory, or
+    /// nanoseconds. Finding that out takes a small part of that time. A malformed message counts as too heavy.
+    pub fn outweighs(self, message: &[u8], mut most: usize) -> bool {
+        self.weigh(message, 0, &mut most).is_none()
+    }
+
+    /// Takes the weight of `message` from `left`, and returns `None` if that is not enough.
+    fn weigh(self, mut message: &[u8], depth: usize, left: &mut usize) -> Option<()> {
+        *left = left.checked_sub(self.own_weight(message.len())).filter(|_| depth <= MOST_NESTING)?;
+        while !message.is_empty() {
+            match next_field(&mut message)? {
+                (number, Some(content)) => match self.inner(number) {
+                    Some(part) => part.weigh(content, depth + 1, left)?,
+                    None => *left = left.checked_sub(FIELD_WEIGHT + content.len())?,
+                },
+                (_, None) => *left = left.checked_sub(NUMBER_WEIGHT)?,
+            }
+        }
+        Some(())
+    }
+
+    fn own_weight(self, length: usize) -> usize {
+        FIELD_WEIGHT
+            + match self {
+                // An entity's properties are in a tree, whose smallest node has room for eleven.
+                Part::Entity | Part::Mutation => 1400,
+                // Its partition is filled in, and its group is hashed.
+                Part::Key => 600,
+                // Each of a query's clauses may get a copy.
+                Part::PropertyFilter => 8192 + 4 * length,
+                // Every two bytes of a path can be a name of their own.
+                Part::Mask => 16 * length,
+                _ => 0,
+            }
+    }
+
+    /// What the field with this number holds.
+    fn inner(self, number: u32) -> Option<Part> {
+        use Method::*;
+        Some(match (self, number) {
+            (Part::Request(Lookup), 3) | (Part::Request(AllocateIds | ReserveIds), 1) => Part::Key,
+            (Part::Request(Lookup), 5) | (Part::Request(RunQuery), 10) | (Part::Mutation, 9) => Part::Mask,
+            (Part::Request(RunQuery), 3) | (Part::Aggregation, 1) => Part::Query,
+            (Part::Request(RunAggregationQuery), 3) => Part::Aggregation,
+            (Part::Request(RunQuery | RunAggregationQuery), 7) => Part::Gql,
+            (Part::Request(Commit), MUTATIONS_FIELD) => Part::Mutation,
+            (Part::Mutation, 4..=6) | (Part::Value, 6) => Part::Entity,
+            (Part::Mutation, 7) | (Part::Entity, 1) | (Part::Value, 5) => Part::Key,
+            (Part::Mutation, 12) => Part::Transform,
+            (Part::Transform, 6 | 7) | (Part::Value, 9) => Part::Array,
+            (Part::Transform, 3..=5) | (Part::Property, 2) | (Part::Array, 1) | (Part::PropertyFilter, 3) => {
+                Part::Value
+            }
+            // A vector search has its value where a property has.
+            (Part::Entity, 3) | (Part::Gql, 4) | (Part::NamedParameter, 2) | (Part::Query, 13) => {
+                Part::Property
+            }
+            (Part::Gql, 5) => Part::NamedParameter,
+            (Part::Query, 4) | (Part::CompositeFilter, 2) => Part::Filter,
+            (Part::Filter, 1) => Part::CompositeFilter,
+            (Part::Filter, 2) => Part::PropertyFilter,
+            _ => return None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use quorate_entity::pb::property_transform::TransformType;
+    use quorate_entity::pb::value::ValueType;
+    use quorate_entity::pb::{self, filter::FilterType, run_query_request::QueryType};
+
+    use super::*;
+
+    fn value(content: ValueType) -> pb::Value {
+        pb::Value { value_type: Some(content), ..Default::default() }
+    }
+
+    fn entity(inner: pb::Value) -> pb::Entity {
+        pb::Entity { key: None, properties: [("a".to_owned(), inner)].into() }
+    }
+
+    /// Each way to a value must be known here, or that way would hide any amount of memory.
+    #[test]
+    fn tiny_embedded_entities_are_weighed_wherever_a_request_has_them() {
+        let tiny = value(ValueType::EntityValue(entity(value(ValueType::NullValue(0)))));
+        let array = pb::ArrayValue { values: vec![tiny; 1000] };
+        let heavy = value(ValueType::ArrayValue(array.clone()));
+
+        let transforms = [TransformType::Minimum(heavy.clone()), TransformType::RemoveAllFromArray(array)];
+        let mutations = transforms.map(|transform| pb::Mutation {
+            property_transforms: vec![pb::PropertyTransform {
+                transform_type: Some(transform),
+                ..Default::default()
+            }],
+            ..Default::default()
+        });
+        let operation = Some(pb::mutation::Operation::Upsert(entity(heavy.clone())));
+        let commits = mutations.into_iter().chain([pb::Mutation { operation, ..Default::default() }]);
+        let commits = commits.map(|one| pb::CommitRequest { mutations: vec![one], ..Default::default() });
+
+        let filter = pb::PropertyFilter { value: Some(heavy.clone()), ..Default::default() };
+        let filters = vec![pb::Filter { filter_type: Some(FilterType::PropertyFilter(filter)) }];
+        let filter_type = Some(FilterType::CompositeFilter(pb::CompositeFilter { op: 1, filters }));
+        let filtered = pb::Query { filter: Some(pb::Filter { filter_type }), ..Default::default() };
+        let find_nearest = Some(pb::FindNearest { query_vector: Some(heavy.clone()), ..Default::default() });
+        let parameter_type = Some(pb::gql_query_parameter::ParameterType::Value(heavy));
+        let parameter = pb::GqlQueryParameter { parameter_type };
+        let queries = [
+            QueryType::Query(filtered.clone()),
+            QueryType::Query(pb::Query { find_nearest, ..Default::default() }),
+            QueryType::GqlQuery(pb::GqlQuery {
+                positional_bindings: vec![parameter.clone()],
+                ..Default::default()
+            }),
+            QueryType::GqlQuery(pb::GqlQuery {
+                named_bindings: [("a".into(), parameter)].into(),
+                ..Default::default()
+            }),
+        ];
+        let queries =
+            queries.map(|query| pb::RunQueryRequest { query_type: Some(query), ..Default::default() });
+        let query_type = Some(pb::aggregation_query::QueryType::NestedQuery(filtered));
+        let query = pb::AggregationQuery { query_type, aggregations: Vec::new() };
+        let query_type = Some(pb::run_aggregation_query_request::QueryType::AggregationQuery(query));
+        let aggregation = pb::RunAggregationQueryRequest { query_type, ..Default::default() };
+
+        let requests = (commits.map(|request| (Method::Commit, request.encode_to_vec())))
+            .chain(queries.map(|request| (Method::RunQuery, request.encode_to_vec())))
+            .chain([(Method::RunAggregationQuery, aggregation.encode_to_vec())]);
+        for (place, (method, request)) in requests.enumerate() {
+            let outweighs = |most| Part::Request(method).outweighs(&request, most);
+            assert!(outweighs(1 << 20) && !outweighs(4 << 20), "request {place}");
+        }
+    }
+}

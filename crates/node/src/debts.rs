@@ -1,0 +1,104 @@
+//! How much time each project has lately taken with expensive requests.
+//!
+//! A low priority protects the cores, but not the disk, the links or the threads that send large replies.
+//! So while several projects use a node, each may spend only a share of its time on expensive work. A
+//! project that has the node to itself is not limited. journal/expensive-reads.md has the measurements.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorate_protocol::Tenant;
+use rustc_hash::FxHashMap;
+
+/// A node counts as shared for this long after requests of two projects have followed each other.
+const SHARED_FOR: Duration = Duration::from_secs(3);
+/// A project that waits looks this often whether the node is still shared.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// Whether more than one project is using this node.
+#[derive(Default)]
+pub struct Neighbours {
+    latest: AtomicU64,
+    alternated: Mutex<Option<Instant>>,
+}
+
+impl Neighbours {
+    /// Takes note of a client's request.
+    pub fn note(&self, tenant: Tenant) {
+        let is_other = tenant != Tenant::default() && self.latest.load(Relaxed) != tenant.0;
+        if is_other && self.latest.swap(tenant.0, Relaxed) != Tenant::default().0 {
+            *self.alternated.lock() = Some(Instant::now());
+        }
+    }
+
+    fn is_shared(&self) -> bool {
+        self.alternated.lock().is_some_and(|alternated| alternated.elapsed() < SHARED_FOR)
+    }
+}
+
+/// An account for each project, for one kind of work. It is a token bucket that may be overdrawn.
+pub struct Debts {
+    neighbours: Arc<Neighbours>,
+    /// The seconds of work that a project may take in each second.
+    share: f64,
+    /// How far a project may be ahead of its share before it has to wait.
+    grace: Duration,
+    /// For each project, when its share will have covered all that it has taken.
+    paid_until: Mutex<FxHashMap<Tenant, Instant>>,
+}
+
+impl Debts {
+    /// A project may take `burst` of work at once, and then `share` seconds of work in each second.
+    pub fn new(neighbours: Arc<Neighbours>, share: f64, burst: Duration) -> Debts {
+        Debts { neighbours, share, grace: burst.div_f64(share), paid_until: Mutex::default() }
+    }
+
+    /// Counts work that was done for a project. The cluster's own work is free.
+    pub fn charge(&self, tenant: Tenant, work: Duration) {
+        if tenant == Tenant::default() || !self.neighbours.is_shared() {
+            return;
+        }
+        let (now, mut accounts) = (Instant::now(), self.paid_until.lock());
+        if accounts.len() == accounts.capacity() {
+            accounts.retain(|_, paid_until| *paid_until > now);
+        }
+        let paid_until = accounts.entry(tenant).or_insert(now);
+        *paid_until = now.max(*paid_until) + work.div_f64(self.share);
+    }
+
+    /// How long the project has to wait before it takes more, if it has to.
+    pub fn delay(&self, tenant: Tenant) -> Option<Duration> {
+        let paid_until = *self.paid_until.lock().get(&tenant)?;
+        paid_until.checked_duration_since(Instant::now() + self.grace).filter(|_| self.neighbours.is_shared())
+    }
+
+    /// Ends when the project may take more.
+    pub async fn settled(&self, tenant: Tenant) {
+        while let Some(delay) = self.delay(tenant) {
+            tokio::time::sleep(delay.min(LOOK_EVERY)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
+        let (neighbours, hour) = (Arc::new(Neighbours::default()), Duration::from_secs(3600));
+        let debts = Debts::new(neighbours.clone(), 0.5, hour);
+        [Tenant(1), Tenant::default(), Tenant(1)].into_iter().for_each(|tenant| neighbours.note(tenant));
+        debts.charge(Tenant(1), 9 * hour);
+        neighbours.note(Tenant(2));
+        assert_eq!(debts.delay(Tenant(1)), None, "what it took while it was alone does not count");
+
+        debts.charge(Tenant(1), 2 * hour);
+        debts.charge(Tenant(2), hour / 2);
+        assert!(debts.delay(Tenant(1)).is_some_and(|delay| delay > hour));
+        assert_eq!(debts.delay(Tenant(2)), None);
+    }
+}

@@ -1,0 +1,108 @@
+//! Where each kind of expensive request runs, and how much of it one project may have on a shared node.
+//! docs/compatibility.md states these limits.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quorate_protocol::Tenant;
+use tokio::time::timeout_at;
+
+use crate::admission::{Gate, Permit};
+use crate::debts::{Debts, Neighbours};
+use crate::fair_pool::{FairPool, Staff};
+use crate::{Config, Error, Node};
+
+const PREPARING: Staff = Staff { name: "quorate-parse", threads: 3, threads_per_tenant: 2, niceness: 10 };
+/// Many of these wait for the disk.
+const MEDIUM_READS: Staff = Staff { name: "quorate-medium", threads: 8, threads_per_tenant: 6, niceness: 10 };
+const LONG_READS: Staff = Staff { name: "quorate-long", threads: 4, threads_per_tenant: 3, niceness: 19 };
+
+/// On a shared node, a project may use this part of the node's threads for each kind of expensive work.
+const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
+/// It may first use this much time at once.
+const BURST: Duration = Duration::from_millis(500);
+const LONG_READS_BURST: Duration = Duration::from_secs(2);
+
+/// Smaller replies are bounded by the number of requests in progress.
+const LARGE_REPLY: usize = 16 << 10;
+/// Of the larger replies that wait to be joined with others, or to be sent to another node.
+const MOST_REPLY_BYTES: usize = 128 << 20;
+
+/// A node's pools, and the accounts of the expensive work that runs in none of them.
+pub struct Pools {
+    pub neighbours: Arc<Neighbours>,
+    /// Decodes, checks and compresses requests that are large or intricate.
+    pub preparing: FairPool,
+    pub medium_reads: FairPool,
+    pub long_reads: FairPool,
+    /// What large commits cost the links and the disks.
+    pub large_commits: Debts,
+    replies: Arc<Gate>,
+}
+
+impl Pools {
+    /// Starts their threads, which sleep until they are needed.
+    pub fn start(config: &Config) -> io::Result<Pools> {
+        let neighbours = Arc::new(Neighbours::default());
+        let share = SHARE_OF_THREADS * config.runtime_threads() as f64;
+        let debts = |burst| Debts::new(neighbours.clone(), share, burst);
+        Ok(Pools {
+            preparing: FairPool::start(&PREPARING, debts(BURST))?,
+            medium_reads: FairPool::start(&MEDIUM_READS, debts(BURST))?,
+            long_reads: FairPool::start(&LONG_READS, debts(LONG_READS_BURST))?,
+            large_commits: debts(BURST),
+            replies: Gate::new(usize::MAX, MOST_REPLY_BYTES),
+            neighbours,
+        })
+    }
+
+    /// Counts a reply's memory for as long as the result lives. `None` if there is no room for it.
+    pub fn count_reply(&self, tenant: Tenant, body: Bytes) -> Option<Bytes> {
+        struct Counted {
+            body: Bytes,
+            _permit: Permit,
+        }
+
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.body
+            }
+        }
+
+        if body.len() <= LARGE_REPLY {
+            return Some(body);
+        }
+        Some(Bytes::from_owner(Counted { _permit: self.replies.admit(tenant, body.len())?, body }))
+    }
+}
+
+impl Node {
+    /// Runs a long step in preparing a client's request, such as decoding it, away from the threads that serve
+    /// sockets. The step holds `bytes` while it waits for its project's turn.
+    pub async fn prepare<T: Send + 'static>(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        deadline: Instant,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.pools
+            .preparing
+            .run(tenant, bytes, deadline, |_| step())
+            .await
+            .ok_or_else(|| self.over_share(self.id, false))
+    }
+
+    /// For one part of a request that has many, such as one of its groups. Waits until the project is out of
+    /// debt, and then charges it with `work`.
+    pub async fn pay(&self, tenant: Tenant, work: Duration, deadline: Instant) -> Result<(), Error> {
+        let debts = &self.pools.preparing.debts;
+        timeout_at(deadline.into(), debts.settled(tenant))
+            .await
+            .map_err(|_| self.over_share(self.id, false))?;
+        debts.charge(tenant, work);
+        Ok(())
+    }
+}
