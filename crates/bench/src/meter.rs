@@ -51,6 +51,17 @@ fn usage(pid: u32) -> Option<(u64, u64)> {
     Some((cpu_micros, field(24)? * rustix::param::page_size() as u64))
 }
 
+/// The most memory that any of the running nodes has ever had resident.
+pub async fn peak_resident_bytes(cluster: &Cluster) -> Result<u64> {
+    let peak = |pid: u32| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let kibibytes =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?.split_whitespace().next()?;
+        Some(kibibytes.parse::<u64>().ok()? << 10)
+    };
+    Ok(cluster.nodes().await?.iter().filter_map(|node| peak(node.pid?)).max().unwrap_or(0))
+}
+
 pub async fn disk_bytes(cluster: &Cluster) -> Result<f64> {
     Ok(cluster.nodes().await?.iter().map(|node| size(&node.data)).sum::<u64>() as f64)
 }

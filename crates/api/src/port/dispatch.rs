@@ -51,8 +51,9 @@ impl Dispatcher {
         if head.uri.path() == health::PATH {
             let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
-            let request =
-                grpc::unframe(body::collect(incoming, health::MOST_BYTES, Tenant::default(), &mut charge, node).await?)?;
+            let request = grpc::unframe(
+                body::collect(incoming, health::MOST_BYTES, Tenant::default(), &mut charge, node).await?,
+            )?;
             let reply = health::check(guard.readiness(node).is_ok(), request)?;
             return Ok(body::charged(reply.into_framed(), charge));
         }
@@ -151,7 +152,9 @@ impl Dispatcher {
             charge.succeeded();
         }
         let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
-        let whole = Body::from(body::collect(incoming, most, Tenant::default(), &mut charge, &self.services.node).await?);
+        let whole = Body::from(
+            body::collect(incoming, most, Tenant::default(), &mut charge, &self.services.node).await?,
+        );
         // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
         let needs_majority = !head.method.is_safe() && head.uri.path() != crate::admin::REVOKE;
         if let Some(pass) = &pass {

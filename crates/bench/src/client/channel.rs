@@ -19,12 +19,14 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 use tonic::{Code, Status};
 
+use super::request::PROJECT;
 use super::wire::{FRAME_HEADER, Wire};
 
 /// A node that has not answered a ping or a handshake for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(3);
 /// The pause before a node that could not be reached is tried again.
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
+const LARGE_REQUEST: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -147,8 +149,26 @@ impl Channel {
         frame: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, Status> {
+        self.call_for(PROJECT, method, frame, deadline).await
+    }
+
+    /// The same, for a request that names this project.
+    pub async fn call_for(
+        self: &Rc<Self>,
+        project: &str,
+        method: Method,
+        frame: Bytes,
+        deadline: Instant,
+    ) -> Result<Bytes, Status> {
         let sender = self.sender().await?;
-        let exchanged = exchange(sender, self.endpoint.request(method, deadline), frame).await;
+        let mut request = self.endpoint.request(method, deadline);
+        // The official clients send this with every call. A node needs it only before it reads a large one.
+        if frame.len() > LARGE_REQUEST
+            && let Ok(parameters) = HeaderValue::try_from(format!("project_id={project}"))
+        {
+            request.headers_mut().insert(HeaderName::from_static("x-goog-request-params"), parameters);
+        }
+        let exchanged = exchange(sender, request, frame).await;
         exchanged.map_err(|error| self.unavailable(error))?
     }
 

@@ -18,14 +18,13 @@ use futures_util::future::join_all;
 use quorate_lab::Region;
 
 pub use answer::{Found, Row};
-pub use channel::{Credentials, Endpoint};
+pub use channel::{Channel, Credentials, Endpoint, Method};
 pub use channel::{frame, tls_config};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use session::{Reading, Session};
 pub use wire::{Listing, Path};
 
 use crate::load::{Clock, Share};
-use channel::Channel;
 
 /// Where each region's clients connect.
 #[derive(Clone, Default)]

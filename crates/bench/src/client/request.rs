@@ -124,7 +124,7 @@ impl Query {
         self
     }
 
-    pub(super) fn build(self) -> pb::Query {
+    pub fn build(self) -> pb::Query {
         let all =
             pb::CompositeFilter { op: pb::composite_filter::Operator::And.into(), filters: self.filters };
         pb::Query {

@@ -7,6 +7,7 @@ mod hostile;
 mod hot;
 mod large;
 mod mail;
+mod neighbour;
 mod parts;
 mod reads;
 mod rejoin;
@@ -33,6 +34,7 @@ pub enum Benchmark {
     Kill(fleet::Kill),
     Idle(fleet::Idle),
     Hostile(hostile::Options),
+    Neighbour(neighbour::Options),
     Merge(parts::Options),
 }
 
@@ -51,6 +53,7 @@ impl Benchmark {
             Benchmark::Kill(options) => options.run().await,
             Benchmark::Idle(options) => options.run().await,
             Benchmark::Hostile(options) => options.run().await,
+            Benchmark::Neighbour(options) => options.run().await,
             Benchmark::Merge(options) => options.run(),
         }
     }
