@@ -27,7 +27,7 @@ mod write;
 pub use error::{Corrupt, Invalid};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::replicated_part;
-pub use index::{Catalog, Index, upkeep};
+pub use index::{Catalog, Index, Wish, make_room, upkeep};
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{is_busy, is_entity};
 pub use meter::{Meter, Signal, Stopped};

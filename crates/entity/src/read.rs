@@ -14,7 +14,7 @@ use crate::mask::Mask;
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Listing, Query, Searcher};
-use crate::{Index, Invalid, Observed, Rows, Scope, group_of, layout, pb};
+use crate::{Index, Invalid, Observed, Rows, Scope, Wish, group_of, layout, pb};
 
 /// A reply takes no more entities once it is this long. One more can add 1 MiB, and some clients
 /// refuse 4 MiB.
@@ -147,9 +147,19 @@ pub struct Reply {
     pub needs_room: Option<usize>,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
-    /// The scan was long, and this index would have served it: pass it to [`upkeep`](crate::upkeep).
+    /// The scan was long, and this would have shortened it.
     #[serde(skip)]
-    pub wanted: Option<Index>,
+    pub wish: Option<Wish>,
+}
+
+impl Reply {
+    /// The index that the read asks for, if the group has room for it.
+    pub fn wanted(&self) -> Option<Index> {
+        match &self.wish {
+            Some(Wish::Build(index)) => Some(index.clone()),
+            _ => None,
+        }
+    }
 }
 
 /// A read that its [`Meter`] stopped.
@@ -157,8 +167,8 @@ pub struct Reply {
 pub struct Unanswered {
     /// Why the meter stopped.
     pub why: Stopped,
-    /// As in [`Reply::wanted`].
-    pub wanted: Option<Index>,
+    /// As in [`Reply::wish`].
+    pub wish: Option<Wish>,
 }
 
 /// Answers from `rows`, which show the log up to `applied`, however much work that takes. For tests and tools.
@@ -176,7 +186,7 @@ pub fn read_metered<R: Rows>(
     let reply = answer(rows, applied, read, meter)?;
     Ok(match meter.stopped() {
         None => Ok(reply),
-        Some(why) => Err(Unanswered { why, wanted: reply.wanted }),
+        Some(why) => Err(Unanswered { why, wish: reply.wish }),
     })
 }
 
@@ -215,5 +225,5 @@ fn search<R: Rows>(
     if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
         observed.saw_query(&mut searcher, listing.query.read_up_to(stopped))?;
     }
-    Ok(Reply { body: body.into(), wanted: searcher.wanted, ..Reply::default() })
+    Ok(Reply { body: body.into(), wish: searcher.wish, ..Reply::default() })
 }

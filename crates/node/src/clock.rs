@@ -219,7 +219,7 @@ impl Node {
         if let Some(found) = look() {
             return Some(found);
         }
-        let _room = self.stalled.admit(0)?;
+        let _room = self.stalled.admit(quorate_protocol::Tenant::default(), 0)?;
         let give_up = deadline.min(std::time::Instant::now() + LONGEST_WAIT);
         loop {
             Box::pin(tokio::time::sleep(LOOK_EVERY)).await;

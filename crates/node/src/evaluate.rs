@@ -84,8 +84,8 @@ impl Node {
             Ok(reply) => (reply, view),
             Err(_) => Box::pin(self.evaluate_aside(group, view, read, deadline)).await?,
         };
-        if let Some(index) = reply.wanted.take() {
-            self.store.want_index(group, index);
+        if let Some(wish) = reply.wish.take() {
+            self.store.grant(group, wish);
         }
         if reply.work > ORDINARY {
             debts.charge(tenant, Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE));
@@ -109,7 +109,7 @@ impl Node {
             let (result, view) = self.or_halt(done.await.map_err(|_| Miss::Elsewhere)?)?;
             return Ok((result.map_err(|_| Miss::Elsewhere)?, view));
         }
-        let mut wanted = None;
+        let mut wish = None;
         for (pool, most) in [(&self.pools.medium_reads, MEDIUM), (&self.pools.long_reads, Meter::MOST_WORK)] {
             let attempt = attempt();
             let done = pool.run(read.tenant(), read.size(), deadline, move |is_abandoned| {
@@ -123,11 +123,11 @@ impl Node {
             match self.or_halt(done.await.ok_or(Miss::OverShare)?)? {
                 (Ok(reply), view) => return Ok((reply, view)),
                 (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => return Err(Miss::OverShare),
-                (Err(unanswered), _) => wanted = unanswered.wanted,
+                (Err(unanswered), _) => wish = unanswered.wish,
             }
         }
-        if let Some(index) = wanted {
-            self.store.want_index(group, index);
+        if let Some(wish) = wish {
+            self.store.grant(group, wish);
         }
         Err(Miss::TooMuchWork)
     }

@@ -17,7 +17,7 @@ use crate::{Config, Error, Node};
 const PREPARING: Staff = Staff { name: "quorate-parse", threads: 3, threads_per_tenant: 2, niceness: 10 };
 /// Many of these wait for the disk.
 const MEDIUM_READS: Staff = Staff { name: "quorate-medium", threads: 8, threads_per_tenant: 6, niceness: 10 };
-const LONG_READS: Staff = Staff { name: "quorate-long", threads: 4, threads_per_tenant: 3, niceness: 19 };
+const LONG_READS: Staff = Staff { name: "quorate-scan", threads: 4, threads_per_tenant: 3, niceness: 19 };
 
 /// On a shared node, a project may use this part of the node's threads for each kind of expensive work.
 const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
@@ -46,7 +46,7 @@ impl Pools {
     /// Starts their threads, which sleep until they are needed.
     pub fn start(config: &Config) -> io::Result<Pools> {
         let neighbours = Arc::new(Neighbours::default());
-        let share = SHARE_OF_THREADS * config.runtime_threads() as f64;
+        let share = SHARE_OF_THREADS * config.runtime_threads().max(4) as f64;
         let debts = |burst| Debts::new(neighbours.clone(), share, burst);
         Ok(Pools {
             preparing: FairPool::start(&PREPARING, debts(BURST))?,

@@ -5,10 +5,10 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use quorate_entity::{Catalog, Index};
+use quorate_entity::{Catalog, Changes, Index};
 use quorate_protocol::GroupId;
 use rocksdb::WriteBatch;
 use serde::{Deserialize, Serialize};
@@ -21,11 +21,22 @@ use crate::{Result, groups};
 const MOST_WANTED: usize = 1024;
 const GROUPS_PER_STEP: usize = 64;
 const WAIT_FOR_LONG_APPLY: Duration = Duration::from_millis(1);
+/// A group loses an automatic index to make room for another at most this often, and only so many groups do.
+const MAKE_ROOM_EVERY: Duration = Duration::from_secs(30);
+const MOST_CROWDED: usize = 64;
+
+/// A group that has lately asked for room.
+struct Crowded {
+    group: GroupId,
+    asked: Instant,
+    is_served: bool,
+}
 
 pub struct Indexer {
     catalog: RwLock<Arc<Catalog>>,
     /// Groups with indexes that are half built or half deleted, and indexes that long scans have asked for.
     wanted: Mutex<VecDeque<(GroupId, Option<Index>)>>,
+    crowded: Mutex<Vec<Crowded>>,
     sweep: Mutex<Sweep>,
 }
 
@@ -44,6 +55,7 @@ impl Indexer {
         Ok(Indexer {
             catalog: RwLock::new(Arc::new(reader.record(Family::Meta, layout::CATALOG)?.unwrap_or_default())),
             wanted: Mutex::default(),
+            crowded: Mutex::default(),
             sweep: Mutex::new(reader.record(Family::Meta, layout::SWEEP)?.unwrap_or_default()),
         })
     }
@@ -75,6 +87,27 @@ impl Indexer {
         }
     }
 
+    /// Asks for the oldest of a group's automatic indexes to be dropped.
+    pub fn want_room(&self, group: GroupId) {
+        let mut crowded = self.crowded.lock();
+        crowded.retain(|one| one.asked.elapsed() < MAKE_ROOM_EVERY);
+        if crowded.len() < MOST_CROWDED && crowded.iter().all(|one| one.group != group) {
+            crowded.push(Crowded { group, asked: Instant::now(), is_served: false });
+        }
+    }
+
+    fn make_room(&self, engine: &Engine) -> Result<()> {
+        let next = self.crowded.lock().iter_mut().find(|one| !one.is_served).map(|one| {
+            one.is_served = true;
+            one.group
+        });
+        if let Some(group) = next {
+            revise(engine, group, |rows| quorate_entity::make_room(rows))?;
+            self.want(group, None);
+        }
+        Ok(())
+    }
+
     /// From 0 to 1, while a sweep is under way. Ids are hashes, so they are spread evenly.
     pub fn progress(&self) -> Option<f64> {
         self.sweep.lock().next.map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
@@ -86,6 +119,7 @@ impl Indexer {
 
     /// A bounded amount of work. Returns whether there was any.
     pub fn step(&self, engine: &Engine) -> Result<bool> {
+        self.make_room(engine)?;
         let request = self.wanted.lock().pop_front();
         let Some((group, index)) = request else { return self.sweep_on(engine) };
         if upkeep(engine, &self.catalog(), group, index.as_ref())? {
@@ -131,13 +165,22 @@ fn sweep_from(engine: &Engine, catalog: &Catalog, first: GroupId) -> Result<Opti
 
 /// One step in one group. Returns whether more may be left to do.
 fn upkeep(engine: &Engine, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
+    revise(engine, group, |rows| quorate_entity::upkeep(rows, catalog, wanted))
+}
+
+/// Writes the changes that `change` makes of a group's rows. Returns false if it has none to make.
+fn revise(
+    engine: &Engine,
+    group: GroupId,
+    change: impl FnOnce(&GroupRows) -> Result<Option<Changes>>,
+) -> Result<bool> {
     let Some(_exclusive) = engine.fronts.lock_unreserved(group) else {
         std::thread::sleep(WAIT_FOR_LONG_APPLY);
         return Ok(true);
     };
     let front = engine.front(group, Reach::Sweep)?;
     let rows = GroupRows { reader: engine.latest(Reach::Sweep), group, front: &front };
-    let Some(changes) = quorate_entity::upkeep(&rows, catalog, wanted)? else { return Ok(false) };
+    let Some(changes) = change(&rows)? else { return Ok(false) };
     let mut batch = WriteBatch::default();
     let front = rows.revise(&mut batch, &changes);
     engine.commit_front(batch, group, &front)?;

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_entity::{Catalog, Index};
+use quorate_entity::{Catalog, Index, Wish};
 use quorate_protocol::{
     Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Saved, Slot,
     Stored,
@@ -98,6 +98,14 @@ impl Store {
     /// Asks for an index that a long scan would have liked. Never blocks.
     pub fn want_index(&self, group: GroupId, index: Index) {
         self.parts.indexer.want(group, Some(index));
+    }
+
+    /// Does what a long scan has asked for, in the background. Never blocks.
+    pub fn grant(&self, group: GroupId, wish: Wish) {
+        match wish {
+            Wish::Build(index) => self.want_index(group, index),
+            Wish::MakeRoom => self.parts.indexer.want_room(group),
+        }
     }
 
     /// Applies all the entries, which lead to `head`, however long that takes. Returns their outcomes.

@@ -7,7 +7,7 @@ use futures_util::StreamExt;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Mutation, Observed, Outcome, pb};
 use quorate_node::{Error, Fare, uptime};
-use quorate_protocol::{GroupId, TxnId};
+use quorate_protocol::{GroupId, Txn, TxnId};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
@@ -76,14 +76,20 @@ impl Call<'_> {
     }
 
     /// Encodes and compresses a commit that holds about `bytes`, and sends it to its group.
-    async fn send(&self, group: GroupId, commit: Commit, bytes: usize, fare: Fare) -> Result<Outcome, Error> {
+    pub(super) async fn send(
+        &self,
+        group: GroupId,
+        commit: Commit,
+        bytes: usize,
+        fare: Fare,
+    ) -> Result<Outcome, Error> {
         let txn = match bytes > MOST_INLINE_WEIGHT {
             true => {
                 self.node.prepare(self.scope.tenant(), bytes, self.deadline, || commit.into_txn()).await?
             }
             false => commit.into_txn(),
         };
-        self.node.commit(group, txn, fare, self.deadline).await
+        self.node.commit(group, Txn { tenant: self.scope.tenant(), ..txn }, fare, self.deadline).await
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.

@@ -40,7 +40,7 @@ impl Call<'_> {
     /// The home's side. After any outcome but `Committed`, the home must not send the transaction's mutations.
     pub(super) async fn pass_fence(&self, handle: Handle, now: u64) -> Result<Outcome, Error> {
         let nothing = Commit::new(handle.id, handle.begun, now, Observed::default(), Vec::new());
-        self.node.commit(self.fence_group(handle), nothing.into_txn(), Fare::Paid, self.deadline).await
+        self.send(self.fence_group(handle), nothing, 0, Fare::Paid).await
     }
 
     /// Any other node's side. When it succeeds, the home takes no commit of the transaction from now on.

@@ -80,8 +80,8 @@ impl Call<'_> {
             let why = "by this node's clock, the transaction has not begun yet".into();
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }
-        let cancellation = Commit::cancel(handle.id, handle.begun).into_txn();
-        self.node.commit(group, cancellation, Fare::Due, self.deadline).await.map_err(unknown)
+        let cancellation = Commit::cancel(handle.id, handle.begun);
+        self.send(group, cancellation, 0, Fare::Due).await.map_err(unknown)
     }
 
     /// Decides for good a transaction that is not open here, and whose commit is for `group`.

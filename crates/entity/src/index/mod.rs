@@ -3,19 +3,16 @@
 //! A group's head lists the indexes that it has, with their definitions. So its rows explain
 //! themselves, and stay right when they are copied to a replica that has another catalog.
 
+mod automatic;
 mod catalog;
 mod row;
 mod upkeep;
 
+pub use automatic::{Wish, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
 pub use upkeep::upkeep;
-
-/// How many indexes a group may get by asking, beyond those that are declared.
-const MOST_AUTOMATIC: usize = 8;
-/// The longest definition of such an index. Every write to the group rewrites the head that holds it.
-const MOST_AUTOMATIC_BYTES: usize = 256;
 
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,12 +63,4 @@ pub enum State {
 /// Whether any of a group's indexes is half built or half deleted.
 pub fn needs_upkeep(held: &[Held]) -> bool {
     held.iter().any(|held| matches!(held.state, State::Building { .. } | State::Clearing { .. }))
-}
-
-/// Whether asking for `index` would lead to anything.
-pub fn has_room_for(held: &[Held], index: &Index) -> bool {
-    let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
-    index.kind.len() + columns.sum::<usize>() <= MOST_AUTOMATIC_BYTES
-        && held.iter().all(|held| held.index != *index)
-        && held.iter().filter(|held| !held.declared).count() < MOST_AUTOMATIC
 }

@@ -14,7 +14,7 @@ use crate::meter::{Meter, cost};
 use crate::ordered::Edge;
 use crate::rows::{go_on, try_scan};
 use crate::stored::Stored;
-use crate::{Corrupt, Index, Rows, layout};
+use crate::{Corrupt, Rows, Wish, layout};
 
 /// A search that looks at this many rows, beyond four for each result, deserves an index.
 const LONG_SCAN: usize = 128;
@@ -50,8 +50,8 @@ pub struct Searcher<'a, R> {
     pub meter: &'a Meter<'a>,
     indexes: &'a [Held],
     examined: usize,
-    /// An index that would have spared a long scan.
-    pub wanted: Option<Index>,
+    /// What would have spared a long scan.
+    pub wish: Option<Wish>,
 }
 
 /// An entity that a scan has come to.
@@ -67,7 +67,7 @@ struct Met<'a> {
 
 impl<'a, R: Rows> Searcher<'a, R> {
     pub fn new(rows: &'a R, indexes: &'a [Held], meter: &'a Meter<'a>) -> Self {
-        Searcher { rows, meter, indexes, examined: 0, wanted: None }
+        Searcher { rows, meter, indexes, examined: 0, wish: None }
     }
 
     /// Shows each result to `take` until it breaks, which it is expected to do within `needs`.
@@ -116,8 +116,8 @@ impl<'a, R: Rows> Searcher<'a, R> {
             }
             _ => self.select(query, sources, needs, pause, take)?,
         };
-        if self.examined >= LONG_SCAN + 4 * taken && self.wanted.is_none() {
-            self.wanted = query.ideal_indexes().find(|ideal| index::has_room_for(self.indexes, ideal));
+        if self.examined >= LONG_SCAN + 4 * taken && self.wish.is_none() {
+            self.wish = query.ideal_indexes().find_map(|ideal| index::wish_for(self.indexes, ideal));
         }
         Ok(paused)
     }

@@ -75,7 +75,7 @@ impl World {
         if self.rng.u8(..100) == 0 {
             changing.catalog = generate::catalog(&mut self.rng);
         }
-        let wanted = changing.read(&listing(query)).wanted;
+        let wanted = changing.read(&listing(query)).wanted();
         changing.upkeep(wanted.as_ref()) && changing.upkeep(None)
     }
 

@@ -56,9 +56,9 @@ fn rows_copied_to_a_replica_with_another_catalog_stay_right() {
 
 #[test]
 fn a_long_scan_asks_for_the_index_that_ends_it() {
-    assert_eq!(mailbox("", 100).read(&listing(&newest())).wanted, None);
+    assert_eq!(mailbox("", 100).read(&listing(&newest())).wanted(), None);
     let mut replica = mailbox("", 1000);
-    let wanted = replica.read(&listing(&newest())).wanted.unwrap();
+    let wanted = replica.read(&listing(&newest())).wanted().unwrap();
     assert_eq!(wanted.to_string(), "Message(folder, time desc)");
     while replica.upkeep(Some(&wanted)) {}
     assert_eq!(scanned(&replica, &newest()), 20);
@@ -72,7 +72,7 @@ fn an_ancestor_below_the_root_gets_an_index_of_its_own() {
         (1..900).map(|n| upsert(&format!("User/ada/Folder/{}/Message/{n}", n % 2 + 1), &[("time", int(n))])),
     );
     let newest = pb::Query { limit: Some(2), ..query("User/ada/Folder/1", "Message", vec![], &["-time"]) };
-    let wanted = replica.read(&listing(&newest)).wanted;
+    let wanted = replica.read(&listing(&newest)).wanted();
     while replica.upkeep(wanted.as_ref()) {}
     assert_eq!(replica.keys(&newest), ["User/ada/Folder/1/Message/898", "User/ada/Folder/1/Message/896"]);
     assert_eq!(scanned(&replica, &newest), 2);
@@ -84,7 +84,7 @@ fn a_group_gets_only_so_many_indexes_by_asking() {
     let mut granted = 0;
     for name in 'a'..='z' {
         let wanted =
-            replica.read(&listing(&query("User/ada", "Message", vec![], &[&name.to_string()]))).wanted;
+            replica.read(&listing(&query("User/ada", "Message", vec![], &[&name.to_string()]))).wanted();
         granted += usize::from(wanted.is_some());
         while replica.upkeep(wanted.as_ref()) {}
     }

@@ -74,7 +74,7 @@ fn malformed_mutations_are_refused() {
 #[test]
 fn repeats_follow_datastore() {
     let allowed = |pair: [pb::Mutation; 2], transactional| {
-        Mutation::of_commit(scope(), pair.into(), transactional, |_| 1).is_ok()
+        Mutation::of_commit(scope(), pair, transactional, |_| 1).is_ok()
     };
     assert!(allowed([delete("K/1"), insert("K/1", &[])], true));
     assert!(allowed([delete("K/1"), delete("K/2")], false));
@@ -94,7 +94,7 @@ fn a_commit_is_measured_with_its_keys_filled_in() {
     };
     let allowed = |project, database| {
         let scope = Scope::new(project, database).unwrap();
-        Mutation::of_commit(scope, (1..=20).map(write).collect(), false, |_| 1).is_ok()
+        Mutation::of_commit(scope, (1..=20).map(write), false, |_| 1).is_ok()
     };
     assert!(allowed("p", "") && !allowed(&long, &long));
 }

@@ -1,0 +1,47 @@
+//! Which indexes a group gets by asking. Any reader can cause one, so they are few, short, and not for good.
+
+use super::{Held, Index, State};
+use crate::head::Head;
+use crate::{Changes, Rows, layout};
+
+/// How many indexes a group may get by asking, beyond those that are declared.
+const MOST_AUTOMATIC: usize = 8;
+/// The longest definition of such an index. Every write to the group rewrites the head that holds it.
+const MOST_AUTOMATIC_BYTES: usize = 256;
+
+/// What a long scan asks of its group's indexes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// This index would have served it: pass it to [`upkeep`](crate::upkeep).
+    Build(Index),
+    /// An index would have served it, but the group has no place left: see [`make_room`].
+    MakeRoom,
+}
+
+/// Whether asking for `index` would lead to anything.
+pub fn has_room_for(held: &[Held], index: &Index) -> bool {
+    matches!(wish_for(held, index.clone()), Some(Wish::Build(_)))
+}
+
+/// What a group with these indexes should do to get `index`, if it may have it and does not yet.
+pub fn wish_for(held: &[Held], index: Index) -> Option<Wish> {
+    let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
+    let is_short = index.kind.len() + columns.sum::<usize>() <= MOST_AUTOMATIC_BYTES;
+    let is_new = held.iter().all(|held| held.index != index);
+    (is_short && is_new).then(|| if is_full(held) { Wish::MakeRoom } else { Wish::Build(index) })
+}
+
+fn is_full(held: &[Held]) -> bool {
+    held.iter().filter(|held| !held.declared).count() >= MOST_AUTOMATIC
+}
+
+/// Marks the oldest automatic index of a group that has no place left, for [`upkeep`](crate::upkeep) to drop.
+/// If it is still in use, a later scan asks for it again. Callers must do this seldom, or a reader could keep
+/// the group building indexes. Nothing else may write the group between taking `rows` and writing the changes.
+pub fn make_room<R: Rows>(rows: &R) -> Result<Option<Changes>, R::Error> {
+    let Some(mut head) = Head::load(rows)?.filter(|head| is_full(&head.indexes)) else { return Ok(None) };
+    if let Some(oldest) = head.indexes.iter_mut().find(|held| !held.declared) {
+        oldest.state = State::Clearing { next: Vec::new(), unfit: false };
+    }
+    Ok(Some(Changes::from([(layout::HEAD.to_vec(), Some(head.encode()))])))
+}
