@@ -167,6 +167,8 @@ impl Reply {
 pub struct Unanswered {
     /// Why the meter stopped.
     pub why: Stopped,
+    /// As in [`Reply::work`].
+    pub work: u64,
     /// As in [`Reply::wish`].
     pub wish: Option<Wish>,
 }
@@ -186,7 +188,7 @@ pub fn read_metered<R: Rows>(
     let reply = answer(rows, applied, read, meter)?;
     Ok(match meter.stopped() {
         None => Ok(reply),
-        Some(why) => Err(Unanswered { why, wish: reply.wish }),
+        Some(why) => Err(Unanswered { why, work: reply.work, wish: reply.wish }),
     })
 }
 

@@ -24,6 +24,8 @@ use crate::{Node, SYSTEM_GROUP};
 const SHORT: u64 = 256 << 10;
 /// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
 const ORDINARY: u64 = 96 << 10;
+/// A read may have fetched one large entity before it finds that it is too long.
+const MOST_OVERRUN: u64 = 1 << 20;
 /// Enough for a full reply.
 const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
@@ -76,7 +78,8 @@ impl Node {
                 self.or_halt(self.porters.run(move || attempt.run(&Meter::allowing(short))).await)?
             }
         };
-        let work = result.as_ref().map_or(short, |reply| reply.work);
+        let work =
+            result.as_ref().map_or_else(|unanswered| unanswered.work.min(MOST_OVERRUN), |reply| reply.work);
         if work > ORDINARY {
             debts.charge(tenant, Duration::from_nanos(work));
         }

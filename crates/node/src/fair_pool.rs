@@ -20,7 +20,7 @@ use crate::admission::{Gate, WaitingGate};
 use crate::debts::Debts;
 
 /// Bounds on the work that waits or runs, of all projects together.
-const MOST_WAITING: usize = 2048;
+const MOST_WAITING: usize = 8192;
 const MOST_WAITING_BYTES: usize = 64 << 20;
 /// Work that has not got a thread by then is refused, in time for its client to hear why.
 const PATIENCE: Duration = Duration::from_secs(3);

@@ -4,13 +4,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use fastrand::Rng;
+use prost::Message;
 use quorate_entity::pb::mutation::Operation;
-use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Observed, Outcome, describe, pb};
+use quorate_entity::{Meter, Observed, Outcome, Read, Signal, describe, pb};
 
-use crate::build::{aggregation, delete, int, mutation};
-use crate::replica::{Replica, listing, txn};
+use crate::build::{aggregation, int, mutation, scope};
+use crate::replica::{Replica, follow, listing, txn};
 use crate::{generate, naive};
 
 /// One group on three replicas: with no index, born with many, and for ever changing its indexes.
@@ -28,6 +29,8 @@ struct Reached {
     with_results: usize,
     sped_up: usize,
     half_built: usize,
+    forged: usize,
+    paused: usize,
     aborted: usize,
     committed: usize,
 }
@@ -50,7 +53,7 @@ impl World {
             let name = describe(entity.key.as_ref().unwrap());
             if self.rng.u8(..5) == 0 {
                 self.entities.remove(&name);
-                return delete(&name);
+                return mutation(Operation::Delete(entity.key.unwrap()));
             }
             self.entities.insert(name, entity.clone());
             mutation(Operation::Upsert(entity))
@@ -106,23 +109,73 @@ impl World {
         self.check_results(&between, all.get(from + 1..=to).unwrap_or_default());
     }
 
+    /// A damaged cursor is refused, or else cuts the results at one place, whatever the indexes.
+    /// Returns whether it was accepted.
+    fn check_damaged_cursor(&mut self, query: &pb::Query) -> bool {
+        let unbounded = pb::Query { offset: 0, limit: None, ..query.clone() };
+        let all = self.replicas[1].results(&unbounded);
+        let Some(intact) = self.rng.choice(&all).map(|result| result.cursor.clone()) else { return false };
+        let (damaged, is_start) = (generate::damaged(&mut self.rng, &intact), self.rng.bool());
+        let cut_at = |cursor: Bytes| match is_start {
+            true => pb::Query { start_cursor: cursor, ..unbounded.clone() },
+            false => pb::Query { end_cursor: cursor, ..unbounded.clone() },
+        };
+        // The plans must agree on any bytes, even those that would have been refused.
+        let forged = with_position(&listing(&cut_at(intact.clone())), &intact[10..], &damaged[10..]);
+        let bodies = self.replicas.each_ref().map(|replica| replica.read(&forged).body);
+        assert!(bodies.iter().all(|body| *body == bodies[0]), "{damaged:?} in {query:?}");
+
+        let cut = cut_at(damaged.into());
+        if Read::query(scope(), None, cut.clone(), None).is_err() {
+            return false;
+        }
+        let cursors =
+            |results: &[pb::EntityResult]| Vec::from_iter(results.iter().map(|one| one.cursor.clone()));
+        for replica in &self.replicas {
+            let (all, part) = (cursors(&all), cursors(&replica.results(&cut)));
+            assert_eq!(part, cursors(&self.replicas[0].results(&cut)), "{cut:?}");
+            assert!(if is_start { all.ends_with(&part) } else { all.starts_with(&part) }, "{cut:?}");
+        }
+        true
+    }
+
+    /// Pausing as early as can be changes no result, and a read that runs out of work has none.
+    /// Returns whether any batch was cut short.
+    fn check_budgets(&mut self, query: &pb::Query, all: &[pb::Entity]) -> bool {
+        let (replica, mut paused) = (&self.replicas[self.rng.usize(..3)], false);
+        let hurried = follow(query, |query| {
+            let body =
+                replica.metered(&listing(query), &Meter::new(u64::MAX, &|| Signal::Hurry)).unwrap().body;
+            paused |= body != replica.read(&listing(query)).body;
+            pb::RunQueryResponse::decode(body).unwrap().batch.unwrap()
+        });
+        assert_same(query, &hurried, window(query, all));
+        let (read, work) = (listing(query), replica.read(&listing(query)).work);
+        assert!(
+            work == 0 || replica.metered(&read, &Meter::allowing(self.rng.u64(..work))).is_err(),
+            "{query:?}"
+        );
+        paused
+    }
+
+    /// Aggregations go over exactly the entities that the query returns.
     fn check_aggregation(&self, query: &pb::Query) {
         let all = naive::evaluate(self.entities.values(), query, true);
         let found = window(query, &all);
         let values: Vec<_> = found.iter().flat_map(|(entity, _)| naive::values(entity, "a")).collect();
-        let whole = |value: &ValueType| {
-            if let ValueType::IntegerValue(number) = value { Some(i128::from(*number)) } else { None }
-        };
-        let exact = !values.iter().any(|value| matches!(value, ValueType::DoubleValue(_)));
-        let sum = i64::try_from(values.iter().filter_map(whole).sum::<i128>()).ok().filter(|_| exact);
+        let sum = naive::sum(&values);
         for replica in &self.replicas {
             let totals = replica.aggregate(aggregation(query.clone(), "a"));
             assert_eq!(totals[0], int(found.len() as i64), "{query:?}");
-            match sum {
-                Some(sum) => assert_eq!(totals[1], int(sum), "{query:?}"),
-                None => assert!(matches!(totals[1].value_type, Some(ValueType::DoubleValue(_)))),
-            }
+            assert_eq!(totals[1].encode_to_vec(), sum.encode_to_vec(), "{totals:?} for {query:?}");
         }
+        // A limit that no result reaches changes nothing, whichever aggregations are asked for.
+        let only_sum = |limit| {
+            let mut request = aggregation(pb::Query { offset: 0, limit, ..query.clone() }, "a");
+            request.aggregations = vec![request.aggregations.remove(1)];
+            self.replicas[1].aggregate(request)[0].encode_to_vec()
+        };
+        assert_eq!(only_sum(Some(100_000)), only_sum(None), "{query:?}");
     }
 
     /// A transaction that ran the query must abort if its results change, and must not if no
@@ -158,6 +211,15 @@ impl World {
     }
 }
 
+/// The read with other bytes for the position of its cursor, put in behind the back of the check for that.
+fn with_position(read: &Read, old: &[u8], new: &[u8]) -> Read {
+    let [old, new] = [old, new].map(|position| postcard::to_stdvec(&(position, true)).unwrap());
+    let mut encoded = postcard::to_stdvec(read).unwrap();
+    let place = encoded.windows(old.len()).rposition(|bytes| bytes == old).unwrap();
+    encoded.splice(place..place + old.len(), new);
+    postcard::from_bytes(&encoded).unwrap()
+}
+
 fn window<'a, T>(query: &pb::Query, all: &'a [T]) -> &'a [T] {
     let rest = all.get(query.offset as usize..).unwrap_or_default();
     &rest[..query.limit.map_or(usize::MAX, |limit| limit as usize).min(rest.len())]
@@ -190,6 +252,8 @@ fn random_queries_match_the_naive_evaluator_with_any_indexes() {
             let all = world.expected(&query);
             let [plain, indexed, _] = world.check_results(&query, &all);
             world.check_cursors(&query, &all);
+            reached.forged += usize::from(world.check_damaged_cursor(&query));
+            reached.paused += usize::from(world.check_budgets(&query, &all));
             world.check_aggregation(&query);
             *if world.check_conflict(&query) { &mut reached.aborted } else { &mut reached.committed } += 1;
             reached.queries += 1;
@@ -199,7 +263,32 @@ fn random_queries_match_the_naive_evaluator_with_any_indexes() {
         assert!(world.replicas.iter().all(|replica| replica.replicated() == world.replicas[0].replicated()));
     }
     println!("{reached:?}");
-    let counts =
-        [reached.with_results, reached.sped_up, reached.half_built, reached.aborted, reached.committed];
+    let counts = [
+        reached.with_results,
+        reached.sped_up,
+        reached.half_built,
+        reached.forged,
+        reached.paused,
+        reached.aborted,
+        reached.committed,
+    ];
     assert!(counts.iter().all(|&count| count > reached.queries / 10), "{reached:?}");
+}
+
+/// Reads mask an entity's bytes, and writes its decoded form, so each is a model of the other.
+#[test]
+fn a_masked_read_returns_what_a_masked_write_would_store() {
+    let mut rng = Rng::with_seed(0);
+    for _ in 0..2000 {
+        let (entity, property_mask) = (generate::entity(&mut rng), generate::mask_paths(&mut rng));
+        let keys = Vec::from_iter(entity.key.clone());
+        let whole = mutation(Operation::Upsert(entity));
+        let stored = |write, mask| {
+            let mut replica = Replica::default();
+            replica.write([write]);
+            replica.read(&Read::lookups(scope(), keys.clone(), mask).unwrap().remove(0).1).body
+        };
+        let part = pb::Mutation { property_mask: property_mask.clone(), ..whole.clone() };
+        assert_eq!(stored(whole, property_mask), stored(part, None));
+    }
 }

@@ -131,3 +131,25 @@ pub fn catalog(rng: &mut Rng) -> Catalog {
     };
     Catalog::from_yaml(&format!("indexes:\n{}", lists.iter().map(index).collect::<String>())).unwrap()
 }
+
+/// A cursor that was damaged on its way, or forged: its seal, which covers only the query, is intact.
+pub fn damaged(rng: &mut Rng, cursor: &[u8]) -> Vec<u8> {
+    const SEALED: usize = 10;
+    let (mut cursor, byte) = (cursor.to_vec(), pick(rng, &[0, 0, 1, 2, 0x70, 0x81, 0x8f, 0xfe, 0xff, 0xff]));
+    let place = rng.usize(SEALED..=cursor.len());
+    match rng.u8(..7) {
+        0 => cursor.truncate(SEALED.max(cursor.len() - 1)),
+        1 => cursor.truncate(place),
+        2 => cursor.push(byte),
+        3 => cursor.insert(place, byte),
+        4 => cursor[1] ^= rng.u8(1..4),
+        _ => cursor.iter_mut().skip(place).take(1).for_each(|old| *old ^= 1 << rng.u8(..8)),
+    }
+    cursor
+}
+
+/// Paths that repeat, overlap, and lead through values that are no entities.
+pub fn mask_paths(rng: &mut Rng) -> Option<pb::PropertyMask> {
+    let paths = ["a", "a.x", "b", "e", "e.x", "e.x.y", "e.y", "e\\.x", "padding", "__key__"];
+    mask(&(0..rng.u8(..5)).map(|_| pick(rng, &paths)).collect::<Vec<_>>())
+}

@@ -1,6 +1,6 @@
 //! Declaring, building, dropping and outgrowing indexes.
 
-use quorate_entity::{Catalog, pb};
+use quorate_entity::{Catalog, Wish, pb};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
@@ -89,6 +89,24 @@ fn a_group_gets_only_so_many_indexes_by_asking() {
         while replica.upkeep(wanted.as_ref()) {}
     }
     assert_eq!(granted, 8);
+
+    // Their places are not lost for good.
+    assert_eq!(replica.read(&listing(&newest())).wish, Some(Wish::MakeRoom));
+    replica.rows.write(quorate_entity::make_room(&replica.rows).unwrap().unwrap());
+    while replica.upkeep(None) {}
+    let wanted = replica.read(&listing(&newest())).wanted();
+    while replica.upkeep(wanted.as_ref()) {}
+    assert_eq!(scanned(&replica, &newest()), 20);
+}
+
+#[test]
+fn no_read_gets_an_index_whose_definition_would_bloat_the_head() {
+    let replica = mailbox("", 300);
+    let wish = |order: &[&str]| replica.read(&listing(&query("User/ada", "Message", vec![], order))).wish;
+    let letters: Vec<_> = ('a'..='z').map(String::from).collect();
+    assert!(wish(&["a", "b", "c"]).is_some());
+    assert_eq!(wish(&[&"a".repeat(300)]), None);
+    assert_eq!(wish(&letters.iter().map(String::as_str).collect::<Vec<_>>()), None);
 }
 
 #[test]

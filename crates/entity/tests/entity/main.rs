@@ -11,6 +11,7 @@ mod mutations;
 mod naive;
 mod once;
 mod queries;
+mod read_budgets;
 mod replica;
 mod transactions;
 mod vet;

@@ -245,3 +245,22 @@ pub fn same(a: &pb::Entity, b: &pb::Entity, projection: bool) -> bool {
     (&a.key, a.properties.keys().collect::<Vec<_>>()) == (&b.key, b.properties.keys().collect())
         && pairs.all(|(a, b)| compare(a.value_type.as_ref().unwrap(), b.value_type.as_ref().unwrap()).is_eq())
 }
+
+/// The exact sum of the numbers among `values`, rounded once. The finite doubles must be multiples of a half.
+pub fn sum(values: &[ValueType]) -> pb::Value {
+    let (mut halves, mut beyond, mut has_doubles) = (0, 0.0, false);
+    for number in values {
+        has_doubles |= matches!(number, DoubleValue(_));
+        match *number {
+            IntegerValue(integer) => halves += 2 * i128::from(integer),
+            DoubleValue(double) if double.is_finite() => halves += (2.0 * double) as i128,
+            DoubleValue(double) => beyond += double,
+            _ => {}
+        }
+    }
+    value(match i64::try_from(halves / 2) {
+        Ok(whole) if !has_doubles => IntegerValue(whole),
+        _ if beyond.is_nan() => DoubleValue(f64::NAN),
+        _ => DoubleValue(halves as f64 / 2.0 + beyond),
+    })
+}

@@ -105,3 +105,78 @@ fn counts_stop_at_their_bounds_and_empty_sets_have_no_average() {
     assert_eq!(replica.aggregate(counts), [int(0), int(2), int(7)]);
     assert_eq!(replica.cost.take().scanned, 7);
 }
+
+#[test]
+fn a_cursor_that_is_not_a_whole_position_is_refused() {
+    let replica = mailbox("", 10);
+    for order in [&["-__key__"][..], &["__key__"], &["folder", "-time"]] {
+        let first = pb::Query { limit: Some(3), ..query("User/ada", "Message", vec![], order) };
+        let cursor = replica.batch(&first).end_cursor;
+        let accepts = |bytes: &[u8]| {
+            let next = pb::Query { start_cursor: bytes.to_vec().into(), ..first.clone() };
+            Read::query(scope(), None, next, None).is_ok()
+        };
+        // Its first ten bytes alone name the end of the results.
+        assert!(accepts(&cursor) && (11..cursor.len()).all(|length| !accepts(&cursor[..length])));
+        assert!([0, 0x10, 0xff].iter().all(|&byte| !accepts(&[&cursor[..], &[byte]].concat())));
+    }
+}
+
+#[test]
+fn a_limit_leaves_in_the_entities_that_lack_a_summed_property() {
+    let mut replica = Replica::default();
+    replica.write([
+        upsert("User/ada/Entry/1", &[("credit", int(9))]),
+        upsert("User/ada/Entry/2", &[]),
+        upsert("User/ada/Entry/3", &[("credit", int(1))]),
+        upsert("User/ada/Entry/4", &[("credit", int(2))]),
+    ]);
+    let first = |limit| aggregation(pb::Query { limit, ..query("User/ada", "Entry", vec![], &[]) }, "credit");
+    assert_eq!(replica.aggregate(first(Some(1000))), [int(4), int(12), double(4.0)]);
+    assert_eq!(replica.aggregate(first(Some(2))), [int(2), int(9), double(9.0)]);
+    // With nothing beside it, a sum takes the lowest values, as Datastore's own does.
+    let mut only_sum = first(Some(2));
+    only_sum.aggregations = vec![only_sum.aggregations.remove(1)];
+    assert_eq!(replica.aggregate(only_sum), [int(3)]);
+}
+
+#[test]
+fn a_sum_of_doubles_is_exact_in_any_order() {
+    let by_rank = "indexes: [{kind: Entry, properties: [{name: rank, direction: desc}]}]";
+    let tiny = f64::from_bits(1);
+    for (amounts, sum) in [
+        (&[0.1, 0.2, 0.3][..], 0.6),
+        (&[1e100, 1.0, -1e100], 1.0),
+        (&[f64::MAX, f64::MAX, -f64::MAX], f64::MAX),
+        (&[-f64::MAX, -f64::MAX], f64::NEG_INFINITY),
+        (&[tiny, -1.0, 1.0, -3.0 * tiny], -2.0 * tiny),
+    ] {
+        for mut replica in [Replica::default(), Replica::with(by_rank)] {
+            let entry = |(n, &amount)| {
+                upsert(&format!("User/ada/Entry/{n}"), &[("rank", int(n)), ("amount", double(amount))])
+            };
+            replica.write((1..).zip(amounts).map(entry));
+            assert_eq!(
+                replica.aggregate(aggregation(query("User/ada", "Entry", vec![], &["-rank"]), "amount"))[1],
+                double(sum)
+            );
+        }
+    }
+}
+
+#[test]
+fn sums_of_random_doubles_are_rounded_once() {
+    let mut rng = fastrand::Rng::with_seed(0);
+    for _ in 0..300 {
+        // Integers of up to 110 bits that are doubles too, so that 128 bits hold their exact sum.
+        let numbers: Vec<_> =
+            (0..rng.usize(1..3000)).map(|_| i128::from(rng.i64(-1 << 50..1 << 50)) << rng.u8(..60)).collect();
+        let mut replica = Replica::default();
+        replica.write([upsert(
+            "User/ada",
+            &[("a", array(numbers.iter().map(|&number| double(number as f64))))],
+        )]);
+        let totals = replica.aggregate(aggregation(query("User/ada", "User", vec![], &[]), "a"));
+        assert_eq!(totals[1], double(numbers.iter().sum::<i128>() as f64));
+    }
+}

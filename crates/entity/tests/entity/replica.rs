@@ -7,8 +7,8 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
 use quorate_entity::{
-    Catalog, Commit, Committed, Corrupt, Index, MemoryRows, Mutation, Observed, Outcome, Read, Reply, Rows,
-    Visit, pb,
+    Catalog, Commit, Committed, Corrupt, Index, MemoryRows, Meter, Mutation, Observed, Outcome, Read, Reply,
+    Rows, Unanswered, Visit, pb,
 };
 use quorate_protocol::{Effort, Entry, Slot, Txn, TxnId};
 
@@ -131,6 +131,10 @@ impl Replica {
         quorate_entity::read(self, self.applied, read).unwrap()
     }
 
+    pub fn metered(&self, read: &Read, meter: &Meter) -> Result<Reply, Unanswered> {
+        quorate_entity::read_metered(self, self.applied, read, meter).unwrap()
+    }
+
     pub fn observe(&self, read: Read) -> Observed {
         self.read(&read.observing()).observed
     }
@@ -151,17 +155,7 @@ impl Replica {
 
     /// Follows unfinished batches, as the official clients do.
     pub fn results(&self, query: &pb::Query) -> Vec<pb::EntityResult> {
-        let (mut query, mut results) = (query.clone(), Vec::new());
-        loop {
-            let mut batch = self.batch(&query);
-            query.offset -= batch.skipped_results;
-            query.limit = query.limit.map(|limit| limit - batch.entity_results.len() as i32);
-            results.append(&mut batch.entity_results);
-            if batch.more_results() != MoreResultsType::NotFinished {
-                return results;
-            }
-            query.start_cursor = batch.end_cursor;
-        }
+        follow(query, |query| self.batch(query))
     }
 
     pub fn keys(&self, query: &pb::Query) -> Vec<String> {
@@ -183,5 +177,23 @@ impl Replica {
 
     pub fn index_rows(&self) -> usize {
         self.rows.0.len() - self.replicated().len()
+    }
+}
+
+/// The results of all of a query's batches.
+pub fn follow(
+    query: &pb::Query,
+    mut next_batch: impl FnMut(&pb::Query) -> pb::QueryResultBatch,
+) -> Vec<pb::EntityResult> {
+    let (mut query, mut results) = (query.clone(), Vec::new());
+    loop {
+        let mut batch = next_batch(&query);
+        query.offset -= batch.skipped_results;
+        query.limit = query.limit.map(|limit| limit - batch.entity_results.len() as i32);
+        results.append(&mut batch.entity_results);
+        if batch.more_results() != MoreResultsType::NotFinished {
+            return results;
+        }
+        query.start_cursor = batch.end_cursor;
     }
 }

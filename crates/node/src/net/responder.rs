@@ -123,3 +123,34 @@ async fn listen<Q: DeserializeOwned>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn work_for_another_node_stops_when_its_caller_gives_up_or_hangs_up() {
+        let (ours, theirs) = tokio::io::duplex(1024);
+        let [mut caller, callee] = [ours, theirs].map(|stream| {
+            let (reader, writer) = tokio::io::split(stream);
+            Connection::new(Box::new(reader), Box::new(writer))
+        });
+        let (stopped, mut has_stopped) = unbounded_channel();
+        tokio::spawn(respond(callee, move |question: u8, mut responder| {
+            let stopped = stopped.clone();
+            tokio::spawn(async move {
+                responder.unless_abandoned(std::future::pending::<()>()).await;
+                stopped.send(question)
+            });
+        }));
+        let header = |id| Header { id, patience: LONGEST_PATIENCE };
+        caller.send(&(header(1), 11u8)).await.unwrap();
+        caller.send(&(header(2), 22u8)).await.unwrap();
+        caller.send(&header(2)).await.unwrap();
+        assert_eq!(has_stopped.recv().await, Some(22));
+        drop(caller);
+        assert_eq!(has_stopped.recv().await, Some(11));
+    }
+}

@@ -88,6 +88,19 @@ impl Client {
         }
     }
 
+    pub async fn lookup(&self, keys: Vec<pb::Key>) -> Result<pb::LookupResponse, Status> {
+        let request = pb::LookupRequest { project_id: self.project.into(), keys, ..Default::default() };
+        Ok(self.stub().lookup(self.signed(request)).await?.into_inner())
+    }
+
+    /// The first batch of a query.
+    pub async fn run(&self, query: pb::Query) -> Result<pb::QueryResultBatch, Status> {
+        let query_type = Some(pb::run_query_request::QueryType::Query(query));
+        let request =
+            pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
+        Ok(self.stub().run_query(self.signed(request)).await?.into_inner().batch.unwrap())
+    }
+
     /// The cursor after the first entity under `ancestor`, starting from `start_cursor`.
     pub async fn page(&self, ancestor: &str, start_cursor: Bytes) -> Result<Bytes, Status> {
         let filter = pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
@@ -99,11 +112,10 @@ impl Client {
             }),
         });
         let filter = Some(pb::Filter { filter_type: Some(filter) });
-        let query = pb::Query { filter, start_cursor, limit: Some(1), ..Default::default() };
-        let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let request =
-            pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
-        Ok(self.stub().run_query(self.signed(request)).await?.into_inner().batch.unwrap().end_cursor)
+        Ok(self
+            .run(pb::Query { filter, start_cursor, limit: Some(1), ..Default::default() })
+            .await?
+            .end_cursor)
     }
 
     pub async fn commit(

@@ -1,6 +1,7 @@
 //! The client port of real nodes, as a client sees it.
 
 mod calls;
+mod expensive;
 mod hostile;
 mod revocation;
 mod security;
