@@ -68,9 +68,9 @@ impl<'a> Meter<'a> {
     /// A query or lookup that has done this much work returns what it has, if the client can ask for the rest.
     pub const BATCH_WORK: u64 = 256 << 20;
 
-    /// A meter that allows `most` units of work, and consults `owner` several times in a millisecond.
+    /// A meter that allows `most` units of work, and consults `owner` at the start and then several times in a millisecond.
     pub fn new(most: u64, owner: &'a dyn Fn() -> Signal) -> Meter<'a> {
-        let checked_until = Cell::new(most.min(CONSULT_EVERY));
+        let checked_until = Cell::new(0);
         Meter { most, spent: 0.into(), checked_until, hurried: false.into(), stopped: None.into(), owner }
     }
 

@@ -12,20 +12,35 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::beat::Beat;
 
 /// A node counts as shared for this long after requests of two projects have followed each other.
 const SHARED_FOR: Duration = Duration::from_secs(3);
 /// A project that waits looks this often whether the node is still shared.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 
-/// Whether more than one project is using this node.
+/// A project may use this part of the node's threads for each kind of expensive work, but of four at least.
+const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
+/// While the cores are at ease, work is charged at this rate.
+const DISCOUNT: f64 = 0.25;
+
+/// Whether more than one project is using this node, and how much of it each may have.
 #[derive(Default)]
 pub struct Neighbours {
+    beat: Arc<Beat>,
+    threads: usize,
     latest: AtomicU64,
     alternated: Mutex<Option<Instant>>,
 }
 
 impl Neighbours {
+    /// For a node that serves requests on this many threads.
+    pub fn new(beat: Arc<Beat>, threads: usize) -> Arc<Neighbours> {
+        Arc::new(Neighbours { beat, threads, ..Neighbours::default() })
+    }
+
     /// Takes note of a client's request.
     pub fn note(&self, tenant: Tenant) {
         let is_other = tenant != Tenant::default() && self.latest.load(Relaxed) != tenant.0;
@@ -51,8 +66,9 @@ pub struct Debts {
 }
 
 impl Debts {
-    /// A project may take `burst` of work at once, and then `share` seconds of work in each second.
-    pub fn new(neighbours: Arc<Neighbours>, share: f64, burst: Duration) -> Debts {
+    /// A project may take `burst` of work at once, and then its share.
+    pub fn new(neighbours: Arc<Neighbours>, burst: Duration) -> Debts {
+        let share = SHARE_OF_THREADS * neighbours.threads.max(4) as f64;
         Debts { neighbours, share, grace: burst.div_f64(share), paid_until: Mutex::default() }
     }
 
@@ -61,6 +77,7 @@ impl Debts {
         if tenant == Tenant::default() || !self.neighbours.is_shared() {
             return;
         }
+        let work = work.mul_f64((DISCOUNT + 2.0 * self.neighbours.beat.pressure()).min(1.0));
         let (now, mut accounts) = (Instant::now(), self.paid_until.lock());
         if accounts.len() == accounts.capacity() {
             accounts.retain(|_, paid_until| *paid_until > now);
@@ -77,10 +94,20 @@ impl Debts {
 
     /// Ends when the project may take more.
     pub async fn settled(&self, tenant: Tenant) {
-        while let Some(delay) = self.delay(tenant) {
+        self.settled_but_for(tenant, Duration::ZERO).await
+    }
+
+    /// Ends when the project would have to wait for no longer than `slack`.
+    pub async fn settled_but_for(&self, tenant: Tenant, slack: Duration) {
+        while let Some(delay) = self.delay(tenant).and_then(|delay| delay.checked_sub(slack)) {
             tokio::time::sleep(delay.min(LOOK_EVERY)).await;
         }
     }
+}
+
+/// The processor time that this thread has used.
+pub fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
 }
 
 #[cfg(test)]
@@ -90,13 +117,13 @@ mod tests {
     #[test]
     fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
         let (neighbours, hour) = (Arc::new(Neighbours::default()), Duration::from_secs(3600));
-        let debts = Debts::new(neighbours.clone(), 0.5, hour);
+        let debts = Debts::new(neighbours.clone(), hour);
         [Tenant(1), Tenant::default(), Tenant(1)].into_iter().for_each(|tenant| neighbours.note(tenant));
-        debts.charge(Tenant(1), 9 * hour);
+        debts.charge(Tenant(1), 99 * hour);
         neighbours.note(Tenant(2));
         assert_eq!(debts.delay(Tenant(1)), None, "what it took while it was alone does not count");
 
-        debts.charge(Tenant(1), 2 * hour);
+        debts.charge(Tenant(1), 8 * hour);
         debts.charge(Tenant(2), hour / 2);
         assert!(debts.delay(Tenant(1)).is_some_and(|delay| delay > hour));
         assert_eq!(debts.delay(Tenant(2)), None);

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_entity::{Meter, Read, Reply, Signal, Stopped, Unanswered, read_metered};
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Tenant};
 use quorate_storage::{Error, Reach, Store, View};
+use tokio::time::timeout_at;
 
 use crate::request::Miss;
 use crate::{Node, SYSTEM_GROUP};
@@ -30,6 +31,8 @@ const MOST_OVERRUN: u64 = 1 << 20;
 const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
+/// More than the pool's threads can overdraw between them.
+const DEEP_DEBT: Duration = Duration::from_millis(500);
 /// What sending one byte of a reply costs on other threads, in nanoseconds.
 const NANOS_PER_REPLY_BYTE: u64 = 2;
 
@@ -51,6 +54,17 @@ impl Attempt {
 }
 
 impl Node {
+    /// Even a read that is cut short may have fetched a large entity, so a flood of them adds to a project's debt
+    /// without ever reaching a pool. While that debt is deep, all of the project's reads wait.
+    pub(crate) async fn wait_out_flood(&self, tenant: Tenant, deadline: Instant) -> Result<(), Miss> {
+        let debts = &self.pools.medium_reads.debts;
+        if debts.delay(tenant).is_none_or(|delay| delay <= DEEP_DEBT) {
+            return Ok(());
+        }
+        let settled = Box::pin(timeout_at(deadline.into(), debts.settled_but_for(tenant, DEEP_DEBT)));
+        settled.await.map_err(|_| Miss::OverShare)
+    }
+
     /// Stops at the deadline, or when it is dropped.
     pub(crate) async fn evaluate(
         &self,

@@ -12,12 +12,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use quorate_protocol::Tenant;
 use rustix::process::{getpriority_process, setpriority_process};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 use tokio::time::timeout_at;
 
 use crate::admission::{Gate, WaitingGate};
-use crate::debts::Debts;
+use crate::debts::{Debts, processor_time};
 
 /// Bounds on the work that waits or runs, of all projects together.
 const MOST_WAITING: usize = 8192;
@@ -56,9 +55,7 @@ impl FairPool {
         for _ in 0..staff.threads {
             let (queue, niceness) = (queue.clone(), staff.niceness);
             std::thread::Builder::new().name(staff.name.into()).spawn(move || {
-                // On Linux, a priority belongs to one thread.
-                let me = Some(rustix::thread::gettid());
-                let _ = getpriority_process(me).and_then(|nice| setpriority_process(me, nice + niceness));
+                lower_priority(niceness);
                 std::iter::from_fn(|| queue.lock().recv().ok()).for_each(|job| job());
             })?;
         }
@@ -95,8 +92,10 @@ impl FairPool {
     }
 }
 
-fn processor_time() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+/// Raises the `nice` value of this thread. On Linux, a priority belongs to one thread.
+pub fn lower_priority(niceness: i32) {
+    let me = Some(rustix::thread::gettid());
+    let _ = getpriority_process(me).and_then(|nice| setpriority_process(me, nice + niceness));
 }
 
 #[cfg(test)]
@@ -107,7 +106,7 @@ mod tests {
 
     fn pool() -> FairPool {
         let staff = Staff { name: "test", threads: 2, threads_per_tenant: 1, niceness: 1 };
-        FairPool::start(&staff, Debts::new(Arc::default(), 1.0, Duration::ZERO)).unwrap()
+        FairPool::start(&staff, Debts::new(Arc::default(), Duration::ZERO)).unwrap()
     }
 
     fn until_abandoned(is_abandoned: &dyn Fn() -> bool) {

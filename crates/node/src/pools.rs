@@ -12,16 +12,14 @@ use tokio::time::timeout_at;
 use crate::admission::{Gate, Permit};
 use crate::debts::{Debts, Neighbours};
 use crate::fair_pool::{FairPool, Staff};
-use crate::{Config, Error, Node};
+use crate::{Error, Node};
 
 const PREPARING: Staff = Staff { name: "quorate-parse", threads: 3, threads_per_tenant: 2, niceness: 10 };
 /// Many of these wait for the disk.
 const MEDIUM_READS: Staff = Staff { name: "quorate-medium", threads: 8, threads_per_tenant: 6, niceness: 10 };
 const LONG_READS: Staff = Staff { name: "quorate-scan", threads: 4, threads_per_tenant: 3, niceness: 19 };
 
-/// On a shared node, a project may use this part of the node's threads for each kind of expensive work.
-const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
-/// It may first use this much time at once.
+/// On a shared node, a project may use this much time at once before it is held to its share.
 const BURST: Duration = Duration::from_millis(500);
 const LONG_READS_BURST: Duration = Duration::from_secs(2);
 
@@ -44,10 +42,8 @@ pub struct Pools {
 
 impl Pools {
     /// Starts their threads, which sleep until they are needed.
-    pub fn start(config: &Config) -> io::Result<Pools> {
-        let neighbours = Arc::new(Neighbours::default());
-        let share = SHARE_OF_THREADS * config.runtime_threads().max(4) as f64;
-        let debts = |burst| Debts::new(neighbours.clone(), share, burst);
+    pub fn start(neighbours: Arc<Neighbours>) -> io::Result<Pools> {
+        let debts = |burst| Debts::new(neighbours.clone(), burst);
         Ok(Pools {
             preparing: FairPool::start(&PREPARING, debts(BURST))?,
             medium_reads: FairPool::start(&MEDIUM_READS, debts(BURST))?,

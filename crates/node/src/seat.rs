@@ -17,6 +17,7 @@ use crate::{Consistency, Fare, Node, Pin, Pinning};
 const ABORT_JITTER: Duration = Duration::from_millis(40);
 /// What a commit holds in the protocol beside its body.
 const COMMIT_BYTES: usize = 2 << 10;
+const REFUSE_AFTER: Duration = Duration::from_millis(150);
 const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -29,6 +30,7 @@ impl Node {
         read: &Read,
         deadline: Instant,
     ) -> Result<(Reply, Option<Pin>), Miss> {
+        self.wait_out_flood(read.tenant(), deadline).await?;
         if let Pinning::Reuse(pin) = pinning {
             let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
             let (reply, _) = self.evaluate(group, Ok(view), read, deadline).await?;
@@ -81,6 +83,8 @@ impl Node {
 
     pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
         if group != crate::SYSTEM_GROUP && self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) {
+            // An instant refusal would only bring the commit back sooner.
+            tokio::time::sleep(REFUSE_AFTER).await;
             return Err(Miss::OverShare);
         }
         let tenant = txn.tenant;

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use crate::admission::{Gate, WaitingGate};
 use crate::clock::{self, WallClock};
 use crate::cluster::{self, Directory, Home, Ticket};
+use crate::debts::Neighbours;
 use crate::driver::{Counter, Driver};
 use crate::net::calls::Calls;
 use crate::net::handshake::Transport;
@@ -95,7 +96,8 @@ impl Node {
         let peers = Peers::new(directory.clone(), cluster::load_addresses(&store)?);
         let transport = Arc::new(Transport::new(&config, Some((membership, peers.clone())))?);
         let host = Host::new(config.settings(), id, saved, rand::random(), clock::now());
-        let driver = Driver::new(host, store.clone(), crew.beat.clone(), config.cluster.shards);
+        let neighbours = Neighbours::new(crew.beat.clone(), config.runtime_threads());
+        let driver = Driver::new(host, store.clone(), crew.beat.clone(), neighbours, config.cluster.shards);
         driver.start(counter, config.runtime_threads())?;
         let node = Node::assemble(config, id, crew, driver, transport, directory, peers, home)?;
         let pacing = node.clone();
@@ -159,7 +161,7 @@ impl Node {
             spillway: Spillway::new(),
             pacer: Pacer::new(&config),
             pins: Default::default(),
-            pools: Pools::start(&config)?,
+            pools: Pools::start(driver.neighbours.clone())?,
             porters: Porters::hire()?,
             distances: Default::default(),
             is_cut_off: Default::default(),

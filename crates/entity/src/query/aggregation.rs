@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
-use xsum::{Xsum, XsumSmall};
 
+use super::exact_sum::ExactSum;
 use super::filter::property_name;
 use super::{KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
@@ -166,7 +166,7 @@ impl Measure {
 struct Total {
     count: usize,
     integers: i128,
-    doubles: Option<XsumSmall>,
+    doubles: Option<Box<ExactSum>>,
 }
 
 impl Total {
@@ -200,14 +200,8 @@ impl Total {
 
     /// The double that is nearest to the sum of the integers and the doubles.
     fn rounded(self) -> f64 {
-        let (mut sum, mut rest) = (self.doubles.unwrap_or_default(), self.integers);
-        // Each step takes the 53 leading bits of what is left, so three take all of them.
-        for _ in 0..3 {
-            let part = rest as f64;
-            sum.add(part);
-            rest -= part as i128;
-        }
-        // Which of several NaNs a sum keeps would depend on their order.
-        Some(sum.sum()).filter(|sum| !sum.is_nan()).unwrap_or(f64::NAN)
+        let mut sum = self.doubles.unwrap_or_default();
+        sum.add_integer(self.integers);
+        sum.rounded()
     }
 }

@@ -7,6 +7,7 @@
 mod aggregation;
 mod best;
 mod cursor;
+mod exact_sum;
 mod filter;
 mod listing;
 mod matcher;

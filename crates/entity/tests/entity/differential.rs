@@ -146,7 +146,7 @@ impl World {
         let hurried = follow(query, |query| {
             let body =
                 replica.metered(&listing(query), &Meter::new(u64::MAX, &|| Signal::Hurry)).unwrap().body;
-            paused |= body != replica.read(&listing(query)).body;
+            paused = paused || body != replica.read(&listing(query)).body;
             pb::RunQueryResponse::decode(body).unwrap().batch.unwrap()
         });
         assert_same(query, &hurried, window(query, all));

@@ -2,6 +2,7 @@
 //!
 //! Tenants take turns, and none gets more than half of the threads. So an expensive transaction
 //! delays its own group, and a flood of them delays its own tenant, and neither delays anybody else.
+//! On a node that other tenants use, a tenant's next job also waits until it is out of [debt](crate::debts).
 
 use std::collections::VecDeque;
 use std::io;
@@ -15,17 +16,27 @@ use parking_lot::{Condvar, Mutex};
 use quorate_protocol::{Job, Tenant};
 
 use super::Driver;
+use crate::debts::{Debts, Neighbours, processor_time};
+use crate::fair_pool::lower_priority;
 
 /// A tenant is behind while this many of its groups wait, and the first has waited this long. A chosen
 /// entry must be applied, so the only way to bound the queue is to refuse that tenant's next commits.
 const BEHIND_GROUPS: usize = 16;
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// A tenant may use this much time at once before it is held to its share.
+const BURST: Duration = Duration::from_secs(1);
+/// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
+const CHARGED_TIMES: u32 = 2;
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// Only a little, since these threads write to the store, and other writers wait for them then.
+const NICENESS: i32 = 5;
 
 /// The queue of long jobs. A group has at most one job in it.
 pub struct LongJobs<J = Job> {
     /// The tenant whose turn is next comes first.
     tenants: Mutex<VecDeque<Waiting<J>>>,
     added: Condvar,
+    debts: Debts,
     /// Lets a commit see without a lock that nobody is behind.
     waiting: AtomicUsize,
 }
@@ -37,8 +48,9 @@ struct Waiting<J> {
 }
 
 impl<J> LongJobs<J> {
-    pub fn new() -> Self {
-        LongJobs { tenants: Mutex::default(), added: Condvar::new(), waiting: 0.into() }
+    pub fn new(neighbours: Arc<Neighbours>) -> Self {
+        let debts = Debts::new(neighbours, BURST);
+        LongJobs { tenants: Mutex::default(), added: Condvar::new(), debts, waiting: 0.into() }
     }
 
     pub fn add(&self, tenant: Tenant, job: J, now: Instant) {
@@ -63,7 +75,11 @@ impl<J> LongJobs<J> {
     fn take(&self, share: usize) -> (Tenant, J) {
         let mut tenants = self.tenants.lock();
         loop {
-            let next = tenants.iter().position(|waiting| waiting.running < share && !waiting.jobs.is_empty());
+            let next = tenants.iter().position(|waiting| {
+                waiting.running < share
+                    && !waiting.jobs.is_empty()
+                    && self.debts.delay(waiting.tenant).is_none()
+            });
             if let Some(mut waiting) = next.and_then(|place| tenants.remove(place))
                 && let Some((_, job)) = waiting.jobs.pop_front()
             {
@@ -73,7 +89,10 @@ impl<J> LongJobs<J> {
                 self.waiting.fetch_sub(1, Relaxed);
                 return (tenant, job);
             }
-            self.added.wait(&mut tenants);
+            match self.waiting.load(Relaxed) {
+                0 => self.added.wait(&mut tenants),
+                _ => _ = self.added.wait_for(&mut tenants, LOOK_EVERY),
+            }
         }
     }
 
@@ -92,9 +111,16 @@ impl Driver {
         for _ in 0..2 * share {
             let driver = self.clone();
             Builder::new().name("quorate-long".into()).spawn(move || {
+                lower_priority(NICENESS);
                 while !driver.is_halted() {
                     let (tenant, job) = driver.long_jobs.take(share);
-                    match job.run(&*driver.store) {
+                    let began = processor_time();
+                    let done = job.run(&*driver.store);
+                    driver
+                        .long_jobs
+                        .debts
+                        .charge(tenant, CHARGED_TIMES * processor_time().saturating_sub(began));
+                    match done {
                         Ok(done) => driver.act(|host, now| host.done(now, done)),
                         Err(error) => driver.halt(error),
                     }
@@ -112,7 +138,7 @@ mod tests {
 
     #[test]
     fn a_tenant_with_a_backlog_leaves_a_thread_to_the_others_and_is_refused_alone() {
-        let (queue, now) = (LongJobs::new(), Instant::now());
+        let (queue, now) = (LongJobs::new(Arc::default()), Instant::now());
         let [flooding, other] = [Tenant(1), Tenant(2)];
         (0..100).for_each(|job| queue.add(flooding, job, now));
         assert_eq!(queue.take(1), (flooding, 0));

@@ -29,6 +29,7 @@ use warm::Warm;
 
 use crate::beat::Beat;
 use crate::clock;
+use crate::debts::Neighbours;
 use crate::net::session::Session;
 use crate::throttle::StandingDelay;
 
@@ -44,6 +45,7 @@ pub struct Driver {
     foreground: Jobs,
     background: Jobs,
     pub long_jobs: LongJobs,
+    pub neighbours: Arc<Neighbours>,
     sync_delay: StandingDelay,
     /// How often each shard has been released.
     releases: Vec<AtomicU32>,
@@ -78,7 +80,13 @@ enum Asked {
 }
 
 impl Driver {
-    pub fn new(host: Host, store: Arc<Store>, beat: Arc<Beat>, shards: u16) -> Arc<Driver> {
+    pub fn new(
+        host: Host,
+        store: Arc<Store>,
+        beat: Arc<Beat>,
+        neighbours: Arc<Neighbours>,
+        shards: u16,
+    ) -> Arc<Driver> {
         let core = Core {
             host,
             sessions: FxHashMap::default(),
@@ -94,7 +102,8 @@ impl Driver {
             alarm_moved: Notify::new(),
             foreground: Jobs::new(beat.clone(), Duration::ZERO),
             background: Jobs::new(beat.clone(), BULK_TURN),
-            long_jobs: LongJobs::new(),
+            long_jobs: LongJobs::new(neighbours.clone()),
+            neighbours,
             beat,
             sync_delay: StandingDelay::default(),
             releases: (0..shards).map(|_| AtomicU32::new(0)).collect(),
