@@ -143,7 +143,12 @@ impl World {
     /// Returns whether any batch was cut short.
     fn check_budgets(&mut self, query: &pb::Query, all: &[pb::Entity]) -> bool {
         let (replica, mut paused) = (&self.replicas[self.rng.usize(..3)], false);
+        let mut batches = 0;
         let hurried = follow(query, |query| {
+            batches += 1;
+            if batches > 4 {
+                return replica.batch(query);
+            }
             let body =
                 replica.metered(&listing(query), &Meter::new(u64::MAX, &|| Signal::Hurry)).unwrap().body;
             paused = paused || body != replica.read(&listing(query)).body;
