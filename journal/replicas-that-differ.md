@@ -56,6 +56,9 @@ One run in four now has up to three wrong executions planted. Four of the first 
 - **Overruled copies still counted as witnesses,** and outvoted the operator's choice again.
 - **The operator chose a copy that was behind.** No replica may go back, so nothing could happen. The command now refuses that.
 
+One of the next 400,000 seeds left the only sound copy behind a slot that no log held any more. The replicas did what they should:
+they stopped, and replaced nothing. The simulated operator did not know that it was needed, and now does.
+
 ## Results
 
 With real processes, a difference planted in one replica was noticed and repaired 1.9 s after the write was acknowledged

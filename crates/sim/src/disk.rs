@@ -32,6 +32,10 @@ pub struct Group {
 pub type Mistake = u32;
 
 impl Group {
+    pub fn has_logged(&self, slot: Slot) -> bool {
+        slot <= self.head.applied && self.head.applied.since(slot) < self.log.len() as u64
+    }
+
     fn digest(&self) -> Digest {
         Digest((self.head.applied.0 << 32 | u64::from(self.mistake)).to_be_bytes())
     }

@@ -4,7 +4,7 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, MAJORITY, ReaderPolicy, Report, SEATS, Seat, Seats, Settings, Standing,
+    Answer, Freshness, GroupId, MAJORITY, ReaderPolicy, Report, SEATS, Seat, Seats, Settings, Slot, Standing,
 };
 
 use super::Plan;
@@ -129,20 +129,24 @@ impl Healing<'_> {
         }
     }
 
-    /// Where every replica that has stopped a group is still undecided, only an operator can end that.
+    /// Only an operator can end a dispute that has no majority, or one that has left no copy to repair from.
     fn choose_copies(&mut self) {
         for group in self.groups.clone() {
             let holders = Seat::ALL.map(|seat| self.world.node_for(self.world.shard_of(group), seat));
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
-            let has_source =
-                holders.iter().any(|&node| self.world.host(node).is_some_and(|it| it.stop(group).is_none()));
+            let copy = |node: Node| self.world.disk(node).groups.get(&group);
+            // No head may fall, so a sound copy is of no use if it is behind a slot that no log holds any more.
+            let can_catch_up = |node: Node| {
+                let mut missing = self.world.disk(node).applied(group).0 + 1..=self.world.oracle.end(group).0;
+                missing
+                    .all(|slot| holders.iter().filter_map(|&it| copy(it)).any(|it| it.has_logged(Slot(slot))))
+            };
+            let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
+            let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
             if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
                 // The command refuses a copy that is behind another, since no head may fall.
-                let rank = |node: &&Node| {
-                    let copy = self.world.disk(**node).groups.get(&group);
-                    copy.map(|copy| (copy.head.applied, copy.mistake == 0))
-                };
+                let rank = |node: &&Node| copy(**node).map(|copy| (copy.head.applied, copy.mistake == 0));
                 let chosen = *holders.iter().max_by_key(rank).expect("a shard has holders");
                 self.world.count("run: an operator chose a copy");
                 self.world.inject(Fault::Overrule(chosen, group_number(group)));
