@@ -57,6 +57,10 @@ The stand-in has 24 more planted bugs, and the check must name the right promise
 
 It also found two forms of fault 9 that the audit had not. One needs no fault: just after the cluster's start, a read at another node was told `ABORTED`,
 and the commit then succeeded. In the other, a read *after* a successful commit was told that nothing was written and that the transaction should be run again.
+And a commit to a second group under the same transaction id was acknowledged with the first commit's results (15 times in 30 s).
+
+The guarantees now make one exception to promise 8, for a read of another group after the commit, if the transaction's node has restarted. The check
+allows exactly that, and only if its own connection to that node has broken meanwhile.
 
 ## What it still misses
 

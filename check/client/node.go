@@ -6,6 +6,8 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
+	"sync/atomic"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
@@ -23,13 +25,19 @@ type Node struct {
 	Name, Region string
 	connection   *grpc.ClientConn
 	api          pb.DatastoreClient
+	dials        *atomic.Int64
 }
 
 // Dial connects lazily, and reconnects eagerly: a node's first moments after a
 // restart are among those most worth examining.
 func Dial(name, region, endpoint string) (*Node, error) {
 	const window = 16 << 20
+	dials := new(atomic.Int64)
 	connection, err := grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			dials.Add(1)
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithInitialWindowSize(window),
@@ -41,8 +49,11 @@ func Dial(name, region, endpoint string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{name, region, connection, pb.NewDatastoreClient(connection)}, nil
+	return &Node{name, region, connection, pb.NewDatastoreClient(connection), dials}, nil
 }
+
+// Dials counts the attempts to connect. If it is the same after two answers, the node did not restart between them.
+func (n *Node) Dials() int64 { return n.dials.Load() }
 
 // Close ends the connection.
 func (n *Node) Close() error { return n.connection.Close() }

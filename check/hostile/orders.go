@@ -60,6 +60,9 @@ func callOrders(t *Trial) {
 type misuse struct {
 	*Trial
 	transaction []byte
+	// home began the transaction, and had been dialled so many times before that.
+	home  *client.Node
+	dials int64
 	// key is the entity that the transaction reads and writes, and that its rival writes.
 	key     *pb.Key
 	write   *history.Op
@@ -77,7 +80,7 @@ type misuse struct {
 func (t *Trial) misuse(id int64, calls []call) {
 	mode := pick(t, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadOnly)
 	home := t.begin(t.anyNode(), mode).excused(history.Irregular)
-	m := &misuse{Trial: t, transaction: home.transaction, key: t.key(noteKind, id)}
+	m := &misuse{Trial: t, transaction: home.transaction, home: home.node, dials: home.dials, key: t.key(noteKind, id)}
 	how := string(mode) + " begun at " + home.node.Name + ": " + strings.Join(each(calls, func(c call) string { return string(c) }), ", ")
 	concurrent := t.chance(0.3)
 	if concurrent {
@@ -146,6 +149,9 @@ func (m *misuse) make(what call, node *client.Node) {
 	case readOther:
 		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
 		m.keep(&m.otherReads, op)
+		if op.Answers[0].Code == history.Aborted && m.commitSentBy(op.Answers[0].At) && m.homeMayHaveRestarted() {
+			return // This is the one exception to promise 8 that docs/guarantees.md makes for a read.
+		}
 		answer, answer.Read = op.Answers[0], true
 	case read:
 		op, reply := m.lookup(c, nil, m.key)
@@ -158,6 +164,18 @@ func (m *misuse) make(what call, node *client.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.write.Answers = append(m.write.Answers, answer)
+}
+
+func (m *misuse) commitSentBy(at int64) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.firstCommit != 0 && m.firstCommit < at
+}
+
+// homeMayHaveRestarted is false if the connection that began the transaction still works.
+func (m *misuse) homeMayHaveRestarted() bool {
+	op, _ := m.lookup(caller{node: m.home, eventual: true}, nil, m.key)
+	return !succeeded(op) || m.home.Dials() != m.dials
 }
 
 func (m *misuse) keep(list *[]*history.Op, op *history.Op) {
