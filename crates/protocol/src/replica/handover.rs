@@ -95,9 +95,9 @@ impl Replica {
         while let Some(node) = claim.predecessor() {
             let known = self.claims.get(&node).filter(|_| env.is_reachable(node));
             claim = known.ok_or(Obstacle::SilentPredecessor)?;
-            if chain.contains(&node) {
-                // The seat is moving back to a node that had it before.
-                return Ok(claim.has_votes());
+            if let Some(first) = chain.iter().position(|&known| known == node) {
+                // These nodes took the seat from each other in turn, and only the one that began has voted in it.
+                return Ok(chain[first..].iter().any(|node| self.claims[node].has_votes()));
             } else if claim.has_votes() {
                 counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });
             } else if !matches!(claim.standing, Standing::Superseded | Standing::Recovering { blank: true }) {

@@ -102,6 +102,18 @@ impl World {
         mapped != tenant || is_fenced || Nodes::ALL.iter().any(is_rival)
     }
 
+    /// Whether the real map would have a claim on the seat, as it also has while the seat moves back to its tenant.
+    fn is_claimed(&self, shard: Shard, seat: Seat) -> bool {
+        let is_moving = self.placements[usize::from(shard.0)][seat.index()].handing_over;
+        self.is_contested(shard, seat) || (is_moving && self.is_vacant(shard, seat))
+    }
+
+    /// A real node deletes its copy only if the holder knows of every incarnation that it knows of itself.
+    fn has_been_succeeded(&self, shard: Shard, node: Node) -> bool {
+        let occupant = |node: Node| self.host(node).and_then(|host| host.seat(shard)?.occupant);
+        self.is_settled(shard, node.seat()) && occupant(self.node_for(shard, node.seat())) >= occupant(node)
+    }
+
     pub(super) fn announce(&mut self, shard: Shard, table: Table) {
         for (placement, holder) in self.placements[usize::from(shard.0)].iter_mut().zip(table) {
             placement.announced =
@@ -130,7 +142,7 @@ impl World {
 
     /// The map lets a shard move one seat at a time.
     pub fn may_move(&self, shard: Shard, seat: Seat) -> bool {
-        self.can_spare(shard, seat) && !seat.others().any(|other| self.is_contested(shard, other))
+        self.can_spare(shard, seat) && !seat.others().any(|other| self.is_claimed(shard, other))
     }
 
     /// A rebuild waits for other moves, but may be ordered however many disks are lost. Only a seat that is
@@ -138,7 +150,7 @@ impl World {
     pub(super) fn may_rebuild(&self, node: Node) -> bool {
         let seat = node.seat();
         self.shards().filter(|&shard| self.node_for(shard, seat) == node).all(|shard| {
-            !seat.others().any(|other| self.is_contested(shard, other))
+            !seat.others().any(|other| self.is_claimed(shard, other))
                 && (!self.is_lost(shard, seat) || self.can_spare(shard, seat))
         })
     }
@@ -198,7 +210,7 @@ impl World {
                     self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
                 } else if mapped != node
                     && standing.is_some()
-                    && self.is_settled(shard, node.seat())
+                    && self.has_been_succeeded(shard, node)
                     && self.random.u8(..8) == 0
                 {
                     self.call(node, |host, now| host.release(now, shard));

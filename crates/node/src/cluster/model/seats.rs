@@ -231,8 +231,10 @@ impl Seats {
                 copy = self.linked(node)?;
                 let has_votes = copy.handover.is_some_and(Handover::has_votes);
                 has_write |= has_votes && copy.has_write;
-                is_whole = has_votes && (chain.contains(&node) || copy.predecessor().is_none());
-                if chain.contains(&node) {
+                is_whole = has_votes && copy.predecessor().is_none();
+                if let Some(first) = chain.iter().position(|&known| known == node) {
+                    let mut handovers = chain[first..].iter().filter_map(|&node| self.linked(node)?.handover);
+                    is_whole = handovers.any(Handover::has_votes);
                     break;
                 }
                 chain.push(node);
