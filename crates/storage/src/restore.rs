@@ -164,11 +164,8 @@ impl Source {
             let db = DB::open_cf_descriptors(&options, &state, open::families(tuning, false));
             db.map_err(|error| copy.diagnose(error.into()))
         };
-        let db = open("").or_else(|error| match error {
-            // This finds the newest checkpoint whose files are all there, if there is one.
-            Error::Damaged(_) => open("best_efforts_recovery=true").map_err(|_| error),
-            other => Err(other),
-        })?;
+        // The second way finds the newest checkpoint whose files are all there, if there is one.
+        let db = open("").or_else(|error| open("best_efforts_recovery=true").map_err(|_| error))?;
         let checkpoint = open::read_checkpoint(&db, shards)?;
         let read = |path: &Path| Ok(read_around_bad_blocks(path)?);
         let apply = |commit: &[u8]| Ok(db.write_without_wal(WriteBatch::from_data(commit))?);
@@ -226,8 +223,8 @@ impl Source {
             match self.each_row(&span, |_, _, _| Ok(())) {
                 Ok(()) => {
                     self.each_row(&span, |family, key, value| output.put(family, key, value))?;
-                    if self.db.get(layout::staged_key(group))?.is_some() {
-                        output.put(Family::Meta, &layout::staged_key(group), &[])?;
+                    for key in [layout::staged_key(group), layout::stopped_key(group)] {
+                        self.db.get(&key)?.map_or(Ok(()), |value| output.put(Family::Meta, &key, &value))?;
                     }
                     restored.groups += 1;
                 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::{Ballot, Disk, Record, Slot, Stored, Vote};
+use quorate_protocol::{Ballot, Disk, NodeId, Record, Seat, SeatRecord, Shard, Slot, Standing, Stored, Vote};
 use quorate_storage::{Checksum, Reach, Result, Store};
 use tempfile::TempDir;
 
@@ -40,7 +40,8 @@ impl History {
                 disk.apply(user, delivery(user, step, if step % 4 == 0 { 10 } else { 3000 }));
                 let entry = delivery(user, step, 600);
                 let vote = Vote { slot: Slot(1000 + step as u64), ballot: Ballot::default(), entry };
-                disk.write(step as u64, vec![Record::Vote(group(user), vote)]);
+                let seat = seat(group(user).shard(OPTIONS.shards), Standing::Good);
+                disk.write(step as u64, vec![Record::Vote(group(user), vote), seat]);
                 history.moments.push(contents(&disk.store).unwrap());
             }
             dir = disk.close();
@@ -61,6 +62,11 @@ impl History {
         assert!(contents(&store)? == self.moments[step], "{what}: the store lacks some of step {step}");
         Ok(self.moments.len() - 1 - step)
     }
+}
+
+pub fn seat(shard: Shard, standing: Standing) -> Record {
+    let founding = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 0 }));
+    Record::Seat(shard, SeatRecord { standing, ..founding })
 }
 
 pub fn contents(store: &Store) -> Result<Contents> {

@@ -3,19 +3,14 @@
 use std::fs;
 use std::path::Path;
 
-use quorate_protocol::{Disk, NodeId, Record, Seat, SeatRecord, Shard, Slot, Standing};
+use quorate_protocol::{Disk, Record, Shard, Slot, Standing, Stop};
 use quorate_storage::{Error, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside};
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
-use crate::history::{Contents, History, contents, folder_with, read_files};
+use crate::history::{Contents, History, contents, folder_with, read_files, seat};
 
 const OLD: Standing = Standing::Recovering { blank: false };
-
-fn seat(shard: Shard, standing: Standing) -> Record {
-    let founding = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 0 }));
-    Record::Seat(shard, SeatRecord { standing, ..founding })
-}
 
 /// A store in good standing in every shard, with its rows in tables and its last few steps only in the log.
 fn in_good_standing() -> (TempDir, Contents) {
@@ -128,4 +123,44 @@ fn a_restore_that_fails_changes_nothing() {
     assert!(restore(dir.path(), &kept, &OPTIONS).is_err());
     assert!(restore(dir.path(), &dir.path().join("nowhere"), &OPTIONS).is_err());
     assert!(read_files(dir.path()) == before);
+}
+
+/// Recovery relies on this: it copies what is newer from its peers, and trusts what it already has.
+#[test]
+fn whichever_file_is_spoiled_a_restored_group_is_as_it_once_was() {
+    let history = History::of(2, 9);
+    let (mut tried, mut restored) = (0, 0);
+    for (path, bytes) in history.files().into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        let mut flipped = bytes.clone();
+        flipped[bytes.len() / 3] ^= 1;
+        for spoiled in [None, Some(bytes[..bytes.len() * 9 / 10].to_vec()), Some(flipped)] {
+            let mut files = history.files();
+            files.remove(&path);
+            files.extend(spoiled.map(|bytes| (path.clone(), bytes)));
+            let dir = folder_with(&files);
+            if history.steps_lost(dir.path(), "spoiled").is_ok() {
+                continue;
+            }
+            tried += 1;
+            if let Err(error) = restore(dir.path(), &set_aside(dir.path()).unwrap(), &OPTIONS) {
+                println!("{} cannot be restored: {error}", path.display());
+                continue;
+            }
+            restored += 1;
+            for (user, found) in contents(&Fixture::open(dir).store).unwrap().into_iter().enumerate() {
+                assert!(history.moments.iter().any(|moment| moment[user] == found), "{}", path.display());
+            }
+        }
+    }
+    println!("{restored} of {tried} damaged stores could be restored");
+    assert!(2 * restored > tried);
+}
+
+#[test]
+fn a_group_that_was_stopped_is_still_stopped_in_a_restored_store() {
+    let disk = Fixture::open(in_good_standing().0);
+    disk.write(20, vec![Record::Stop(group(1), Some(Stop::Outvoted(Slot(1))))]);
+    let dir = disk.close();
+    let kept = set_aside(dir.path()).unwrap();
+    assert_eq!(put_back(dir, &kept).0.saved.stopped.len(), 1);
 }
