@@ -29,6 +29,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [an-address-is-not-an-identity](an-address-is-not-an-identity.md) | Nodes that move, copies of nodes, and retired nodes |
 | [moving-shards](moving-shards.md) | The shard map, with no master, and moves under load |
 | [a-move-is-not-a-lost-disk](a-move-is-not-a-lost-disk.md) | Two ways in which a move stopped shards for good |
+| [only-an-operator-writes-a-disk-off](only-an-operator-writes-a-disk-off.md) | The automatic rebuild lost writes, and is now a drain; salvage after three lost disks |
 | [state-transfer-and-verify](state-transfer-and-verify.md) | Copying a group whole, and proving that copies agree |
 
 ## Transactions and queries
