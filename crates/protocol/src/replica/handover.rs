@@ -97,6 +97,7 @@ impl Replica {
             claim = known.ok_or(Obstacle::SilentPredecessor)?;
             if let Some(first) = chain.iter().position(|&known| known == node) {
                 // These nodes took the seat from each other in turn, and only the one that began has voted in it.
+                // Script: recovery/a_seat_that_goes_back_and_forth_is_not_empty
                 return Ok(chain[first..].iter().any(|node| self.claims[node].has_votes()));
             } else if claim.has_votes() {
                 counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });

@@ -1,5 +1,7 @@
 //! Nodes that fall silent, return or are retired. Only an operator may write a disk off, and not the last copy.
 
+use std::time::Duration;
+
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use quorate_node::Role;
@@ -96,8 +98,11 @@ async fn absent_nodes_that_are_added_again_do_not_stop_their_shards() {
     for name in names {
         rig.becomes_absent(name).await;
     }
-    let claims = rig.cluster("list").nodes.iter().map(|node| node.incoming).sum::<usize>();
-    assert!(claims <= (SHARDS / 2).into(), "a shard has more than one rebuild at a time");
+    let claims = || rig.cluster("list").nodes.iter().map(|node| node.incoming).sum::<usize>();
+    eventually("the shards are claimed", async || claims() >= (SHARDS / 2).into()).await;
+    // Each node looks for something to claim once a second.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_eq!(claims(), usize::from(SHARDS / 2), "a shard has more than one rebuild at a time");
 
     rig.inject(Fault::Dark { region: EuEast }).await;
     rig.to_named(&names, |node| Fault::Start { node }).await;
