@@ -8,6 +8,7 @@ mod cores;
 mod hot;
 mod load;
 mod mail;
+mod memory_limit;
 mod meter;
 mod options;
 mod report;

@@ -16,6 +16,10 @@ pub struct Sample {
     pub cpu_micros_by_region: [u64; 5],
     pub resident_bytes: [u64; 5],
     pub wan_bytes_received: [u64; 5],
+    /// What the running nodes have read from the disk itself, and not from the kernel's cache.
+    pub disk_bytes_read: u64,
+    /// What they have written to files, with the rewriting that compaction does.
+    pub disk_bytes_written: u64,
 }
 
 impl Sample {
@@ -29,6 +33,9 @@ impl Sample {
                 sample.cpu_micros_by_region[node.region.index()] += cpu_micros;
                 sample.resident_bytes[node.region.index()] += resident_bytes;
             }
+            let counter = |name| node.pid.and_then(|pid| io_counter(pid, name)).unwrap_or(0);
+            sample.disk_bytes_read += counter("read_bytes");
+            sample.disk_bytes_written += counter("write_bytes");
         }
         Ok(sample)
     }
@@ -40,6 +47,17 @@ impl Sample {
     pub fn wan_bytes(&self) -> f64 {
         self.wan_bytes_received.iter().sum::<u64>() as f64
     }
+}
+
+/// The memory that a process has resident now, or 0 if it has ended.
+pub fn resident_bytes(pid: u32) -> u64 {
+    usage(pid).map_or(0, |(_, resident_bytes)| resident_bytes)
+}
+
+/// One of the counters that proc_pid_io(5) describes.
+fn io_counter(pid: u32, name: &str) -> Option<u64> {
+    let counters = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    counters.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(": "))?.parse().ok()
 }
 
 fn usage(pid: u32) -> Option<(u64, u64)> {

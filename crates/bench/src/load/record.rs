@@ -118,6 +118,14 @@ impl Record {
         self.client_cpu += other.client_cpu;
     }
 
+    /// The workers' own CPU time for each operation of the whole schedule. It is not a number if there was none.
+    pub fn client_micros_per_operation(&self) -> f64 {
+        match self.by_second.values().map(Histogram::count).sum::<u64>() {
+            0 => f64::NAN,
+            operations => self.client_cpu.as_micros() as f64 / operations as f64,
+        }
+    }
+
     /// One phase's latencies, over some regions.
     pub fn latencies(&self, phase: usize, measure: Measure, regions: &[Region]) -> Histogram {
         let mut sum = Histogram::default();

@@ -213,7 +213,7 @@ impl Data {
     }
 
     pub fn has_body(&self, user: u32, id: i64) -> bool {
-        !is_preloaded(id) || self.users.is_busy(user) && id + 1 >= self.users.preloaded_messages(user).into()
+        !is_preloaded(id) || self.users.preloads_body(user, id)
     }
 
     pub fn body(&self, user: u32, id: i64) -> pb::Entity {

@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering;
 use anyhow::Result;
 
 pub use mailer::{Mailer, Operation};
-pub use users::{Kind, Users};
+pub use users::{Kind, Mailboxes, Users};
 
 use crate::client::pb;
 use crate::load::{Clock, Crew, Phase, Record, Schedule, progress_bar};
@@ -29,6 +29,8 @@ use history::History;
 use preload::Preload;
 
 const USERS_FOR_EACH_WRITE: f64 = 240.0;
+/// With full mailboxes the number of users does not follow the rate, or the data would fit on no disk.
+pub const FEWEST_FULL_MAILBOXES: u32 = 50_000;
 const READS_FOR_EACH_WRITE: f64 = 8.0;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -40,9 +42,12 @@ pub struct MailOptions {
     /// Current reads a second [default: 8 for each write]
     #[arg(long, value_name = "RATE", value_parser = rate)]
     reads: Option<f64>,
-    /// Users, each with a group [default: 240 for each write a second]
+    /// Users, each with a group [default: 240 for each write a second, or 50000 with full mailboxes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=2_000_000_000))]
     pub users: Option<u32>,
+    /// What the mailboxes hold at first. Full ones take about 0.6 MB of disk each, in all regions together
+    #[arg(long, value_name = "SIZE", default_value = "small")]
+    pub mailboxes: Mailboxes,
     /// Send each request from any region, wherever its user lives
     #[arg(long)]
     no_locality: bool,
@@ -61,6 +66,14 @@ pub struct MailOptions {
 }
 
 impl MailOptions {
+    /// The number of users, given or by default.
+    pub fn user_count(&self) -> u32 {
+        self.users.unwrap_or(match self.mailboxes {
+            Mailboxes::Small => 100.max((self.writes * USERS_FOR_EACH_WRITE) as u32),
+            Mailboxes::Full => FEWEST_FULL_MAILBOXES,
+        })
+    }
+
     /// These rates, as a pattern for phases.
     pub fn load(&self) -> Phase {
         Phase {
@@ -83,8 +96,8 @@ pub struct Mail {
 
 impl Mail {
     pub fn new(options: &MailOptions, seed: u32, crew: Crew) -> Result<Mail> {
-        let count = options.users.unwrap_or(100.max((options.writes * USERS_FOR_EACH_WRITE) as u32));
-        let users = Users { seed, count, locality: !options.no_locality };
+        let (count, mailboxes) = (options.user_count(), options.mailboxes);
+        let users = Users { seed, count, locality: !options.no_locality, mailboxes };
         Ok(Mail {
             options: options.clone(),
             crew,

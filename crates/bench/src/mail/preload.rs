@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use indicatif::ProgressBar;
+use prost::Message;
 use quorate_lab::Region;
 
 use super::data::{Data, Flags, Tally};
@@ -19,6 +20,7 @@ use crate::load::Worker;
 
 const GROUPS_A_CALL: u32 = 64;
 const MUTATIONS_A_CALL: usize = 500;
+const BYTES_A_CALL: usize = 512 << 10;
 /// Queueing that keeps the nodes busy, but does not make them look dead to each other.
 const QUEUEING: Duration = Duration::from_millis(150);
 
@@ -81,18 +83,20 @@ impl Preload {
         let messages =
             (1..=count).map(move |id| data.message(user, id, Flags { unread: id == count, ..Flags::NEW }));
         let bodies =
-            (count - 1..=count).filter(move |&id| data.has_body(user, id)).map(move |id| data.body(user, id));
+            (1..=count).filter(move |&id| data.has_body(user, id)).map(move |id| data.body(user, id));
         messages.chain(bodies).chain([data.user(user, 1, count + 1, Tally::default())])
     }
 }
 
 fn next_batch(mutations: &mut impl Iterator<Item = pb::Mutation>) -> Vec<pb::Mutation> {
-    let (mut batch, mut groups) = (Vec::new(), 0);
+    let (mut batch, mut groups, mut bytes) = (Vec::new(), 0, 0);
     while groups < GROUPS_A_CALL
         && batch.len() < MUTATIONS_A_CALL
+        && bytes < BYTES_A_CALL
         && let Some(mutation) = mutations.next()
     {
         groups += u32::from(writes_a_root(&mutation));
+        bytes += mutation.encoded_len();
         batch.push(mutation);
     }
     batch

@@ -41,6 +41,15 @@ impl Kind {
     }
 }
 
+/// What the users' mailboxes hold before the load begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mailboxes {
+    /// The busiest 5% of users have 20 messages or more, two with bodies. The others have one message
+    Small,
+    /// Every user has 30 messages or more, all with bodies. `mail` then limits the nodes' memory
+    Full,
+}
+
 /// Everything about a user follows from the seed, so it takes no memory and no agreement.
 #[derive(Clone, Copy, Debug)]
 pub struct Users {
@@ -48,6 +57,8 @@ pub struct Users {
     pub count: u32,
     /// Whether users keep to their own regions.
     pub locality: bool,
+    /// What the preload gives them.
+    pub mailboxes: Mailboxes,
 }
 
 impl Users {
@@ -76,19 +87,27 @@ impl Users {
         self.second_region(user).filter(|_| random.u8(..3) == 0).unwrap_or(Users::home(user))
     }
 
-    pub fn is_busy(&self, user: u32) -> bool {
+    fn is_busy(&self, user: u32) -> bool {
         user < self.count / 20
     }
 
-    /// Busy users' numbers follow a Pareto law from 20, whose mean is 30.
+    /// Whether the preload gives this message a body.
+    pub fn preloads_body(&self, user: u32, message: i64) -> bool {
+        self.mailboxes == Mailboxes::Full
+            || self.is_busy(user) && message + 1 >= self.preloaded_messages(user).into()
+    }
+
+    /// The numbers follow a Pareto law, whose mean is one and a half times its least value.
     pub fn preloaded_messages(&self, user: u32) -> u32 {
-        if !self.is_busy(user) {
-            return 1;
-        }
+        let least = match self.mailboxes {
+            Mailboxes::Full => 30,
+            Mailboxes::Small if self.is_busy(user) => 20,
+            Mailboxes::Small => return 1,
+        };
         if user == 0 {
             return LARGEST_MAILBOX.min(self.count);
         }
-        let messages = 20.0 / (1.0 - dice((self.seed, user, "messages")).f64()).cbrt();
+        let messages = f64::from(least) / (1.0 - dice((self.seed, user, "messages")).f64()).cbrt();
         LARGEST_MAILBOX.min(messages.round() as u32)
     }
 }
@@ -167,12 +186,22 @@ mod tests {
 
     #[test]
     fn the_population_is_as_specified() {
-        let users = Users { seed: 1, count: 480_000, locality: true };
+        let users = Users { seed: 1, count: 480_000, locality: true, mailboxes: Mailboxes::Small };
         let roaming = (0..users.count).filter_map(|user| Some((user, users.second_region(user)?)));
         let roaming = roaming.inspect(|&(user, second)| assert_ne!(second, Users::home(user))).count();
         assert!((47_000..49_000).contains(&roaming));
         let messages: u32 = (1..24_000).map(|user| users.preloaded_messages(user)).sum();
         assert!((29..=30).contains(&(messages / 24_000)));
         assert_eq!((users.preloaded_messages(0), users.preloaded_messages(24_000)), (100_000, 1));
+    }
+
+    #[test]
+    fn every_full_mailbox_has_thirty_messages_with_bodies_and_some_have_many_more() {
+        let users = Users { seed: 1, count: 50_000, locality: true, mailboxes: Mailboxes::Full };
+        let sizes: Vec<_> = (1..users.count).map(|user| users.preloaded_messages(user)).collect();
+        assert_eq!(sizes.iter().min(), Some(&30));
+        assert!((44..=45).contains(&(sizes.iter().sum::<u32>() / users.count)));
+        assert!(sizes.iter().any(|&size| size > 500));
+        assert!(users.preloads_body(49_999, 1));
     }
 }

@@ -103,6 +103,10 @@ impl Span<'_> {
         figures.add("server_memory_mib", end.resident() / f64::from(1 << 20));
         let writes = succeeded(Measure::Write) + succeeded(Measure::HotWrite);
         figures.add_ratio("wan_per_write_bytes", end.wan_bytes() - start.wan_bytes(), writes);
+        let disk_read = end.disk_bytes_read.saturating_sub(start.disk_bytes_read);
+        figures.add_ratio("disk_read_per_operation_bytes", disk_read as f64, operations);
+        let disk_written = end.disk_bytes_written.saturating_sub(start.disk_bytes_written);
+        figures.add_ratio("disk_written_per_write_bytes", disk_written as f64, writes);
         figures.add_ratio(
             "data_per_write_bytes",
             record.total(self.number, Count::DataBytes, &Region::ALL) as f64,

@@ -8,12 +8,13 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use quorate_lab::Region;
 
-use super::offer_mail;
 use super::parts::Part;
+use super::{beyond_memory, offer_mail};
 use crate::Report;
 use crate::client::Move;
 use crate::load::{Clock, Count, Crew, Measure, Outcome, Phase, Schedule, Slice};
-use crate::mail::{Mail, MailOptions};
+use crate::mail::{Mail, MailOptions, Mailboxes};
+use crate::memory_limit::MemoryOptions;
 use crate::meter::{Sample, disk_bytes};
 use crate::options::{SiteOptions, rate, seconds};
 use crate::report::Curve;
@@ -22,17 +23,22 @@ use crate::site::Site;
 /// A load is carried if the p99s stay below these, failures included.
 const TOLERABLE_WRITE_MS: f64 = 400.0;
 const TOLERABLE_HOME_READ_MS: f64 = 100.0;
+/// A run is warm after this many seconds of its own traffic, from which the nodes learn readers and leaders.
+const WARM_AFTER: u32 = 180;
 
 /// The main job: mailboxes written and read from five regions, with every answer checked
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("shape").args(["phases", "overload", "costs", "saturate"]))]
+#[command(group = clap::ArgGroup::new("shape").args(["phases", "overload", "costs", "saturate", "cold_and_warm"]))]
 pub struct Options {
     /// How long the load is measured
     #[arg(long, default_value_t = 30, value_parser = seconds())]
     seconds: u32,
-    /// Seconds of load before that
-    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = seconds())]
+    /// Seconds of load before that. With 0 the run is cold, and with 180 or more it is warm
+    #[arg(long, value_name = "SECONDS", default_value_t = 5, value_parser = clap::value_parser!(u32).range(..=86_400))]
     warm_up: u32,
+    /// Measure twice: from the first request on, and again after three minutes of the same load
+    #[arg(long, conflicts_with = "warm_up")]
+    cold_and_warm: bool,
     /// Measure these phases in turn. LOAD multiplies the rates
     #[arg(long, value_name = "NAME:SECONDS[:LOAD],...", value_delimiter = ',')]
     phases: Vec<Step>,
@@ -49,6 +55,8 @@ pub struct Options {
     mail: MailOptions,
     #[command(flatten)]
     site: SiteOptions,
+    #[command(flatten)]
+    memory: MemoryOptions,
     #[command(flatten)]
     many: Many,
 }
@@ -111,44 +119,64 @@ impl FromStr for Step {
 
 impl Options {
     pub async fn run(&self) -> Result<Report> {
-        let mut site = Site::open(&self.site).await?;
+        let budget = beyond_memory::budget(&self.memory, &self.mail, &self.site);
+        let (mut site, limit) = beyond_memory::open(&self.site, &self.memory, budget).await?;
         if self.overload.is_some() && self.site.threads.is_none() && site.cluster.is_some() {
             // Otherwise the backlog would be the load generator's own, and the nodes never see the overload.
             site.crew.threads *= 3;
             site.crew.goes_first = true;
         }
+        let mut report = match limit {
+            None => self.measure(&site).await?,
+            Some(_) => tokio::select! {
+                report = self.measure(&site) => report?,
+                failure = beyond_memory::watch_nodes(site.demo()?) => failure?,
+            },
+        };
+        beyond_memory::describe(&mut report, &site, limit.as_ref(), &self.mail).await?;
+        Ok(report)
+    }
+
+    async fn measure(&self, site: &Site) -> Result<Report> {
         let crew = self.many.crew(site.crew.clone());
         let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
         mail.fresh = self.many.stage != Some(Stage::LaterRun);
         let mut report = Report::new(site.seed);
         report.figures.add("users", mail.users().count.into());
-        let empty = footprint(&site).await?;
+        let empty = footprint(site).await?;
         let mut written = 0;
         if matches!(self.many.stage, None | Some(Stage::Preload)) {
             let began = Instant::now();
             written = mail.preload().await?;
             report.figures.add("preload_seconds", began.elapsed().as_secs_f64());
             report.figures.add("preloaded_mib", written as f64 / f64::from(1 << 20));
-            let grown = (footprint(&site).await?.memory - empty.memory) / 5.0;
+            let grown = (footprint(site).await?.memory - empty.memory) / 5.0;
             report.figures.add_ratio(
                 "memory_per_preloaded_group_with_caches_bytes",
                 grown,
                 mail.users().count.into(),
             );
         }
+        if let Some(cluster) = &site.cluster
+            && self.mail.mailboxes == Mailboxes::Full
+            && self.many.start_at.is_none()
+        {
+            beyond_memory::let_nodes_rest(cluster, &mut report).await?;
+        }
         if self.many.stage == Some(Stage::Preload) {
             return Ok(report);
         }
+        report.condition("history", self.history());
         if self.saturate {
-            return self.saturate(&site, &mut mail, report).await;
+            return self.saturate(site, &mut mail, report).await;
         }
         let clock = Clock::starting(self.many.start_at)?;
-        let outcome = offer_mail(&site, &mut mail, &self.schedule(1.0), clock).await?;
+        let outcome = offer_mail(site, &mut mail, &self.schedule(1.0), clock).await?;
         summarise(&mut report, &outcome);
         written += (0..report.phases.len())
             .map(|n| outcome.record.total(n, Count::DataBytes, &Region::ALL))
             .sum::<u64>();
-        let grown = (footprint(&site).await?.disk - empty.disk) / 5.0;
+        let grown = (footprint(site).await?.disk - empty.disk) / 5.0;
         report.figures.add_ratio("disk_bytes_per_written_byte_per_replica", grown, written as f64);
         if self.costs {
             tell_costs_apart(&mut report);
@@ -166,15 +194,46 @@ impl Options {
         Ok(report)
     }
 
+    /// Says what traffic the nodes had seen when the measurement began.
+    fn history(&self) -> String {
+        let earlier = match self.many.stage {
+            Some(Stage::LaterRun) => "earlier runs",
+            _ if self.saturate => "the preload, and the earlier steps of the search",
+            _ => "the preload, which writes each group from its home region",
+        };
+        let is_first = self.many.stage != Some(Stage::LaterRun) && !self.saturate;
+        match self.warm_up {
+            _ if self.cold_and_warm => {
+                format!(
+                    "the first phase follows only {earlier}; the warm one follows {WARM_AFTER} s or more of its load"
+                )
+            }
+            0 if is_first => format!("cold, after only {earlier}"),
+            seconds @ WARM_AFTER.. => format!("warm, after {seconds} s of the same load"),
+            seconds => format!("neither cold nor warm, after {earlier}, and {seconds} s of the same load"),
+        }
+    }
+
     fn schedule(&self, load: f64) -> Schedule {
         let usual = self.mail.load().times(load);
+        if self.cold_and_warm {
+            let first = if self.many.stage == Some(Stage::LaterRun) { "after earlier runs" } else { "cold" };
+            let phases = [
+                usual.then(first, self.seconds),
+                usual.interlude("warm-up", WARM_AFTER.saturating_sub(self.seconds)),
+                usual.then("warm", self.seconds),
+            ];
+            return Schedule { phases: phases.into_iter().filter(|phase| phase.seconds > 0).collect() };
+        }
         let step = |step: &Step| usual.then(&step.name, step.seconds.get().into()).times(step.load);
         let mut phases: Vec<_> = self.phases.iter().map(step).collect();
         if phases.is_empty() {
             let name = format!("{:.0} writes and {:.0} reads a second", usual.writes, usual.reads);
             phases.push(usual.then(name, self.seconds));
         }
-        phases.insert(0, phases[0].interlude("warm-up", self.warm_up));
+        if self.warm_up > 0 {
+            phases.insert(0, phases[0].interlude("warm-up", self.warm_up));
+        }
         if let Some(factor) = self.overload {
             phases.push(usual.then("overload", self.seconds).times(factor));
             phases.extend([
@@ -246,12 +305,7 @@ async fn footprint(site: &Site) -> Result<Footprint> {
 
 pub(super) fn summarise(report: &mut Report, outcome: &Outcome) {
     report.add(outcome);
-    let operations = outcome.record.by_second.values().map(|second| second.count()).sum::<u64>() as f64;
-    report.figures.add_ratio(
-        "client_cpu_per_operation_us",
-        outcome.record.client_cpu.as_micros() as f64,
-        operations,
-    );
+    report.figures.add("client_cpu_per_operation_us", outcome.record.client_micros_per_operation());
     let (cpu, seconds) = (outcome.record.client_cpu.as_secs_f64(), outcome.schedule.seconds());
     report.figures.add_ratio("client_cores", cpu, seconds.into());
 }

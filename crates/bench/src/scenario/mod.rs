@@ -1,6 +1,7 @@
 //! The benchmarks. Each writes a schedule, runs a workload to it, and draws its conclusions.
 
 mod attacks;
+mod beyond_memory;
 mod faults;
 mod fleet;
 mod hostile;

@@ -85,7 +85,10 @@ impl Options {
             format!("the node has {}, the others {others}, and the generator {generator}", self.node_cores),
         );
         report.figures.add("users_of_the_region", (mail.users().count / 5).into());
-        super::mail::summarise(&mut report, &outcome);
+        report.add(&outcome);
+        report.figures.add("client_cpu_per_operation_us", outcome.record.client_micros_per_operation());
+        let rows = report.phases[1].figures.get("rows_per_query");
+        report.figures.add("rows_per_query", rows.unwrap_or(f64::NAN));
         self.conclude(&mut report, &outcome, threads);
         Ok(report)
     }

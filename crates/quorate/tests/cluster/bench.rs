@@ -1,5 +1,6 @@
 //! `quorate bench`, at rates so low that only its answers are tested, not its speed.
 
+use std::path::Path;
 use std::process::Stdio;
 
 use serde_json::Value;
@@ -10,8 +11,12 @@ const SMALL_MAIL: &str = "mail --writes 40 --users 200 --warm-up 1 --seconds 1 -
 
 /// Runs in the demo's folder. Returns whether the command succeeded, and its report.
 async fn bench(rig: &Rig, arguments: &str) -> (bool, Value) {
+    bench_in(rig.demo.dir(), arguments).await
+}
+
+async fn bench_in(folder: &Path, arguments: &str) -> (bool, Value) {
     let mut command = tokio::process::Command::new(BINARY);
-    command.current_dir(rig.demo.dir()).args(["bench", "--json"]).args(arguments.split(' '));
+    command.current_dir(folder).args(["bench", "--json"]).args(arguments.split(' '));
     let output = command.stderr(Stdio::inherit()).output().await.unwrap();
     (output.status.success(), serde_json::from_slice(&output.stdout).unwrap())
 }
@@ -49,4 +54,44 @@ async fn a_hot_group_gives_right_answers() {
     let rig = Rig::start().await;
     let report = passing(&rig, "hot --dir . --scenario events,counter --rate 20 --seconds 1").await;
     assert!(report["audited"].as_u64() > Some(1));
+}
+
+#[tokio::test]
+async fn a_cold_run_on_full_mailboxes_reports_its_conditions() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    std::os::unix::fs::symlink(BINARY, folder.path().join("other")).unwrap();
+    let mail =
+        "mail --mailboxes full --users 100 --writes 20 --warm-up 0 --seconds 1 --evict --server ./other";
+    let (passed, report) = bench_in(folder.path(), mail).await;
+    assert!(passed, "{}", report["wrong_examples"]);
+    let condition = |subject: &str| report["conditions"][subject].as_str().unwrap();
+    assert!(condition("history").starts_with("cold") && condition("memory").contains("evicted"));
+    assert!(condition("mailboxes").contains("only a trial"));
+    assert_eq!(report["phases"][0]["figures"]["rows_per_query"], 20.0);
+    assert!(report["figures"]["data_over_memory"].as_f64() > Some(0.0));
+}
+
+#[tokio::test]
+async fn missing_messages_and_bodies_are_wrong_answers() {
+    let rig = Rig::start().await;
+    let mail = format!("{SMALL_MAIL} --dir . --seed 8");
+    passing(&rig, &format!("{mail} --stage preload")).await;
+    let reads = mail.replace("--writes 40", "--writes 0 --reads 200");
+    let (passed, report) = bench(&rig, &format!("{reads} --stage first-run --mailboxes full")).await;
+    assert!(!passed && report["wrong_answers"].as_u64() > Some(0));
+}
+
+#[tokio::test]
+async fn the_reads_of_one_node_are_counted_and_checked() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let cores = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim();
+    let reads = format!(
+        "reads --node-cores {cores} --other-cores {cores} --generator-cores {cores} --threads 2 --in-flight 2 \
+         --users 500 --warm-up 1 --seconds 1"
+    );
+    let (passed, report) = bench_in(folder.path(), &reads).await;
+    assert!(passed, "{}", report["wrong_examples"]);
+    assert!(report["phases"][1]["latencies"]["read"]["total"]["count"].as_u64() > Some(0));
+    assert!(report["figures"]["idle_node_cpu_percent"].is_number());
 }
