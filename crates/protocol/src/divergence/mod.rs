@@ -17,6 +17,7 @@
 mod history;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use history::Accounts;
@@ -113,8 +114,8 @@ impl Disputes {
 impl Env {
     /// Has the group's replicas compared, unless that is under way.
     pub fn dispute(&mut self, replica: &Replica, group: GroupId) {
-        if !self.disputes.open.contains_key(&group) {
-            self.disputes.open.insert(group, Dispute::default());
+        if let Entry::Vacant(vacant) = self.disputes.open.entry(group) {
+            vacant.insert(Dispute::default());
             if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
                 self.next_round(replica, group);
             }
