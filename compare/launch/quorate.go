@@ -36,7 +36,8 @@ func Quorate(binary string) System {
 		file := filepath.Join(dir, "node.toml")
 		config := fmt.Sprintf(quorateConfig, wan.Regions[i], wan.Addr(i, clientPort), wan.Addr(i, peerPort), regions, founders)
 		// The shell becomes the node, so the process that is measured and stopped is the node itself.
-		script := `"$0" cluster create --config "$1" & exec "$0" node --config "$1"`
+		// The baseline release has no `cluster create` and needs --create, which later ones ignore.
+		script := `"$0" cluster create --config "$1" & exec "$0" node --config "$1" --create`
 		return exec.Command("sh", "-c", script, binary, file), os.WriteFile(file, []byte(config), 0o600)
 	}}
 }
