@@ -87,6 +87,16 @@ async fn peers_refuse_the_old_machine_of_a_node_that_has_moved() {
     nodes[0].start();
     nodes[0].complains(&format!("{COPY} {}", moved.peer())).await;
     assert_eq!(moved.count(1).await, 2);
+
+    // Once the other has gone, it may return, and then it has what was written meanwhile.
+    moved.kill().await;
+    nodes[0].kill().await;
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    for node in &mut nodes[1..3] {
+        node.kill().await;
+    }
+    assert_eq!(nodes[0].count(1).await, 2);
 }
 
 /// Fault 15.

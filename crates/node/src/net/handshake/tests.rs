@@ -201,3 +201,20 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
     peers.enforce(&crate::cluster::testing::with_retired(map, b.id));
     assert!(tokio::time::timeout(10 * PATIENCE, reading).await.unwrap().unwrap().is_err());
 }
+
+#[tokio::test]
+async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
+    let stale = crate::cluster::testing::cluster(1, 1);
+    let [a, b, ..] = Seat::ALL.map(|seat| stale.region(seat)[0].clone());
+    let server = member(&crate::cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move { server.listen(&listener, drop).await });
+
+    for purpose in [Purpose::Stream, Purpose::Calls, Purpose::Locate, Purpose::Join { seat: b.id.seat }] {
+        for name in [b.name.clone(), b.name.to_uppercase()] {
+            let dialed = member(&stale, &name, b.id).dial_address(&address, None, purpose.clone()).await;
+            assert_eq!(refusal(&dialed.err().unwrap()), Some(&Refusal::Retired { name: b.name.clone() }));
+        }
+    }
+}
