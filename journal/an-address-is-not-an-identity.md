@@ -26,7 +26,10 @@ about history, so each folder now has the time at which it came to its place, an
 caller gives up if one end has known a newer copy of the other *and* that other knows only an older copy of it. Refusing on the first
 half alone was simpler, but then an original could never return after a clone had stood in for it.
 
+**A second wrong guess.** At first only the times were compared. A wipe gives a folder a new time too, so the independent check
+soon restored an old disk after three wipes, and that node and its peers called each other forks for ever. Only a change of place counts now.
+
 **What is left.** That check needs the two nodes to have dialed each other's counterparts, so it can miss a pair that shares no shard, or
-a live node that has moved since the fork. It can also part two honest nodes, if one moved while a clone stood in for the other;
+a live node that has moved since the fork. It can also part two honest nodes, if one moved while a copy stood in for the other elsewhere;
 emptying either folder ends that. `vouch` cannot see a copy that has the original's address and machine id. A node that has not
 heard of a retirement trusts the retired node until it does.

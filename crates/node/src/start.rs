@@ -91,7 +91,7 @@ impl Node {
         cluster::found_seats(&store, &counter, &map, id, ticket, &mut saved)?;
         let home = Home::load(&store, &config, &saved)?;
 
-        let membership = Membership { cluster: map.creation.cluster, id, arrived: home.arrived };
+        let membership = Membership { cluster: map.creation.cluster, id, arrival: home.arrival(&config) };
         let directory = Directory::new(map);
         let peers = Peers::new(directory.clone(), cluster::load_addresses(&store)?);
         let transport = Arc::new(Transport::new(&config, Some((membership, peers.clone())))?);

@@ -7,6 +7,7 @@ use quorate_protocol::Saved;
 use quorate_storage::{Error, Store};
 use serde::{Deserialize, Serialize};
 
+use crate::net::identity::Arrival;
 use crate::{Config, Node};
 
 const STORED_AS: &str = "home";
@@ -21,8 +22,8 @@ pub struct Home {
     machine: String,
     /// The freshness counter has been ahead of the disk. This is stored because recovery overwrites the counter.
     is_old: bool,
-    /// When the folder was made, or last started in a place other than its home. Peers are told this.
-    pub arrived: u64,
+    /// When the folder was made, or last started in a place other than its home.
+    arrived: u64,
 }
 
 impl Home {
@@ -50,6 +51,13 @@ impl Home {
             home.save(store)?;
         }
         Ok(home)
+    }
+
+    /// What peers are told about where this folder is now.
+    pub fn arrival(&self, config: &Config) -> Arrival {
+        let Home { address, machine, .. } = Home::here(config, self.arrived);
+        let digest = blake3::hash(format!("{address} {machine}").as_bytes());
+        Arrival { place: std::array::from_fn(|index| digest.as_bytes()[index]), time: self.arrived }
     }
 
     fn save(&self, store: &Store) -> Result<(), Error> {

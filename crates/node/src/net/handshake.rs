@@ -19,7 +19,7 @@ use tokio_rustls::TlsStream;
 
 use super::attempts::Attempts;
 use super::frame::{Connection, decode};
-use super::identity::{Identity, Membership, Refusal};
+use super::identity::{Arrival, Identity, Membership, Refusal};
 use super::peers::Peers;
 use super::socket;
 use super::tls::{Tls, check_owner};
@@ -88,8 +88,8 @@ struct Welcome {
     from: Identity,
     /// Why the callee refuses the caller, if it does.
     verdict: Option<Refusal>,
-    /// The caller's [`Membership::arrived`], as the callee last knew it.
-    your_arrival: Option<u64>,
+    /// The caller's [`Membership::arrival`], as the callee last knew it.
+    your_arrival: Option<Arrival>,
 }
 
 pub struct Dialed {

@@ -21,9 +21,23 @@ pub struct Membership {
     /// The random identity that the cluster drew when it was created.
     pub cluster: u128,
     pub id: NodeId,
-    /// When its data folder came to its present address and machine, in microseconds since 1970. Of two
-    /// copies of a folder, the one that was moved has the later time.
-    pub arrived: u64,
+    pub arrival: Arrival,
+}
+
+/// Where a node's data folder is, and since when.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// A digest of the peer address and the machine's id.
+    pub place: [u8; 8],
+    /// In microseconds since 1970. Of two copies of a folder, the one that was moved has the later time.
+    pub time: u64,
+}
+
+impl Arrival {
+    /// Whether the node has moved since `earlier`. A new or an old disk in the same place is no move.
+    pub fn is_move_from(self, earlier: Arrival) -> bool {
+        self.place != earlier.place && self.time > earlier.time
+    }
 }
 
 /// Why a process will have nothing to do with another, although their configurations agree.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use quorate_protocol::{MAJORITY, NodeId};
 use tokio::sync::watch;
 
-use super::identity::{Identity, Refusal};
+use super::identity::{Arrival, Identity, Refusal};
 use super::tripwire::Tripwire;
 use crate::cluster::Directory;
 use crate::{ClusterMap, Member, Role};
@@ -23,8 +23,8 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(10);
 /// Members' peer addresses, as one node knows them.
 pub type Addresses = BTreeMap<NodeId, String>;
 
-/// When each member's folder had arrived at its place, as of the last time that this node dialed it.
-pub type Arrivals = BTreeMap<NodeId, u64>;
+/// Where each member's folder was, as of the last time that this node dialed it.
+pub type Arrivals = BTreeMap<NodeId, Arrival>;
 
 /// This node's knowledge of the other members' processes and addresses.
 pub struct Peers {
@@ -42,7 +42,7 @@ struct Peer {
     address: Option<String>,
     process: Option<u64>,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
-    arrived: Option<u64>,
+    arrived: Option<Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -89,7 +89,7 @@ impl Peers {
         self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
     }
 
-    pub(super) fn arrival(&self, id: NodeId) -> Option<u64> {
+    pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
         self.peers.lock().get(&id)?.arrived
     }
 
@@ -150,7 +150,7 @@ impl Peers {
             after = reached_at;
         }
         if reached_at.is_some() {
-            (peer.is_missing, peer.arrived) = (false, identity.membership.map(|it| it.arrived));
+            (peer.is_missing, peer.arrived) = (false, identity.membership.map(|it| it.arrival));
         }
         if let Some(address) = after.filter(|&address| address != before) {
             tracing::info!(peer = member.name, before, address, "a node has a new address");

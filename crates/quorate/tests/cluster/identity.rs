@@ -144,6 +144,28 @@ async fn snapshots_that_formed_a_cluster_during_a_partition_stay_apart_afterward
     }
 }
 
+/// The old disk knows only earlier disks of its peers, and they know a later one of its own.
+#[tokio::test]
+async fn an_old_disk_is_not_taken_for_a_fork_after_wipes_and_moves() {
+    let mut nodes = cluster().await;
+    let old = snapshots(&mut nodes[..1]).await.remove(0);
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    for index in 0..4 {
+        nodes[index].wipe().await;
+        if index >= 2 {
+            nodes[index].host = new_host();
+            list_as_founders(&mut nodes);
+        }
+        nodes[index].start();
+        all_become_ready(&nodes).await;
+    }
+    nodes[0].wipe().await;
+    copy_folder(&old.data(), &nodes[0].data());
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
 /// Fault 22.
 #[tokio::test]
 async fn vouching_is_refused_for_a_folder_that_has_moved_or_is_known_to_be_old() {

@@ -7,7 +7,7 @@ use quorate_protocol::Seat;
 
 use super::{Dialed, Greeted, PATIENCE, Purpose, Transport};
 use crate::Member;
-use crate::net::identity::{Identity, Refusal};
+use crate::net::identity::{Arrival, Identity, Refusal};
 use crate::net::peers::Peers;
 use crate::net::tripwire::Tripwire;
 
@@ -45,13 +45,18 @@ impl Transport {
     /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in turn
     /// knows only an older copy of it. Each half happens alone without harm: a node returns after a clone has
     /// stood in for it, or a node moves. Both at once mean that the two have had different histories.
-    pub(super) fn check_lineage(&self, callee: &Identity, ours_as_known: Option<u64>) -> Result<(), Refusal> {
+    pub(super) fn check_lineage(
+        &self,
+        callee: &Identity,
+        ours_as_known: Option<Arrival>,
+    ) -> Result<(), Refusal> {
         let (Some(peers), Some(ours), Some(theirs)) = (&self.peers, self.me.membership, callee.membership)
         else {
             return Ok(());
         };
         let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
-            (ours.arrived > us && theirs.arrived < them) || (ours.arrived < us && theirs.arrived > them)
+            (ours.arrival.is_move_from(us) && them.is_move_from(theirs.arrival))
+                || (us.is_move_from(ours.arrival) && theirs.arrival.is_move_from(them))
         });
         let refusal = match theirs.cluster == ours.cluster {
             false => Refusal::OtherCreation,

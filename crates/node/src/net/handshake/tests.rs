@@ -173,7 +173,8 @@ async fn a_caller_that_has_left_is_noticed_behind_what_it_sent() {
 /// A member of the cluster that `map` describes, under whatever name and number it likes.
 fn member(map: &crate::ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
     let mut transport = transport(CLUSTER, name, None);
-    transport.me.membership = Some(Membership { cluster: map.creation.cluster, id, arrived: 0 });
+    transport.me.membership =
+        Some(Membership { cluster: map.creation.cluster, id, arrival: Arrival::default() });
     transport.peers = Some(Peers::new(crate::cluster::Directory::new(map.clone()), Default::default()));
     Arc::new(transport)
 }
