@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use prost::Message;
-use quorate_entity::{Catalog, Commit, Mutation, Observed, Read, pb};
-use quorate_fuzz::build::{self, scope};
+use quorate_entity::{Catalog, Commit, Meter, Mutation, Observed, Read, pb};
+use quorate_fuzz::build::{self, Op, scope};
 use quorate_fuzz::generate;
 use quorate_fuzz::replica::{Replica, START, id};
 
@@ -28,7 +28,19 @@ struct Input {
     ours: Vec<pb::Mutation>,
     #[prost(string, tag = "7")]
     index_yaml: String,
+    /// Bytes to cut off the end of a cursor that the query returns, and bytes to put there instead.
+    /// A cursor is sealed to its query, so mutating both at once would almost always break the seal.
+    #[prost(uint32, optional, tag = "8")]
+    cursor_cut: Option<u32>,
+    #[prost(bytes = "vec", tag = "9")]
+    cursor_tail: Vec<u8>,
+    /// How many values the root entity gets in each of two arrays.
+    #[prost(uint32, tag = "10")]
+    array_length: u32,
 }
+
+/// Enough for any read of the small entities. The fuzzer's own time-out catches work that is not counted.
+const MOST_WORK: u64 = 32 << 20;
 
 static REPLICAS: LazyLock<std::sync::Mutex<[Replica; 2]>> = LazyLock::new(|| quorate_fuzz::replicas().into());
 
@@ -38,8 +50,16 @@ fuzz_target!(|data: &[u8]| {
     }
 });
 
-fn run(input: Input) {
+fn run(mut input: Input) {
     let mut replicas = REPLICAS.lock().unwrap().clone();
+    if input.array_length > 0 {
+        let values = || build::array((0..i64::from(input.array_length.min(10_000))).map(build::int));
+        let write = build::upsert("K/root", &[("a", values()), ("b", values())]);
+        replicas.iter_mut().for_each(|replica| drop(replica.write([write.clone()])));
+    }
+    if let Some((query, cut)) = input.query.as_mut().zip(input.cursor_cut) {
+        forge_cursor(&replicas[0], query, cut as usize, &input.cursor_tail);
+    }
     if let Some(catalog) =
         (!input.index_yaml.is_empty()).then(|| Catalog::from_yaml(&input.index_yaml).ok()).flatten()
     {
@@ -60,31 +80,47 @@ fn run(input: Input) {
         let _ = Mutation::of_commit(scope(), mutations.clone(), true, |_| 7);
         let mutations = mutations.into_iter().flat_map(|one| Mutation::new(scope(), one, || 7)).collect();
         let txn = [Commit::new(id(number), START, START, observed, mutations).into_txn()];
-        assert_eq!(replicas[0].apply(&txn), replicas[1].apply(&txn));
+        assert_eq!(replicas[0].try_apply(&txn), replicas[1].try_apply(&txn));
     }
     assert_eq!(replicas[0].replicated(), replicas[1].replicated());
+    assert_eq!(replicas[0].effects, replicas[1].effects);
     read_all(&replicas, &reads);
+}
+
+/// Gives the query a cursor of its own with another end: as its start if `cut` is even, and else as its end.
+fn forge_cursor(replica: &Replica, query: &mut pb::Query, cut: usize, tail: &[u8]) {
+    let first = pb::Query { offset: 0, limit: Some(2), ..query.clone() };
+    let Ok((_, read)) = Read::query(scope(), None, first, None) else { return };
+    let Ok(reply) = replica.metered(&read, &Meter::allowing(MOST_WORK)) else { return };
+    let cursor = pb::RunQueryResponse::decode(reply.body).unwrap().batch.unwrap().end_cursor;
+    let forged = [&cursor[..cursor.len().saturating_sub(cut / 2)], tail].concat().into();
+    *if cut.is_multiple_of(2) { &mut query.start_cursor } else { &mut query.end_cursor } = forged;
 }
 
 fn read_all(replicas: &[Replica; 2], [lookup, query, aggregation]: &[Option<Read>; 3]) -> Observed {
     let mut observed = Observed::default();
-    let mut both = |read: &Read| {
-        let [plain, indexed] = replicas.each_ref().map(|replica| replica.read(read));
-        observed.merge(indexed.observed).unwrap();
-        (plain.body, indexed.body)
+    // A read may run out of work with one plan and not with the other, but never answer differently.
+    let mut agreed = |read: &Option<Read>| {
+        let answer = |replica: &Replica| replica.metered(read.as_ref()?, &Meter::allowing(MOST_WORK)).ok();
+        let (plain, indexed) = answer(&replicas[0]).zip(answer(&replicas[1]))?;
+        assert_eq!(plain.body, indexed.body);
+        let _ = observed.merge(indexed.observed);
+        Some(plain.body)
     };
-    if let Some((plain, _)) = lookup.as_ref().map(&mut both) {
-        pb::LookupResponse::decode(plain).unwrap();
-    }
-    if let Some((plain, indexed)) = query.as_ref().map(&mut both) {
-        assert_eq!(plain, indexed);
-        pb::RunQueryResponse::decode(plain).unwrap();
-    }
-    // Sums of doubles may differ in their last digits, with the order of the scan.
-    if let Some((plain, _)) = aggregation.as_ref().map(&mut both) {
-        pb::RunAggregationQueryResponse::decode(plain).unwrap();
-    }
+    agreed(lookup).map(pb::LookupResponse::decode).transpose().unwrap();
+    agreed(query).map(pb::RunQueryResponse::decode).transpose().unwrap();
+    agreed(aggregation).map(pb::RunAggregationQueryResponse::decode).transpose().unwrap();
     observed
+}
+
+/// A query at the limits: thirty clauses of a hundred conditions, and a projection of two arrays.
+fn dearest_query() -> pb::Query {
+    let unequal = (0..98).map(|n| build::filter("a", Op::NotEqual, build::int(n)));
+    let filters = unequal.chain([build::filter("b", Op::In, build::array((0..30).map(build::int)))]);
+    pb::Query {
+        projection: build::projection(&["a", "b"]),
+        ..build::query("K/root", "K", filters.collect(), &[])
+    }
 }
 
 fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
@@ -92,11 +128,12 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
         let mut input = Input { ours: vec![quorate_fuzz::mutation(rng)], ..Input::default() };
         input.theirs.extend(rng.bool().then(|| quorate_fuzz::mutation(rng)));
         let mut query = generate::query(rng);
-        if rng.bool() && Read::query(scope(), None, query.clone(), None).is_ok() {
-            query.start_cursor = REPLICAS.lock().unwrap()[0].batch(&query).end_cursor;
+        if rng.u8(..64) == 0 {
+            (query, input.array_length) = (dearest_query(), 10_000);
         }
+        input.cursor_cut = rng.bool().then(|| rng.u32(..6));
         match rng.u8(..8) {
-            0 => (input.keys, input.mask) = (vec![build::key("K/root")], build::mask(&["a", "e.x"])),
+            0 => (input.keys, input.mask) = (vec![build::key("K/root")], generate::mask_paths(rng)),
             1 => input.aggregation = Some(build::aggregation(query, "a")),
             2 => {
                 input.index_yaml = "indexes:\n- kind: K\n  properties:\n  - {name: a, direction: desc}".into()

@@ -7,11 +7,11 @@ use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
-use quorate_entity::{Catalog, Observed, Outcome, Read, Reply};
+use quorate_entity::{Catalog, Meter, Observed, Outcome, Read, Reply};
 use quorate_fuzz::build::{self, scope};
 use quorate_fuzz::generate;
 use quorate_fuzz::replica::{self, Replica, SECOND, START};
-use quorate_protocol::{Entry, Txn};
+use quorate_protocol::{Effort, Entry, Txn};
 
 static REPLICA: LazyLock<Mutex<Replica>> = LazyLock::new(|| {
     let [_, indexed] = quorate_fuzz::replicas();
@@ -38,14 +38,22 @@ fn run((key, value, read, body): Input) {
     let Replica { mut rows, catalog, applied, .. } = REPLICA.lock().unwrap().clone();
     rows.0.insert(key.to_vec(), Bytes::copy_from_slice(value));
     if let Ok(read) = postcard::from_bytes::<Read>(read) {
-        let _ =
-            (read.footprint(), read.size(), read.deferred(), quorate_entity::read(&rows, applied, &read));
+        let _ = (
+            read.footprint(),
+            read.size(),
+            read.deferred(),
+            quorate_entity::read_metered(&rows, applied, &read, &Meter::allowing(32 << 20)),
+        );
     }
     let txn =
         Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, Observed::default(), Vec::new()) };
-    if let Ok(applied) =
-        quorate_entity::apply(&rows, &catalog, applied.next(), &[Entry { txns: [txn].into(), readers: None }])
-    {
+    if let Ok(applied) = quorate_entity::apply(
+        &rows,
+        &catalog,
+        applied.next(),
+        &[Entry { txns: [txn].into(), readers: None }],
+        Effort::Long,
+    ) {
         rows.write(applied.changes);
     }
     for catalog in [Catalog::default(), catalog] {

@@ -86,6 +86,13 @@ impl Debts {
         *paid_until = now.max(*paid_until) + work.div_f64(self.share);
     }
 
+    /// Takes some work off a project's account.
+    pub fn forgive(&self, tenant: Tenant, work: Duration) {
+        if let Some(paid_until) = self.paid_until.lock().get_mut(&tenant) {
+            *paid_until = paid_until.checked_sub(work.div_f64(self.share)).unwrap_or(*paid_until);
+        }
+    }
+
     /// How long the project has to wait before it takes more, if it has to.
     pub fn delay(&self, tenant: Tenant) -> Option<Duration> {
         let paid_until = *self.paid_until.lock().get(&tenant)?;

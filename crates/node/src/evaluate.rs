@@ -33,6 +33,8 @@ const MEDIUM: u64 = 8 << 20;
 const HURRY_AFTER: Duration = Duration::from_millis(500);
 /// More than the pool's threads can overdraw between them.
 const DEEP_DEBT: Duration = Duration::from_millis(500);
+/// A read that has no thread by then is refused, in time for its client to hear why.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs on other threads, in nanoseconds.
 const NANOS_PER_REPLY_BYTE: u64 = 2;
 
@@ -126,12 +128,12 @@ impl Node {
             let (result, view) = self.or_halt(done.await.map_err(|_| Miss::Elsewhere)?)?;
             return Ok((result.map_err(|_| Miss::Elsewhere)?, view));
         }
-        let mut wish = None;
+        let (mut wish, start_by) = (None, deadline.min(Instant::now() + LONGEST_WAIT));
         for (pool, most) in [(&self.pools.medium_reads, MEDIUM), (&self.pools.long_reads, Meter::MOST_WORK)] {
             let attempt = attempt();
-            let done = pool.run(read.tenant(), read.size(), deadline, move |is_abandoned| {
+            let done = pool.run(read.tenant(), read.size(), start_by, move |is_abandoned| {
                 let hurry = Instant::now() + HURRY_AFTER;
-                attempt.run(&Meter::new(most, &|| match is_abandoned() {
+                attempt.run(&Meter::new(most, &|| match is_abandoned() || Instant::now() >= deadline {
                     true => Signal::Abandon,
                     false if most > MEDIUM && Instant::now() >= hurry => Signal::Hurry,
                     false => Signal::Proceed,

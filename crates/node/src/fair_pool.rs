@@ -21,8 +21,8 @@ use crate::debts::{Debts, processor_time};
 /// Bounds on the work that waits or runs, of all projects together.
 const MOST_WAITING: usize = 8192;
 const MOST_WAITING_BYTES: usize = 64 << 20;
-/// Work that has not got a thread by then is refused, in time for its client to hear why.
-const PATIENCE: Duration = Duration::from_secs(3);
+/// Its callers' deadlines come sooner.
+const PATIENCE: Duration = Duration::from_secs(3600);
 
 /// What a pool is made of.
 pub struct Staff {
@@ -67,22 +67,22 @@ impl FairPool {
         })
     }
 
-    /// Runs `work`, which holds `bytes` while it waits, or returns `None` if it got no thread in time.
-    /// `work` is given a function that says whether the deadline has passed or this future has been dropped.
+    /// Runs `work`, which holds `bytes` while it waits, or returns `None` if it has no thread by `start_by`.
+    /// `work` is given a function that says whether this future has been dropped.
     pub async fn run<T: Send + 'static>(
         &self,
         tenant: Tenant,
         bytes: usize,
-        deadline: Instant,
+        start_by: Instant,
         work: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Option<T> {
         let _place = self.waiting.admit(tenant, bytes)?;
         let thread = self.threads.admit_after(tenant, 1, self.debts.settled(tenant));
-        let thread = timeout_at(deadline.into(), thread).await.ok()??;
+        let thread = timeout_at(start_by.into(), thread).await.ok()??;
         let ((sender, result), debts) = (oneshot::channel(), self.debts.clone());
         let job = move || {
             let began = processor_time();
-            let result = work(&|| sender.is_closed() || Instant::now() >= deadline);
+            let result = work(&|| sender.is_closed());
             debts.charge(tenant, processor_time().saturating_sub(began));
             // The thread counts as taken until the result is, so that results cannot pile up.
             let _ = sender.send((result, thread));
@@ -125,11 +125,5 @@ mod tests {
         assert_eq!(pool.run(Tenant(2), 0, never, |_| 7).await, Some(7));
         drop(endless);
         assert_eq!(pool.run(Tenant(1), 0, never, |_| 8).await, Some(8));
-    }
-
-    #[tokio::test]
-    async fn work_is_told_of_its_deadline() {
-        let soon = Instant::now() + Duration::from_millis(20);
-        assert_eq!(pool().run(Tenant(1), 0, soon, until_abandoned).await, Some(()));
     }
 }

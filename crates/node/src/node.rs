@@ -36,8 +36,6 @@ use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pin
 /// Long enough for peers to hear that we have resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
 const LONGEST_DRAIN: Duration = Duration::from_millis(4500);
-/// What all replicas together spend on one byte of a large commit: sending, logging, applying and compacting it.
-const NANOS_PER_COMMITTED_BYTE: u64 = 50;
 const NO_MAJORITY: &str = "no majority of the regions is in reach";
 
 type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
@@ -192,15 +190,9 @@ impl Node {
         bytes: usize,
         deadline: Instant,
     ) -> Result<Room, Error> {
-        let turn = async {
-            self.pools.large_commits.settled(tenant).await;
-            self.pools
-                .large_commits
-                .charge(tenant, Duration::from_nanos(bytes as u64 * NANOS_PER_COMMITTED_BYTE));
-        };
         tokio::select! {
             biased;
-            room = timeout_at(deadline.into(), self.routing_large.admit_after(tenant, bytes, turn)) => {
+            room = timeout_at(deadline.into(), self.routing_large.admit(tenant, bytes)) => {
                 room.ok().flatten().ok_or_else(|| self.over_share(self.id, false))
             }
             () = self.cut_off() => Err(Error::Unavailable { why: NO_MAJORITY.into(), sent: false }),

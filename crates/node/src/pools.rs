@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_protocol::Tenant;
+use quorate_entity::Commit;
+use quorate_protocol::{Tenant, Txn};
 use tokio::time::timeout_at;
 
 use crate::admission::{Gate, Permit};
@@ -15,6 +16,7 @@ use crate::fair_pool::{FairPool, Staff};
 use crate::{Error, Node};
 
 const PREPARING: Staff = Staff { name: "quorate-parse", threads: 3, threads_per_tenant: 2, niceness: 10 };
+const PACKING: Staff = Staff { name: "quorate-pack", threads: 2, threads_per_tenant: 1, niceness: 10 };
 /// Many of these wait for the disk.
 const MEDIUM_READS: Staff = Staff { name: "quorate-medium", threads: 8, threads_per_tenant: 6, niceness: 10 };
 const LONG_READS: Staff = Staff { name: "quorate-scan", threads: 4, threads_per_tenant: 3, niceness: 19 };
@@ -22,6 +24,17 @@ const LONG_READS: Staff = Staff { name: "quorate-scan", threads: 4, threads_per_
 /// On a shared node, a project may use this much time at once before it is held to its share.
 const BURST: Duration = Duration::from_millis(500);
 const LONG_READS_BURST: Duration = Duration::from_secs(2);
+/// For work that has been paid for already.
+const NO_LIMIT: Duration = Duration::from_secs(365 * 86_400);
+/// A commit is packed after its token has been checked for the last time, so it must not wait for long.
+const LONGEST_WAIT_TO_PACK: Duration = Duration::from_secs(3);
+
+/// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.
+const NANOS_PER_COMMITTED_BYTE: u64 = 200;
+/// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
+const BYTES_EARNED_BY_A_SMALL_COMMIT: u64 = 2 << 10;
+/// Of the large commits that wait for their projects' shares.
+const MOST_WAITING_COMMIT_BYTES: usize = 64 << 20;
 
 /// Smaller replies are bounded by the number of requests in progress.
 const LARGE_REPLY: usize = 16 << 10;
@@ -31,12 +44,15 @@ const MOST_REPLY_BYTES: usize = 128 << 20;
 /// A node's pools, and the accounts of the expensive work that runs in none of them.
 pub struct Pools {
     pub neighbours: Arc<Neighbours>,
-    /// Decodes, checks and compresses requests that are large or intricate.
-    pub preparing: FairPool,
+    /// Decodes and checks requests that are large or intricate.
+    preparing: FairPool,
+    /// Encodes and compresses large commits.
+    packing: FairPool,
     pub medium_reads: FairPool,
     pub long_reads: FairPool,
     /// What large commits cost the links and the disks.
-    pub large_commits: Debts,
+    large_commits: Debts,
+    waiting_commits: Arc<Gate>,
     replies: Arc<Gate>,
 }
 
@@ -46,9 +62,11 @@ impl Pools {
         let debts = |burst| Debts::new(neighbours.clone(), burst);
         Ok(Pools {
             preparing: FairPool::start(&PREPARING, debts(BURST))?,
+            packing: FairPool::start(&PACKING, debts(NO_LIMIT))?,
             medium_reads: FairPool::start(&MEDIUM_READS, debts(BURST))?,
             long_reads: FairPool::start(&LONG_READS, debts(LONG_READS_BURST))?,
             large_commits: debts(BURST),
+            waiting_commits: Gate::new(usize::MAX, MOST_WAITING_COMMIT_BYTES),
             replies: Gate::new(usize::MAX, MOST_REPLY_BYTES),
             neighbours,
         })
@@ -91,10 +109,45 @@ impl Node {
             .ok_or_else(|| self.over_share(self.id, false))
     }
 
+    /// Turns a commit that holds `bytes` into a transaction, away from the threads that serve sockets.
+    pub async fn pack(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        deadline: Instant,
+        commit: Commit,
+    ) -> Result<Txn, Error> {
+        let start_by = deadline.min(Instant::now() + LONGEST_WAIT_TO_PACK);
+        let packed = self.pools.packing.run(tenant, bytes, start_by, |_| commit.into_txn()).await;
+        packed.ok_or_else(|| self.over_share(self.id, false))
+    }
+
+    /// Call before a commit of `bytes` is stamped. A large one waits until its project is out of debt.
+    pub async fn pay_for_commit(&self, tenant: Tenant, bytes: usize, deadline: Instant) -> Result<(), Error> {
+        let (debts, cost) =
+            (&self.pools.large_commits, |bytes| Duration::from_nanos(bytes * NANOS_PER_COMMITTED_BYTE));
+        if bytes <= self.large_entry {
+            debts.forgive(tenant, cost(BYTES_EARNED_BY_A_SMALL_COMMIT));
+            return Ok(());
+        }
+        let _waiting =
+            self.pools.waiting_commits.admit(tenant, bytes).ok_or_else(|| self.over_share(self.id, false))?;
+        self.pay_to(debts, tenant, cost(bytes as u64), deadline).await
+    }
+
     /// For one part of a request that has many, such as one of its groups. Waits until the project is out of
     /// debt, and then charges it with `work`.
     pub async fn pay(&self, tenant: Tenant, work: Duration, deadline: Instant) -> Result<(), Error> {
-        let debts = &self.pools.preparing.debts;
+        self.pay_to(&self.pools.preparing.debts, tenant, work, deadline).await
+    }
+
+    async fn pay_to(
+        &self,
+        debts: &Debts,
+        tenant: Tenant,
+        work: Duration,
+        deadline: Instant,
+    ) -> Result<(), Error> {
         timeout_at(deadline.into(), debts.settled(tenant))
             .await
             .map_err(|_| self.over_share(self.id, false))?;

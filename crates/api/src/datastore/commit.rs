@@ -17,7 +17,7 @@ use crate::transaction::{Fate, Handle, Open, unguessable};
 const GROUPS_AT_ONCE: usize = 256;
 /// A commit over more groups than this is charged to its project, at what each costs all replicas together.
 const FREE_GROUPS: usize = 16;
-const COST_PER_GROUP: Duration = Duration::from_micros(500);
+const COST_PER_GROUP: Duration = Duration::from_millis(1);
 
 /// What a commit is to write.
 pub struct Writes {
@@ -59,6 +59,9 @@ struct Sealed {
 impl Call<'_> {
     pub(super) async fn commit(&self, writes: Writes) -> Result<pb::CommitResponse, Status> {
         let Writes { id, transactional, mutations } = writes;
+        let paid =
+            self.node.pay_for_commit(self.tenant, mutations.iter().map(Mutation::size).sum(), self.deadline);
+        paid.await.map_err(errors::failed_harmlessly)?;
         let allocated: Vec<_> = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
         let group = mutations.first().map(|mutation| mutation.group);
         let in_one_group = mutations.iter().all(|mutation| Some(mutation.group) == group);
@@ -84,12 +87,10 @@ impl Call<'_> {
         fare: Fare,
     ) -> Result<Outcome, Error> {
         let txn = match bytes > MOST_INLINE_WEIGHT {
-            true => {
-                self.node.prepare(self.scope.tenant(), bytes, self.deadline, || commit.into_txn()).await?
-            }
+            true => self.node.pack(self.tenant, bytes, self.deadline, commit).await?,
             false => commit.into_txn(),
         };
-        self.node.commit(group, Txn { tenant: self.scope.tenant(), ..txn }, fare, self.deadline).await
+        self.node.commit(group, Txn { tenant: self.tenant, ..txn }, fare, self.deadline).await
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
@@ -209,7 +210,7 @@ impl Call<'_> {
         let commits = in_slices(groups).map(|(group, (places, mutations))| async move {
             if is_wide {
                 self.node
-                    .pay(self.scope.tenant(), COST_PER_GROUP, self.deadline)
+                    .pay(self.tenant, COST_PER_GROUP, self.deadline)
                     .await
                     .map_err(errors::failed_harmlessly)?;
             }

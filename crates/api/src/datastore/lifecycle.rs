@@ -33,7 +33,7 @@ impl Call<'_> {
             is_read_only(options)? || self.pass.is_some_and(|pass| pass.grant.access < Access::Write);
         let begun = if read_only { self.node.stamp() } else { self.stamp().await? };
         let (handle, bytes) = Handle::issue(self.database, self.node.id(), begun, read_only);
-        self.transactions.lock().begin(handle.id, self.scope.tenant(), uptime())?;
+        self.transactions.lock().begin(handle.id, self.tenant, uptime())?;
         Ok((handle, bytes))
     }
 

@@ -51,8 +51,7 @@ impl Call<'_> {
             }
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
-                let paid =
-                    self.node.pay(self.scope.tenant(), COST_PER_GROUP * count as u32, self.deadline).await;
+                let paid = self.node.pay(self.tenant, COST_PER_GROUP * count as u32, self.deadline).await;
                 paid.map_err(errors::failed_harmlessly)?;
             }
             // A lookup always returns something, or its client would ask for ever.

@@ -19,7 +19,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures_util::{Stream, stream};
 use parking_lot::Mutex;
-use quorate_entity::{Scope, pb, tenant_of};
+use quorate_entity::{pb, tenant_of};
 use quorate_node::{Caller, Node, Permit, uptime};
 use quorate_protocol::Tenant;
 use tonic::Status;
@@ -53,7 +53,7 @@ struct Call<'a> {
     ids: &'a ids::Stock,
     /// The project and the database.
     database: [&'a str; 2],
-    scope: Scope<'a>,
+    tenant: Tenant,
     /// The transaction that the request names.
     handle: Option<Handle>,
     /// The caller's token. Without one, the caller may do anything.
@@ -127,7 +127,9 @@ impl Datastore {
         let prepared = if Part::Request(method).outweighs(&bytes, MOST_INLINE_WEIGHT) {
             let (request, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
             let step = move || prepare(method, &request, grant.as_deref());
-            Box::pin(self.node.prepare(tenant, 0, deadline, step)).await.map_err(errors::failed_harmlessly)?
+            Box::pin(self.node.prepare(tenant, bytes.len(), deadline, step))
+                .await
+                .map_err(errors::failed_harmlessly)?
         } else {
             prepare(method, &bytes, pass.map(|pass| &*pass.grant))
         };
@@ -136,7 +138,6 @@ impl Datastore {
             return Err(errors::overloaded());
         }
         let database = database.each_ref().map(String::as_str);
-        let scope = Scope::new(database[0], database[1]).map_err(invalid)?;
         // The body may have taken minutes to arrive, and the call may have waited for its turn since.
         match pass {
             Some(pass) if is_snapshot_read => pass.confirm_if_possible(deadline).await?,
@@ -148,7 +149,7 @@ impl Datastore {
             transactions: &self.transactions,
             ids: &self.ids,
             database,
-            scope,
+            tenant,
             handle,
             pass,
             began: Instant::now(),

@@ -78,7 +78,7 @@ impl Call<'_> {
         } else {
             (Consistency::ForUpdate, read.observing())
         };
-        let pinning = pin.map_or(Pinning::Take(self.scope.tenant()), Pinning::Reuse);
+        let pinning = pin.map_or(Pinning::Take(self.tenant), Pinning::Reuse);
         let (reply, taken) = match self.node.read(group, how, pinning, read, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| pin.is_none())),
             Err(Error::PinLost) if !self.close(handle, Fate::Abandoned) => {

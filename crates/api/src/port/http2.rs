@@ -20,7 +20,6 @@ use super::backpressure::{Backpressure, Turn};
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
 use super::{HANDSHAKE, MOST_HEADER_BYTES, body, grpc};
-use crate::datastore::Method;
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
 const MOST_STREAMS: u32 = 1 << 16;
@@ -76,13 +75,11 @@ pub async fn converse(
 async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
     // Answering fails only if the client has given up on the call.
     if grpc::is_grpc(request.headers()) {
-        let name = request.uri().path().rsplit('/').next().unwrap_or_default();
-        let is_read = Method::named(name).is_ok_and(Method::reads);
         let answer = tokio::select! {
             biased;
             answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })) => answer,
-            // A read stops when its client cancels it.
-            _ = poll_fn(|cx| respond.poll_reset(cx)), if is_read => return,
+            // A call stops when its client cancels it, as it does when the connection ends.
+            _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
         };
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {
