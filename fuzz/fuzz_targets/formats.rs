@@ -29,7 +29,7 @@ use log::Log;
 use page::Content;
 use quorate_entity::Observed;
 use quorate_fuzz::replica;
-use quorate_protocol::{Entry, GroupId, Slot};
+use quorate_protocol::{Digest, Entry, GroupId, Slot};
 
 type Result<T> = std::result::Result<T, Error>;
 
@@ -92,7 +92,8 @@ fn read_damaged_log(damage: &[u8]) {
     for slot in (1..=SLOTS).map(Slot) {
         for (&group, state) in &mut states {
             state.head.applied = slot;
-            state.trail = log.append(group, slot, state.trail, &layout::encode(&entry(group, slot)));
+            state.trail =
+                log.append(group, slot, state.trail, Digest::default(), &layout::encode(&entry(group, slot)));
         }
     }
     drop(log);
@@ -119,7 +120,11 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
         let [replica, _] = quorate_fuzz::replicas();
         let share = rng.u8(..);
         let rows = replica.rows.0.iter().filter(|_| rng.u8(..) < share);
-        let content = Content { digest: 0, rows: rows.map(|(key, row)| (&key[..], &row[..])).collect() };
+        let content = Content {
+            log_digest: 0,
+            digest: Digest::default(),
+            rows: rows.map(|(key, row)| (&key[..], &row[..])).collect(),
+        };
         match rng.bool() {
             true => [&[0], &Front::default().revise(content.changes()).0.encode()[..]].concat(),
             false => [&[1], &content.pack()[..]].concat(),

@@ -10,9 +10,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use quorate_protocol::{
-    Disk, Entry, Footprint, Freshness, GroupId, GroupMessage, Head, Host, Instant, Items, Message, NodeId,
-    Page, Pledge, Record, Saved, Seat, SeatRecord, Settings, Shard, ShardMessage, Slot, Stamp, Stored,
-    Ticket, Txn, TxnId, Vote,
+    Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId, GroupMessage, Head,
+    History, Host, Instant, Items, Message, NodeId, Page, Pledge, Record, Saved, Seat, SeatRecord, Settings,
+    Shard, ShardMessage, Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId, Vote,
 };
 
 fuzz_target!(|data: &[u8]| {
@@ -70,6 +70,7 @@ impl Cluster {
             1 => self.deliver(usize::from(a)),
             2 => {
                 let txn = Txn {
+                    tenant: Tenant::default(),
                     id: TxnId([self.requests; 16]),
                     writes: Footprint::Everything,
                     body: vec![0; b.into()].into(),
@@ -162,11 +163,11 @@ impl Heads {
                 votes.retain(|old| old.slot != vote.slot);
                 votes.insert(votes.partition_point(|old| old.slot < vote.slot), vote);
             }
-            Record::Unvote(..) | Record::Seat(..) | Record::Forget(_) => {}
+            Record::Unvote(..) | Record::Seat(..) | Record::Forget(_) | Record::Stop(..) => {}
         }
     }
 
-    fn advance(&self, group: GroupId, head: Head) {
+    fn set_head(&self, group: GroupId, head: Head) {
         self.0.borrow_mut().entry(group).or_default().head = head;
     }
 }
@@ -192,9 +193,23 @@ impl Disk for Heads {
         Ok(())
     }
 
-    fn apply(&self, group: GroupId, entries: &[Entry], head: Head) -> Result<Vec<Bytes>, Infallible> {
-        self.advance(group, head);
-        Ok(entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Bytes::new()).collect())
+    fn advance(&self, Advance { group, entries, head }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
+        self.set_head(*group, *head);
+        let outcomes = entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
+        Ok(Advanced { head: *head, digest: Digest::default(), outcomes: outcomes.collect() })
+    }
+
+    fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
+        Ok((slot <= self.load(group)?.head.applied).then(Digest::default))
+    }
+
+    fn history(&self, group: GroupId) -> Result<History, Infallible> {
+        let applied = self.load(group)?.head.applied;
+        Ok(History { applied, digests: vec![Digest::default()], ..History::default() })
+    }
+
+    fn keep_aside(&self, _: GroupId) -> Result<(), Infallible> {
+        Ok(())
     }
 
     fn entry(&self, _: GroupId, _: Slot) -> Result<Option<Entry>, Infallible> {
@@ -207,7 +222,7 @@ impl Disk for Heads {
 
     fn install(&self, group: GroupId, page: &Page) -> Result<(), Infallible> {
         if page.next.is_none() {
-            self.advance(group, page.head);
+            self.set_head(group, page.head);
         }
         Ok(())
     }

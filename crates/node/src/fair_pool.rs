@@ -93,7 +93,7 @@ impl FairPool {
 }
 
 /// Raises the `nice` value of this thread. On Linux, a priority belongs to one thread.
-pub fn lower_priority(niceness: i32) {
+fn lower_priority(niceness: i32) {
     let me = Some(rustix::thread::gettid());
     let _ = getpriority_process(me).and_then(|nice| setpriority_process(me, nice + niceness));
 }

@@ -150,7 +150,7 @@ impl Node {
             Ok((self.count_reply(read, reply)?, pin))
         };
         let Pinning::Reuse(pin) = pinning else {
-            return self.route(read.tenant(), self.shard_of(group), deadline, attempt).await;
+            return self.route(read.tenant(), self.shard_of(group), false, deadline, attempt).await;
         };
         match timeout_at(deadline.into(), attempt(pin.node, Plea::Plain, deadline)).await {
             Ok(Err(Miss::Overloaded | Miss::Shed)) => Err(self.overloaded(pin.node, false)),
@@ -170,8 +170,8 @@ impl Node {
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         let txn = &txn;
-        let mut _room = None;
-        if txn.body.len() > self.large_entry {
+        let (is_large, mut _room) = (txn.body.len() > self.large_entry, None);
+        if is_large {
             _room = Some(Box::pin(self.await_room_to_route(txn.tenant, txn.body.len(), deadline)).await?);
         }
         let attempt = |node, plea, deadline| async move {
@@ -180,7 +180,8 @@ impl Node {
             }
             self.ask(node, Question::Commit { group, txn: txn.clone(), fare, plea }, deadline).await
         };
-        let outcome: Bytes = self.route(txn.tenant, self.shard_of(group), deadline, attempt).await?;
+        let outcome: Bytes =
+            self.route(txn.tenant, self.shard_of(group), is_large, deadline, attempt).await?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
     }
 

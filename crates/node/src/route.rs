@@ -20,6 +20,8 @@ use crate::{Error, Node};
 const PATIENCE: Duration = Duration::from_millis(4500);
 /// A node that shows signs of life, but has not answered by now, gets a rival.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A large commit is slow by nature, and each rival puts another copy of it on every link and every disk.
+const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(2800);
 /// One that shows none gets a rival sooner. We look this long after asking it, and then often.
 const FIRST_LOOK: Duration = Duration::from_millis(200);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -43,6 +45,7 @@ impl Node {
         &self,
         tenant: Tenant,
         shard: Shard,
+        is_large: bool,
         deadline: Instant,
         attempt: impl Fn(NodeId, Plea, Instant) -> F,
     ) -> Result<T, Error> {
@@ -53,7 +56,8 @@ impl Node {
         let give_up = deadline.min(began + PATIENCE);
         let first = self.directory.first_choice(shard, self.id);
         let mut opening = std::pin::pin!(attempt(first, Plea::Plain, give_up));
-        let (hedge, mut look) = (give_up.min(began + HEDGE_AFTER), began + FIRST_LOOK);
+        let hedge_after = if is_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
+        let (hedge, mut look) = (give_up.min(began + hedge_after), began + FIRST_LOOK);
         let miss = loop {
             match timeout_at(look.min(hedge).into(), &mut opening).await {
                 Ok(Ok(answer)) => return Ok(answer),
@@ -86,7 +90,7 @@ impl Node {
             if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
                 stalled = Some(self.stalled.admit(tenant, 0).ok_or_else(|| self.unavailable(&search))?);
             }
-            let mut wait = HEDGE_AFTER;
+            let mut wait = hedge_after;
             match untried.pop() {
                 // When nodes are slow because they are busy, rivals only make them slower.
                 Some(node) if self.pacer.is_engaged() && !search.running.is_empty() => untried.push(node),

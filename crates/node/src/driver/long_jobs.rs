@@ -3,6 +3,7 @@
 //! Tenants take turns, and none gets more than half of the threads. So an expensive transaction
 //! delays its own group, and a flood of them delays its own tenant, and neither delays anybody else.
 //! On a node that other tenants use, a tenant's next job also waits until it is out of [debt](crate::debts).
+//! These threads keep the usual priority, because every other write to the store waits while one of them writes.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +18,6 @@ use quorate_protocol::{Job, Tenant};
 
 use super::Driver;
 use crate::debts::{Debts, Neighbours, processor_time};
-use crate::fair_pool::lower_priority;
 
 /// A tenant is behind while this many of its groups wait, and the first has waited this long. A chosen
 /// entry must be applied, so the only way to bound the queue is to refuse that tenant's next commits.
@@ -28,8 +28,6 @@ const BURST: Duration = Duration::from_secs(1);
 /// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
 const CHARGED_TIMES: u32 = 2;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-/// Only a little, since these threads write to the store, and other writers wait for them then.
-const NICENESS: i32 = 5;
 
 /// The queue of long jobs. A group has at most one job in it.
 pub struct LongJobs<J = Job> {
@@ -111,7 +109,6 @@ impl Driver {
         for _ in 0..2 * share {
             let driver = self.clone();
             Builder::new().name("quorate-long".into()).spawn(move || {
-                lower_priority(NICENESS);
                 while !driver.is_halted() {
                     let (tenant, job) = driver.long_jobs.take(share);
                     let began = processor_time();
