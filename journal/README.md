@@ -81,6 +81,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [overload](overload.md) | The first design of admission, partly replaced |
 | [the-queue-that-nobody-saw](the-queue-that-nobody-saw.md) | Why overload outlasted its cause |
 | [large-requests-give-way](large-requests-give-way.md) | A flood of megabytes took small writes down with it |
+| [expensive-reads](expensive-reads.md) | Budgets for reads, and what one project may take of a node |
 | [a-slow-node-that-never-recovered](a-slow-node-that-never-recovered.md) | A collapse that only real machines showed |
 | [the-slowest-of-sixty](the-slowest-of-sixty.md) | One bad machine set the rate of the whole cluster |
 

@@ -46,7 +46,10 @@ impl Head {
     }
 
     pub fn decode(row: &[u8]) -> Result<Head, Corrupt> {
-        decode(FORMAT, row, "a group's head")
+        const WHAT: &str = "a group's head";
+        Some(decode::<Head>(FORMAT, row, WHAT)?)
+            .filter(|head| head.recent.is_plausible())
+            .ok_or(Corrupt(WHAT))
     }
 
     pub fn encode(&self) -> Bytes {

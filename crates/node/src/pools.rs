@@ -132,7 +132,14 @@ impl Node {
         }
         let _waiting =
             self.pools.waiting_commits.admit(tenant, bytes).ok_or_else(|| self.over_share(self.id, false))?;
-        self.pay_to(debts, tenant, cost(bytes as u64), deadline).await
+        self.pay_to(debts, tenant, cost(bytes as u64), deadline).await?;
+        // Every replica stores the commits of all five regions. A flood would make each region overdraw at the
+        // same moment, so a commit that overdraws goes at a random point of the time that it takes to pay for it.
+        if let Some(delay) = debts.delay(tenant) {
+            let spread = delay.min(deadline.saturating_duration_since(Instant::now()) / 2);
+            tokio::time::sleep(spread.mul_f64(rand::random())).await;
+        }
+        Ok(())
     }
 
     /// For one part of a request that has many, such as one of its groups. Waits until the project is out of

@@ -24,7 +24,7 @@ const MAX_COMPARISON_WORK: Work = 256 << 20;
 /// An entry decides no further transaction once it has done this much. It postpones the rest.
 const MAX_ENTRY_WORK: Work = 64 << 20;
 /// An apply gives up the indexes that would take more than this to keep up. They are built again.
-const MAX_INDEX_WORK: Work = 32 << 20;
+const MAX_INDEX_WORK: Work = 128 << 20;
 /// An apply that would take more than this is not [`Effort::Quick`].
 const MAX_QUICK_WORK: Work = 1 << 20;
 

@@ -99,6 +99,14 @@ impl RecentChanges {
         }
     }
 
+    /// Whether [`RecentChanges::record`] could have made its counts. An apply loops over the pages that they claim.
+    pub(crate) fn is_plausible(&self) -> bool {
+        let is_small = |generation: &Generation| {
+            generation.changes <= 4 * KEPT_CHANGES && generation.pages <= generation.changes as u64
+        };
+        is_small(&self.older) && is_small(&self.newer) && self.first_page < u64::MAX / 2
+    }
+
     fn next_page(&self) -> u64 {
         self.first_page + self.older.pages + self.newer.pages
     }
@@ -188,5 +196,12 @@ mod tests {
             assert!(record.older.changes + record.newer.changes < 5 * KEPT_CHANGES);
         }
         assert!((100..3000).contains(&forgotten), "{forgotten}");
+    }
+
+    #[test]
+    fn a_head_that_claims_billions_of_pages_is_damaged() {
+        let mut head = crate::head::Head::new(Vec::new());
+        head.recent.older.pages = 1 << 40;
+        assert!(crate::head::Head::decode(&head.encode()).is_err());
     }
 }
