@@ -38,21 +38,6 @@ impl Node {
         News { map_version: self.map().version, clock: self.clock.reading(), halted: self.driver.is_halted() }
     }
 
-    /// Whether a node answers within a few seconds, and has a working disk.
-    pub(super) async fn is_serving(&self, peer: NodeId) -> bool {
-        if peer == self.id {
-            return !self.driver.is_halted();
-        }
-        let deadline = Instant::now() + PATIENCE / 2;
-        while Instant::now() < deadline {
-            match self.ask_by::<News>(peer, Question::News, deadline).await {
-                Ok(news) => return !news.halted,
-                Err(_) => tokio::time::sleep(EVERY / 10).await,
-            }
-        }
-        false
-    }
-
     pub(crate) async fn gossip(self: Arc<Self>) {
         let mut changes = self.directory.changes();
         let mut silence = Silence::new();

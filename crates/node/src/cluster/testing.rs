@@ -26,7 +26,7 @@ pub fn enrol(map: &mut ClusterMap, seats: &[Seat], numbers: std::ops::Range<u16>
 }
 
 /// The census in which every member but the silent ones is in good standing in the seats that it holds.
-pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
+pub(super) fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
     let good = SeatState {
         standing: Standing::Good,
         handover: None,

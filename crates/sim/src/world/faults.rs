@@ -61,10 +61,10 @@ pub enum Fault {
     Overrule(Node, u8),
     /// The map gives all of the first node's seats to the second, because it is silent. Nothing is written off.
     Rebuild(Node, Node),
-    /// Wipes disks however many are lost already, which is outside the fault model. The checks still fail if a
-    /// seat then recovers without a write, so the disks that are left must have them all.
+    /// Wipes disks however many are lost already. The checks still fail if a seat then recovers without a write.
     Destroy(Nodes),
-    /// An operator accepts, at these nodes, the loss that keeps their seats from recovering.
+    /// An operator accepts, at these nodes, the loss that keeps their seats from recovering. The checks allow
+    /// no write to be lost, so this is within the fault model only while the disks that are left have them all.
     Salvage(Nodes),
 }
 
@@ -90,6 +90,7 @@ impl World {
             Fault::Wipe(node) => self.can_lose_disk(node),
             Fault::Replace(old, new) => old.seat() == new.seat() && self.can_lose_disk(old),
             Fault::Rebuild(old, new) => old.seat() == new.seat() && self.may_rebuild(old),
+            Fault::Salvage(_) => self.has_a_copy_of_everything(),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
             Fault::Overrule(node, _) => self.is_awake(node),
             _ => true,

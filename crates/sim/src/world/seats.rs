@@ -274,6 +274,23 @@ impl World {
         }
     }
 
+    /// Whether every decided entry, and every leader's ballot, is on at least one disk that counts.
+    pub(super) fn has_a_copy_of_everything(&self) -> bool {
+        let disks = |group: GroupId| {
+            let intact =
+                self.placements[usize::from(self.shard_of(group).0)].iter().filter(|seat| seat.intact);
+            intact.map(|seat| &self.machines[seat.tenant.index()].drive.durable)
+        };
+        let has_entries = self.oracle.logs.iter().all(|(&group, log)| {
+            let mut entries = (1..).map(Slot).zip(&log.entries);
+            entries.all(|(slot, (entry, _))| disks(group).any(|disk| disk.holds(group, slot, entry)))
+        });
+        let has_ballots = self.oracle.leaders.iter().all(|(&group, &ballot)| {
+            disks(group).any(|disk| disk.groups.get(&group).is_some_and(|held| held.pledge.promise >= ballot))
+        });
+        has_entries && has_ballots
+    }
+
     fn check_shard(&self, shard: Shard) {
         let is_in_shard = |group: &&GroupId| self.shard_of(**group) == shard;
         self.oracle.logs.keys().filter(is_in_shard).for_each(|group| self.check_durable(*group, Slot(0)));
