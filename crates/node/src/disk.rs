@@ -9,7 +9,7 @@ use quorate_protocol::{Saved, Standing};
 use quorate_storage::{Error, KeptStore, Options, RESTORED, Restored, Store};
 use tokio::task::{block_in_place, spawn_blocking};
 
-use crate::{Config, Node};
+use crate::{Config, Node, Waiting};
 
 /// Opening a store writes what its log holds into tables, and a node that comes back only to fill
 /// the disk again at once would disturb the others each time.
@@ -39,10 +39,11 @@ pub async fn open(config: &Config) -> Result<(Store, Saved), Error> {
 
 /// If a node could not start because its disk is full, waits until there is room, and returns true.
 /// The caller should then start a new process. `why` is the failure, in words.
-pub async fn outwait_full_disk(data: &Path, why: &str) -> bool {
+pub async fn outwait_full_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {
     let is_full = Error::Io(why.into()).is_full_disk();
     if is_full {
         tracing::error!(why, "the disk is full; this node will start when there is room");
+        waiting.send_replace(Some("its disk is full, and it will start when there is room".into()));
         wait_for_room(data).await;
     }
     is_full

@@ -50,11 +50,7 @@ pub fn run(args: &Args) -> Result<()> {
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
     let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
-    let data = config.data.clone();
-    if let Err(error) = runtime.block_on(serve(config, crew, security)) {
-        let had_no_room = runtime.block_on(quorate_node::outwait_full_disk(&data, &format!("{error:#}")));
-        return Err(if had_no_room { restart(None) } else { error });
-    }
+    runtime.block_on(serve(config, crew, security))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }
@@ -80,8 +76,17 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
         }
     }
     let waiting = Waiting::new(None);
+    let start = async {
+        let data = config.data.clone();
+        let error = match Node::start(config, crew, &waiting).await {
+            Ok(node) => return Ok(node),
+            Err(error) => error,
+        };
+        let had_no_room = quorate_node::outwait_full_disk(&data, &error.to_string(), &waiting).await;
+        Err(if had_no_room { restart(None).into() } else { error })
+    };
     let started = tokio::select! {
-        started = Node::start(config, crew, &waiting) => started,
+        started = start => started,
         never = quorate_api::explain_wait(&listener, &security, waiting.subscribe()) => match never {},
     };
     let node = started.map_err(|error| match error.downcast::<Refused>() {

@@ -14,10 +14,6 @@ use crate::load::Load;
 use crate::recovery::{cut_power, ends_whole, kill, preload, run, to_nodes, was_found_damaged};
 use crate::rig::{BINARY, Rig, eventually, metric};
 
-async fn is_ready(rig: &Rig, region: Region) -> bool {
-    quorate_lab::get(&rig.node(region).endpoint, "/readyz").await.is_ok()
-}
-
 /// Each region has a bad bit in another entity. Three damaged stores are more than recovery allows.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn three_damaged_stores_are_kept_until_one_is_put_back_and_all_have_recovered() {
@@ -93,16 +89,24 @@ async fn a_power_cut_tears_a_write_in_every_region() {
     assert!(!Region::ALL.iter().any(|&region| was_found_damaged(&rig, region)));
 }
 
-/// Takes all but `room` bytes of a file system.
+/// Adds to the ballast in a folder, until its file system has only `room` bytes left.
 fn fill(folder: &Path, room: u64) {
-    let ballast = fs::File::create(folder.join("ballast")).unwrap();
-    let space = rustix::fs::statvfs(folder).unwrap();
-    let bytes = (space.f_bavail * space.f_frsize).saturating_sub(room);
-    // The node may have taken some of the space meanwhile.
-    let taken = rustix::fs::fallocate(&ballast, rustix::fs::FallocateFlags::empty(), 0, bytes);
-    if taken.is_err() {
-        std::io::copy(&mut std::io::repeat(0), &mut &ballast).unwrap_err();
+    let ballast = fs::File::options().create(true).append(true).open(folder.join("ballast")).unwrap();
+    loop {
+        let space = rustix::fs::statvfs(folder).unwrap();
+        let bytes = (space.f_bavail * space.f_frsize).saturating_sub(room);
+        let (end, flags) = (ballast.metadata().unwrap().len(), rustix::fs::FallocateFlags::empty());
+        // It fails if the node has taken some of the space meanwhile.
+        if bytes == 0 || rustix::fs::fallocate(&ballast, flags, end, bytes).is_ok() {
+            return;
+        }
     }
+}
+
+/// How often a node has stopped voting for want of room.
+fn times_full(rig: &Rig, region: Region) -> usize {
+    let log = fs::read_to_string(&rig.node(region).log).unwrap();
+    log.lines().filter(|line| line.contains("out of service") && line.contains("No space left")).count()
 }
 
 /// `QUORATE_FULL_DISK_ROUNDS` sets how often. It prints how soon service is back, and does not judge that.
@@ -124,11 +128,7 @@ async fn a_disk_fills_in_every_region_at_once() {
     let mut load = Load::start(&rig).await;
 
     for round in 0..rounds {
-        // The room varies, so that the last byte goes to the log, a flush or a compaction.
-        for region in Region::ALL {
-            let room = (round * 17 % 60 + region.index() as u64) << 20;
-            block_in_place(|| fill(&rig.node(region).data, room));
-        }
+        let before = Region::ALL.map(|region| times_full(&rig, region));
         let mut writers = JoinSet::new();
         for (group, region) in (1..).zip(Region::ALL.repeat(2)) {
             let client = rig.client(region);
@@ -139,14 +139,24 @@ async fn a_disk_fills_in_every_region_at_once() {
                 }
             });
         }
-        for region in Region::ALL {
-            eventually("no majority has room", async || !is_ready(&rig, region).await).await;
-        }
+        // The room shrinks from a size that varies, so that the last byte goes to the log, a flush or a compaction.
+        let mut room = (10 + round * 17 % 50) << 20;
+        eventually("every disk has filled", async || {
+            room -= room.min(256 << 10);
+            block_in_place(|| Region::ALL.iter().for_each(|&region| fill(&rig.node(region).data, room)));
+            Region::ALL.iter().all(|&region| times_full(&rig, region) > before[region.index()])
+        })
+        .await;
         if round % 2 == 1 {
             // A node that is started on a full disk must wait too, and not exit.
             kill(&rig, UsEast).await;
-            block_in_place(|| fill(&rig.node(UsEast).data, round << 12));
-            let _ = rig.demo.inject(Fault::Start { node: rig.name(UsEast) }).await;
+            block_in_place(|| fill(&rig.node(UsEast).data, 0));
+            rig.inject(Fault::Start { node: rig.name(UsEast) }).await;
+            let says_why = async || {
+                let answer = quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await;
+                answer.is_err_and(|refusal| refusal.to_string().contains("its disk is full"))
+            };
+            eventually("it says that it waits for room", says_why).await;
         }
         tokio::time::sleep(Duration::from_millis(1500 * (round % 3))).await;
         writers.abort_all();
@@ -162,8 +172,6 @@ async fn a_disk_fills_in_every_region_at_once() {
         load.audit(&rig, &Region::ALL).await;
         assert!(!Region::ALL.iter().any(|&region| was_found_damaged(&rig, region)), "round {round}");
     }
-    let has_filled = |region| fs::read_to_string(&rig.node(region).log).unwrap().contains("No space left");
-    assert!(Region::ALL.into_iter().filter(|&region| has_filled(region)).count() >= 3);
     ends_whole(&rig, load).await;
     Region::ALL.iter().for_each(|&region| run("umount", "--lazy", &[&rig.node(region).data]));
 }
