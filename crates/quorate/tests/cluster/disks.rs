@@ -144,7 +144,9 @@ async fn a_disk_fills_in_every_region_at_once() {
         eventually("every disk has filled", async || {
             room -= room.min(256 << 10);
             block_in_place(|| Region::ALL.iter().for_each(|&region| fill(&rig.node(region).data, room)));
-            Region::ALL.iter().all(|&region| times_full(&rig, region) > before[region.index()])
+            // Once no majority is left, the last nodes may have nothing to write, and so never notice.
+            let stopped = Region::ALL.iter().filter(|&&it| times_full(&rig, it) > before[it.index()]).count();
+            room == 0 && 2 * stopped > Region::ALL.len()
         })
         .await;
         if round % 2 == 1 {
