@@ -17,7 +17,7 @@ use crate::transaction::{Fate, Handle, Open, unguessable};
 const GROUPS_AT_ONCE: usize = 256;
 /// A commit over more groups than this is charged to its project, at what each costs all replicas together.
 const FREE_GROUPS: usize = 16;
-const COST_PER_GROUP: Duration = Duration::from_millis(1);
+const COST_PER_GROUP: Duration = Duration::from_millis(2);
 
 /// What a commit is to write.
 pub struct Writes {

@@ -1,0 +1,83 @@
+# Every read has a budget, and every project a share
+
+2027-01-01
+
+## The problem
+
+The outside audit showed that a token which may only read could stop a node. One query of 1.7 kB over one entity held the thread that serves
+sockets for 32 s. Forty such queries kept their own token from being revoked. Lookups of 9 kB took gigabytes. A cursor that had lost
+a byte gave different results with and without an index, a limit changed a count, and a sum of doubles depended on the replica.
+
+**Why our checks missed these.** The budget of a read counted the bytes of rows, and we had only ever measured queries whose cost
+is their rows. The differential test used only cursors that the engine had just made, and the fuzzer broke a cursor's seal
+whenever it changed the query. The model of aggregations had the engine's rule for limits copied into it, and accepted any double as a sum. No
+benchmark had a second project.
+
+## What we chose
+
+**Make each step linear, and then count it.** An entity's bytes are walked once for all the names in a query, and only the values that are named get
+decoded. Each condition is a binary search. A read's mask copies bytes without decoding them. A meter (`entity/meter.rs`) counts all
+of this in units of about a nanosecond. On thirteen shapes of query over rows in memory, a unit took 0.3 to 1.1 ns (the ignored test `calibrate`).
+The dearest query now takes 6 ms an entity. Counting a mailbox of 100,000 messages without an index takes a tenth of the budget.
+
+**Start again instead of suspending.** A read that outgrows its thread starts again with 32 times the budget, and then with 256 times that. A search that
+could be suspended would waste nothing, but it would have to be written as a state machine over RocksDB's iterators.
+
+**Cursors have two defences.** One that is not a whole position is refused, and a backward scan does not narrow itself by such an edge.
+The differential test goes behind the first to test the second. Taking either out fails a test.
+
+**A lookup asks its groups in waves,** each group with a part of the room that the reply has left. An equal part for each group, with
+the rest deferred, would be simpler. But a thousand entities of 10 kB would then come one to a reply, and the Python client gives up after 128 replies.
+
+**Projects share by three simple rules.** A limit gives a project three quarters of what the others leave. Waiting lines take projects in
+turn. And while two projects use a node, each has a token bucket for each kind of expensive work (`node/debts.rs`).
+
+**Deferred keys still come from a later state.** A deferred key is an ordinary key, with no place for a snapshot, so the documents say
+when a read-only transaction is needed.
+
+## What failed
+
+- **A library for exact sums.** With `xsum` 0.1.6, the differential test found a sum that should have been -1.5 and was -1.5000000000000002. We did not
+  look for the cause. Our own accumulator is sixty lines, and is tested against the processor's addition.
+- **Low priority alone.** It protects the cores, but not the disk, the links, or the thread that sends large replies.
+- **Low priority for long applies.** They hold the store's one write lock, so we took it out again.
+- **A smaller budget for index upkeep,** to shorten the time that an apply holds that lock. The indexes were then built again in the background, which is not paced,
+  and an honest commit of 30,000 messages lost its index.
+- **A token bucket at each node, by itself.** A flood makes all five regions overdraw at the same moment, and every replica then gets five
+  commits of 10 MB at once. The nodes took each other for unhealthy, and in nine seconds there were 729 takeovers and 6,071 transactions sent again. A commit that
+  overdraws now goes at a random point of the time that pays for it.
+
+## Measurements
+
+`quorate bench neighbour`, one run each, with all five nodes, the emulated WAN and both clients on four cores of a machine whose load average was
+130 to 200. `mail` at 500 writes a second takes half of those cores, so all but the first run used `--writes 200`. The figures are noisy.
+
+| | `mail`'s operations that failed | Its failed calls | Peak memory |
+|---|---|---|---|
+| Pools, and buckets for reads and large commits (500 writes a second) | thousands | 36,947 | 1,684 MiB |
+| Long applies have a bucket too | 2 | 20 | 1,450 MiB |
+| Large commits cost four times as much, are spread out, and are hedged later | 0 | 171 | 1,244 MiB |
+
+The last run's p99s, in ms:
+
+| The neighbour sends | Writes | Reads |
+|---|---|---|
+| Nothing | 263 | 69 |
+| Dear queries, or projections | 250, 257 | 75, 73 |
+| Wide lookups, masks, or transforms | 495, 363, 330 | 100, 72, 57 |
+| Index rows, or commits of 10 MB | 467, 289 | 74, 43 |
+| Transactions with many queries | **636** | 114 |
+| Commits over 2,000 groups each | **5,685** | **1,866** |
+| Reads, or commits, that it abandons 5,000 times a second | **712**, 311 | **241**, 129 |
+| Everything at once | 404 | **245** |
+
+So the aim, no failure and at most twice the p99 at 500 writes a second, **has not been shown**. Reads that are answered locally suffer most: their p99 went from 6 ms
+to between 12 and 240, and to 1,661 beside the commits over many groups. The price of a group in such a commit was doubled after this run.
+
+## What is left
+
+- The store writes one batch at a time, so a commit of 100,000 mutations holds up every replica's votes while it is stored.
+- Large messages are encoded and checked on the thread that serves the links.
+- Floods of cheap or abandoned calls, and of uploads on new connections, are paced only as all traffic is.
+- A project's paced applies can lag for long, and a shard's cursors and recovery wait for them.
+- Building indexes in the background is charged to nobody.
