@@ -62,6 +62,19 @@ These are all the runs against `ccf67b4`, each limited by `--faults`, at 200 to 
 Fault 36 needs one of a few sectors. Both have tests of their own, which [the guarantees](../docs/guarantees.md#what-it-does-not-cover) name. A Go test now
 fails if a name in that table stops existing.
 
+## What it found in the fixes
+
+Against the present write-ahead log, we made the library skip that log's `fdatasync`. The first storm of power cuts then failed. Without any such help,
+the check found these faults in the day's first fixes. Each has been fixed since.
+
+- A node read its machine's clock only when it started. Regions whose clocks had been wrong at different times thus added up to a wrong majority,
+  and a write was stamped six hours in the future although every clock was right by then. The check now judges timestamps after each storm with wrong clocks.
+- After every node had restarted, a node with a right clock took the time of two slow regions, and a new transaction got `UNKNOWN`.
+- The rule that keeps copied clusters apart took one old disk for such a copy, if that node and its peers had each been wiped since. The node never recovered.
+
+One run failed by a fault of the check. It started `quorate verify` 135 ms after a heal, and `verify` rightly said that a node did not answer. The check now first
+waits until `quorate status` hears every node, and still runs `verify` only once.
+
 ## Wrong guesses
 
 - We thought that holding the next sync and then killing the node would tear its log. That sync usually covers one small record, and a torn one looks like

@@ -1,7 +1,9 @@
 package demo
 
 import (
+	"encoding/json"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -185,8 +187,40 @@ func (s *Storms) settle() error {
 	return s.err()
 }
 
+// awaitAnswers waits until `quorate status` at one node has an answer from every member. A node that was
+// dark for only a moment still says that it is ready, although its peers have yet to hear from it again.
+func (s *Storms) awaitAnswers(via *member) error {
+	for deadline := time.Now().Add(recoveryLimit); ; time.Sleep(100 * time.Millisecond) {
+		var status struct {
+			Regions []struct {
+				Nodes []struct{ Name, Error string }
+			}
+		}
+		text, err := s.demo.Output("status", "--via", via.Name, "--json")
+		if err == nil {
+			err = json.Unmarshal(text, &status)
+		}
+		for _, region := range status.Regions {
+			for _, node := range region.Nodes {
+				if node.Error != "" && slices.ContainsFunc(s.members, func(m *member) bool { return m.Name == node.Name }) {
+					err = errors.New(node.Error)
+				}
+			}
+		}
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s does not hear every node, %s after a heal: %w", via.Name, recoveryLimit, err)
+		}
+	}
+}
+
 // Verify has the store compare its replicas. The cluster must be calm.
 func (s *Storms) Verify() error {
+	if err := s.awaitAnswers(s.running()); err != nil {
+		return err
+	}
 	s.note("verify")
 	return errors.Join(s.demo.Command("verify", "--via", s.running().Name), s.err())
 }
