@@ -147,9 +147,10 @@ func (op *Op) InDoubt() bool {
 
 // Disowned reports whether op is a write in doubt by its codes, whose every
 // commit was told in words that it had no effect. A person would believe that.
+// An expensive commit that is told that it met a limit has been told the same.
 func (op *Op) Disowned() bool {
 	mayApply := func(a Answer) bool {
-		if op.Excuse == Expensive && a.Code == ResourceExhausted && a.NamesLimit() && !strings.Contains(a.Message, "may still") {
+		if op.Excuse == Expensive && (a.Code == ResourceExhausted || a.Code == Unavailable) && a.NamesLimit() && !strings.Contains(a.Message, "may still") {
 			return false
 		}
 		return a.OfCommit() && !strings.Contains(a.Message, "This call did nothing") && !strings.Contains(a.Message, "Nothing was written")
