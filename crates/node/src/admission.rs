@@ -54,6 +54,11 @@ impl Gate {
         Arc::new(Gate { most: Load { requests: most_requests, bytes: most_bytes }, held: Mutex::default() })
     }
 
+    /// A gate at which one project may have `requests` in progress. The room for the others comes on top of that.
+    pub fn for_each_project(requests: usize, most_bytes: usize) -> Arc<Gate> {
+        Gate::new(requests + requests.div_ceil(HELD_PER_FREE), most_bytes)
+    }
+
     /// A request of any size fits while no bytes are held, so that none is refused for ever.
     pub fn admit(self: &Arc<Self>, tenant: Tenant, bytes: usize) -> Option<Permit> {
         let load = Load { requests: 1, bytes };
@@ -224,6 +229,15 @@ mod tests {
             let fill = |tenant| std::iter::from_fn(|| gate.admit(tenant, bytes)).collect::<Vec<_>>();
             let (greedy, modest) = (fill(GREEDY), fill(MODEST));
             assert_eq!([greedy.len(), modest.len()], if bytes == 0 { [75, 19] } else { [15, 4] });
+        }
+    }
+
+    #[test]
+    fn one_project_gets_all_the_requests_that_are_configured_and_another_still_gets_in() {
+        for most in [1, 4, 100, 8192] {
+            let gate = Gate::for_each_project(most, 0);
+            let greedy: Vec<_> = std::iter::from_fn(|| gate.admit(GREEDY, 0)).collect();
+            assert!(greedy.len() == most && gate.admit(MODEST, 0).is_some(), "{most}");
         }
     }
 

@@ -145,7 +145,7 @@ impl Node {
     ) -> io::Result<Arc<Node>> {
         let large =
             |patience| WaitingGate::new(MOST_BYTES_IN_BULK + BULK_FOR_OTHERS, MOST_BYTES_IN_BULK, patience);
-        let gate = |requests| Gate::new(requests, config.max_request_mib << 20);
+        let gate = |requests| Gate::for_each_project(requests, config.max_request_mib << 20);
         Ok(Arc::new(Node {
             id,
             clock: WallClock::new(),

@@ -41,8 +41,9 @@ fn filter(name: &str, operator: Operator, value: pb::Value) -> pb::Filter {
 /// Writes a group that takes more than the budget to sort, and returns the query that sorts it.
 async fn endless_query(client: &Client) -> pb::Query {
     for batch in 0..10 {
-        let entities = (0..50).map(|n| put(&format!("large/{batch}-{n}"), numbers(20_000)));
-        client.commit(None, &entities.collect::<Vec<_>>()).await.unwrap();
+        let entities: Vec<_> = (0..50).map(|n| put(&format!("large/{batch}-{n}"), numbers(20_000))).collect();
+        // On a busy machine, a million values can take longer to apply than a node waits for a commit.
+        patiently(async || client.commit(None, &entities).await).await.unwrap();
     }
     let above = (0..98).map(|n| filter("a", Operator::GreaterThan, value(ValueType::IntegerValue(n))));
     let ancestor = filter("__key__", Operator::HasAncestor, value(ValueType::KeyValue(key("large"))));
