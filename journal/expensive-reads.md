@@ -74,6 +74,10 @@ The last run's p99s, in ms:
 So the aim, no failure and at most twice the p99 at 500 writes a second, **has not been shown**. Reads that are answered locally suffer most: their p99 went from 6 ms
 to between 12 and 240, and to 1,661 beside the commits over many groups. The price of a group in such a commit was doubled after this run.
 
+At 500 writes a second, `mail` then had no failure under the first nine loads, but 148 of its writes failed beside the commits over many groups. Thousands of
+their parts waited for the same bucket, each with its own timer. Now only one part of each commit waits. In one more run of that load no operation failed, but 1,613 calls
+were refused, and the p99 of writes was 6.4 s against a calm 258 ms. We have not found the cause of that stall.
+
 ## What is left
 
 - The store writes one batch at a time, so a commit of 100,000 mutations holds up every replica's votes while it is stored.

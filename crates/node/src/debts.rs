@@ -20,6 +20,8 @@ use crate::beat::Beat;
 const SHARED_FOR: Duration = Duration::from_secs(3);
 /// A project that waits looks this often whether the node is still shared.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// Only the first of many that wake together may go on, so they wake at different times, and less often.
+const SPREAD: Duration = Duration::from_millis(100);
 
 /// A project may use this part of the node's threads for each kind of expensive work, but of four at least.
 const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
@@ -107,7 +109,7 @@ impl Debts {
     /// Ends when the project would have to wait for no longer than `slack`.
     pub async fn settled_but_for(&self, tenant: Tenant, slack: Duration) {
         while let Some(delay) = self.delay(tenant).and_then(|delay| delay.checked_sub(slack)) {
-            tokio::time::sleep(delay.min(LOOK_EVERY)).await;
+            tokio::time::sleep(delay.min(LOOK_EVERY) + SPREAD.mul_f64(rand::random())).await;
         }
     }
 }

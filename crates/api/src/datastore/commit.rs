@@ -207,13 +207,17 @@ impl Call<'_> {
         }
         let (at_once, is_wide) =
             (self.permit.lock().widen(groups.len().min(GROUPS_AT_ONCE)), groups.len() > FREE_GROUPS);
-        let commits = in_slices(groups).map(|(group, (places, mutations))| async move {
-            if is_wide {
-                self.node
-                    .pay(self.tenant, COST_PER_GROUP, self.deadline)
-                    .await
-                    .map_err(errors::failed_harmlessly)?;
-            }
+        // Only the next group waits for the project's share. Thousands that did would keep waking each other.
+        let paid = StreamExt::boxed(in_slices(groups).then(|group| async move {
+            let paid = if is_wide {
+                self.node.pay(self.tenant, COST_PER_GROUP, self.deadline).await
+            } else {
+                Ok(())
+            };
+            (paid, group)
+        }));
+        let commits = paid.map(|(paid, (group, (places, mutations)))| async move {
+            paid.map_err(errors::failed_harmlessly)?;
             self.commit_blind(TxnId(unguessable()), group, mutations)
                 .await
                 .map(|committed| (places, committed))
