@@ -99,3 +99,4 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
+| [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and why the generator is still not cheap |

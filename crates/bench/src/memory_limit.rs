@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use quorate_lab::NodeInfo;
 use rustix::fs::{Advice, fadvise};
 
@@ -38,13 +38,14 @@ pub struct MemoryOptions {
 /// A limit on every node, in force until it is dropped.
 pub enum MemoryLimit {
     /// The kernel holds each node to this many bytes.
-    Cgroups { bytes: u64, _groups: Vec<Cgroup> },
+    Cgroups { bytes: u64, groups: Vec<Cgroup> },
     /// A thread evicts the nodes' files, until `_stop` is dropped.
     Eviction { reason: String, _stop: mpsc::Sender<()> },
 }
 
 impl MemoryLimit {
-    /// Limits nodes that have just started. A cgroup does not count what a process allocated before it joined.
+    /// Takes charge of nodes that have just started, since a cgroup does not count what a process allocated
+    /// before it joined. Cgroups only count until `enforce` is called.
     pub fn impose(options: &MemoryOptions, bytes: u64, nodes: &[NodeInfo]) -> Result<MemoryLimit> {
         let folders: Vec<_> = nodes.iter().map(|node| node.data.clone()).collect();
         // Pages that an earlier run left in the cache would not be counted either.
@@ -52,7 +53,7 @@ impl MemoryLimit {
         let mut reason = String::from("--evict was given");
         if !options.evict {
             match nodes.iter().map(|node| Cgroup::around(node, bytes, options.cgroup.as_deref())).collect() {
-                Ok(groups) => return Ok(MemoryLimit::Cgroups { bytes, _groups: groups }),
+                Ok(groups) => return Ok(MemoryLimit::Cgroups { bytes, groups }),
                 Err(error) if options.cgroup.is_some() => return Err(error),
                 Err(error) => reason = format!("{error:#}"),
             }
@@ -64,6 +65,13 @@ impl MemoryLimit {
             }
         })?;
         Ok(MemoryLimit::Eviction { reason, _stop: stop })
+    }
+
+    /// Holds the nodes to the limit from now on. The preload is spared, because it takes more memory than the load.
+    pub fn enforce(&self) -> Result<()> {
+        let MemoryLimit::Cgroups { groups, .. } = self else { return Ok(()) };
+        let enforced = groups.iter().try_for_each(|group| group.limit(group.allowance));
+        enforced.context("a node needs more memory than the limit, so no load was sent. Raise --memory-mib")
     }
 
     /// The bytes that a node could use, given the most that one was seen to have resident.
@@ -78,7 +86,10 @@ impl MemoryLimit {
     pub fn describe(&self) -> String {
         match self {
             MemoryLimit::Cgroups { bytes, .. } => {
-                format!("a cgroup held each node to {} MiB, the kernel's cache included", bytes >> 20)
+                format!(
+                    "a cgroup held each node to {} MiB, the kernel's cache included, after the preload",
+                    bytes >> 20
+                )
             }
             MemoryLimit::Eviction { reason, .. } => format!(
                 "no cgroup was used ({reason}). The nodes' files were evicted from the kernel's cache every {} ms, \
@@ -102,6 +113,8 @@ pub struct Cgroup {
     dir: PathBuf,
     own: PathBuf,
     pid: u32,
+    /// The limit, less what the node had resident before it joined.
+    allowance: u64,
 }
 
 impl Cgroup {
@@ -112,10 +125,10 @@ impl Cgroup {
             own_cgroup(&fs::read_to_string("/proc/self/cgroup")?).context("this process has no cgroup")?;
         let dir = parent.unwrap_or(&own).join(format!("quorate-bench-{pid}"));
         fs::create_dir(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
-        let group = Cgroup { dir, own, pid };
-        let left = bytes.saturating_sub(resident_bytes(pid));
-        ensure!(left > 0, "{} uses more than the limit already", node.name);
-        group.limit(left).with_context(|| format!("cannot limit memory in {}", group.dir.display()))?;
+        let group = Cgroup { dir, own, pid, allowance: bytes.saturating_sub(resident_bytes(pid)) };
+        // A limit that no machine reaches shows whether limits can be set here.
+        let joined = group.limit(1 << 50).and_then(|()| write(&group.dir, "cgroup.procs", pid.into()));
+        joined.with_context(|| format!("cannot limit memory in {}", group.dir.display()))?;
         Ok(group)
     }
 
@@ -125,7 +138,7 @@ impl Cgroup {
             .or_else(|_| write(&self.dir, "memory.limit_in_bytes", bytes))?;
         // A kernel without swap has neither file.
         _ = write(&self.dir, "memory.swap.max", 0).or_else(|_| write(&self.dir, "memory.swappiness", 0));
-        write(&self.dir, "cgroup.procs", self.pid.into())
+        Ok(())
     }
 }
 

@@ -45,7 +45,7 @@ pub struct MailOptions {
     /// Users, each with a group [default: 240 for each write a second, or 50000 with full mailboxes]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(100..=2_000_000_000))]
     pub users: Option<u32>,
-    /// What the mailboxes hold at first. Full ones take about 0.6 MB of disk each, in all regions together
+    /// What the mailboxes hold at first. Full ones take about 0.7 MB of disk each, in all regions together
     #[arg(long, value_name = "SIZE", default_value = "small")]
     pub mailboxes: Mailboxes,
     /// Send each request from any region, wherever its user lives

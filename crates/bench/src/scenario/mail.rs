@@ -14,7 +14,7 @@ use crate::Report;
 use crate::client::Move;
 use crate::load::{Clock, Count, Crew, Measure, Outcome, Phase, Schedule, Slice};
 use crate::mail::{Mail, MailOptions, Mailboxes};
-use crate::memory_limit::MemoryOptions;
+use crate::memory_limit::{MemoryLimit, MemoryOptions};
 use crate::meter::{Sample, disk_bytes};
 use crate::options::{SiteOptions, rate, seconds};
 use crate::report::Curve;
@@ -127,9 +127,9 @@ impl Options {
             site.crew.goes_first = true;
         }
         let mut report = match limit {
-            None => self.measure(&site).await?,
+            None => self.measure(&site, None).await?,
             Some(_) => tokio::select! {
-                report = self.measure(&site) => report?,
+                report = self.measure(&site, limit.as_ref()) => report?,
                 failure = beyond_memory::watch_nodes(site.demo()?) => failure?,
             },
         };
@@ -137,7 +137,7 @@ impl Options {
         Ok(report)
     }
 
-    async fn measure(&self, site: &Site) -> Result<Report> {
+    async fn measure(&self, site: &Site, limit: Option<&MemoryLimit>) -> Result<Report> {
         let crew = self.many.crew(site.crew.clone());
         let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
         mail.fresh = self.many.stage != Some(Stage::LaterRun);
@@ -163,6 +163,7 @@ impl Options {
         {
             beyond_memory::let_nodes_rest(cluster, &mut report).await?;
         }
+        limit.map_or(Ok(()), MemoryLimit::enforce)?;
         if self.many.stage == Some(Stage::Preload) {
             return Ok(report);
         }

@@ -29,7 +29,7 @@ const IDLE_SECONDS: u32 = 5;
     "Users in all five regions. Those of us-east, a fifth of them, are created and read"
 )))]
 #[command(mut_arg("writes", |writes| writes.hide(true)), mut_arg("reads", |reads| reads.hide(true)))]
-#[command(mut_arg("threads", |threads| threads.help("Threads that send load [default: one for each of its cores]")))]
+#[command(mut_arg("threads", |threads| threads.help("Threads that send load, each on one connection [default: as many as the generator or the node has cores]")))]
 pub struct Options {
     /// The cores of the node that is measured, such as 0-7. Give its settings with --set
     #[arg(long, value_name = "LIST", conflicts_with_all = ["endpoints", "nodes_per_region", "writes", "reads"])]
@@ -59,7 +59,8 @@ impl Options {
     pub async fn run(&self) -> Result<Report> {
         let (others, generator) = self.remaining_cores()?;
         let site = self.start_demo(&others, &generator).await?;
-        let threads = self.site.threads.unwrap_or(generator.count() as u32);
+        // With fewer connections than cores, a node could not spread the work of its client port.
+        let threads = self.site.threads.unwrap_or(generator.count().max(self.node_cores.count()) as u32);
         let crew = Crew { origins: vec![REGION], threads, ..site.crew.clone() };
         let mut mail = Mail::new(&self.mail, site.seed, crew)?;
         mail.preload().await?;
@@ -89,7 +90,7 @@ impl Options {
         report.figures.add("client_cpu_per_operation_us", outcome.record.client_micros_per_operation());
         let rows = report.phases[1].figures.get("rows_per_query");
         report.figures.add("rows_per_query", rows.unwrap_or(f64::NAN));
-        self.conclude(&mut report, &outcome, threads);
+        self.conclude(&mut report, &outcome, threads.min(generator.count() as u32));
         Ok(report)
     }
 
@@ -126,7 +127,7 @@ impl Options {
         others.filter_map(|node| node.pid).chain([emulator]).try_for_each(|pid| cores.confine_process(pid))
     }
 
-    fn conclude(&self, report: &mut Report, outcome: &Outcome, threads: u32) {
+    fn conclude(&self, report: &mut Report, outcome: &Outcome, generator_cores: u32) {
         let busy_cores = |first: u32, seconds: u32| {
             let used = |second: u32| outcome.samples[second as usize].cpu_micros_by_region[REGION.index()];
             used(first + seconds).saturating_sub(used(first)) as f64 / 1e6 / f64::from(seconds)
@@ -136,7 +137,7 @@ impl Options {
         let idle = busy_cores(outcome.schedule.seconds() - IDLE_SECONDS, IDLE_SECONDS);
         let figures = &mut report.figures;
         // If this is near 100, the generator has set the rate and not the node.
-        let generator_seconds = f64::from(threads * (self.warm_up + self.seconds));
+        let generator_seconds = f64::from(generator_cores * (self.warm_up + self.seconds));
         figures
             .add("client_busy_percent", 100.0 * outcome.record.client_cpu.as_secs_f64() / generator_seconds);
         figures.add("idle_node_cpu_percent", 100.0 * idle);
