@@ -28,7 +28,22 @@ finished the preload with 236 MiB resident, and one node ended during the load, 
 benchmark now stops at once when that happens, and the default limit is never under 512 MiB. A run with too few users or
 too much memory is labelled a trial in its report.
 
-TRIAL
+At first the limit held during the preload too. With 15,000 users and 512 MiB, a node ended during that, once the preload
+had 12 cores. The preload is not what we measure, so the cgroups now only count until it is over.
+
+One trial of `ccf67b4`, on 12 cores, took 68 s to preload 15,000 users (2.5 GiB). Each node then had 2,157 MiB on disk,
+4.2 times its 512 MiB of memory. A compiler ran beside it, and the generator was late by 21 ms at p99 in the cold phase,
+so some of the difference between the two phases is noise:
+
+| `mail --mailboxes full --users 15000 --writes 500 --cold-and-warm --seconds 20` | Cold | Warm |
+|---|---|---|
+| Write p50 / p99, ms | 130 / 342 | 73 / 226 |
+| Current read p50 / p99, ms | 9.6 / 103 | 0.48 / 15 |
+| Server CPU for an operation, µs | 558 | 667 |
+| Bytes read from disk for an operation | 9,032 | 2,743 |
+| Rows for a query | 20 | 20 |
+
+We have not yet run the full 50,000 users, which need more disk than this machine had free.
 
 ## Another version's server
 

@@ -21,8 +21,8 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "The nodes' memory")]
 pub struct MemoryOptions {
-    /// What each node may use, with the kernel's cache of its files [default: with --mailboxes full, a fifth of
-    /// what its data should take on disk; otherwise no limit]
+    /// What each node may use, with the kernel's cache of its files [default: with --mailboxes full, 20 KiB for
+    /// each user, and at least 512; otherwise no limit]
     #[arg(long, value_name = "MIB", conflicts_with = "endpoints")]
     #[arg(value_parser = clap::value_parser!(u32).range(64..))]
     pub memory_mib: Option<u32>,

@@ -13,7 +13,7 @@ use crate::options::SiteOptions;
 use crate::site::Site;
 
 const MIB: f64 = (1 << 20) as f64;
-/// A full mailbox takes about five times this on a node's disk.
+/// A full mailbox takes about seven times this on a node's disk.
 const MEMORY_FOR_EACH_FULL_MAILBOX: u64 = 20 << 10;
 /// Below this a node cannot run at all, so a small trial does not reach the ratio.
 const LEAST_DEFAULT_MEMORY: u64 = 512 << 20;
