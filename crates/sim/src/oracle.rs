@@ -29,6 +29,8 @@ impl Log {
 
 #[derive(Default)]
 pub struct Oracle {
+    /// The groups in which some replica has executed an entry wrongly. No other group may ever be stopped.
+    pub misapplied: FxHashSet<GroupId>,
     pub logs: BTreeMap<GroupId, Log>,
     /// The highest ballot under which anybody has led each group.
     pub leaders: BTreeMap<GroupId, Ballot>,

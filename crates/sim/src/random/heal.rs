@@ -71,9 +71,13 @@ impl Healing<'_> {
     fn majority(&mut self, seats: Seats) {
         self.repair(Nodes::of_regions(seats));
         // Three regions owe progress only while they have all their seats.
-        // Nor do they for a group whose replicas differ.
-        let lacking = |world: &World| unsettled(world, seats).is_some() || stopped(world).is_some();
-        if self.serve(seats, lacking) {
+        // Nor do they for a group that one of them has stopped, since the witnesses may be among the others.
+        let excused = |world: &World, group: GroupId| {
+            let holder = |seat| world.host(world.node_for(world.shard_of(group), seat));
+            unsettled(world, seats).is_some()
+                || seats.iter().filter_map(holder).any(|host| host.stop(group).is_some())
+        };
+        if self.serve(seats, excused) {
             self.world.count("run: progress with three regions");
         }
     }
@@ -96,7 +100,7 @@ impl Healing<'_> {
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
         }
-        self.serve(Seats::ALL, |_| false);
+        self.serve(Seats::ALL, |_, _| false);
         let unrest = |world: &World| {
             let unequal = || stopped(world).or_else(|| different(world, &groups));
             unsettled(world, Seats::ALL)
@@ -144,6 +148,14 @@ impl Healing<'_> {
             };
             let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
             let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
+            // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
+            let is_witness = |node: &&Node| {
+                copy(**node).is_some_and(|it| it.mistake == 0 && it.has_logged(Slot(1)))
+                    && can_catch_up(**node)
+            };
+            if holders.iter().filter(is_witness).count() >= MAJORITY {
+                continue;
+            }
             if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
                 // The command refuses a copy that is behind another, since no head may fall.
                 let rank = |node: &&Node| copy(**node).map(|copy| (copy.head.applied, copy.mistake == 0));
@@ -162,8 +174,9 @@ impl Healing<'_> {
         }
     }
 
-    /// Each of these regions commits to every group, and then reads it. Says whether all did.
-    fn serve(&mut self, seats: Seats, excused: impl Fn(&World) -> bool) -> bool {
+    /// Each of these regions commits to every group, and then reads it, unless the group is excused.
+    /// Says whether all did.
+    fn serve(&mut self, seats: Seats, excused: impl Fn(&World, GroupId) -> bool) -> bool {
         let limit = Limit::from_now(self.world);
         let mut open = Vec::new();
         for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
@@ -173,14 +186,17 @@ impl Healing<'_> {
             open.push(Request { node: self.world.node_for(self.world.shard_of(group), seat), group, ask });
         }
         open.iter().for_each(|request| self.world.request(*request));
-        while let Some(Request { node, group, ask }) = open.first() {
-            if excused(self.world) {
-                return false;
+        let mut all_served = true;
+        while let Some(&Request { node, group, ask }) = open.first() {
+            if excused(self.world, group) {
+                open.retain(|request| request.group != group);
+                all_served = false;
+                continue;
             }
             assert!(
                 limit.allows(self.world),
                 "no progress: {ask:?} at {node}, in group {}",
-                group_number(*group)
+                group_number(group)
             );
             self.pass_time();
             for reply in mem::take(&mut self.world.replies) {
@@ -196,7 +212,7 @@ impl Healing<'_> {
                 }
             }
         }
-        true
+        all_served
     }
 }
 

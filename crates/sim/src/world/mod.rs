@@ -169,6 +169,10 @@ impl World {
 
     fn noticed(&mut self, node: Node, notice: Notice) {
         self.note(format_args!("{node} notes {notice:?}"));
+        if let Notice::Stop { group, stop: Some(_) } = notice {
+            let is_at_fault = self.oracle.misapplied.contains(&group);
+            assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
+        }
         if let Notice::Stop { group, stop: Some(Stop::Outvoted(_)) } = notice {
             // An install may have put a right copy in the place of the one that was judged.
             let is_right = |copy: &Group| copy.mistake == 0 && copy.installed == Slot(0);

@@ -137,7 +137,8 @@ impl World {
         let Ok(done) = job.run(&Lent(RefCell::new(drive)));
         for change in drive.unsynced.range(before..).cloned().collect::<Vec<_>>() {
             match change {
-                Change::Apply(group, entries, head, _) => {
+                Change::Apply(group, entries, head, mistake) => {
+                    self.oracle.misapplied.extend(mistake.map(|_| group));
                     let end = self.oracle.end(group);
                     self.oracle.applied(node, group, &entries, head);
                     self.changed(node, group, asked);
