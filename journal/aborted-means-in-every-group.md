@@ -37,3 +37,19 @@ the home is gone or has restarted. Only registering every commit would close tha
 
 The table of open transactions, its recorded reads and the pinned snapshots were first come, first served, so one project could
 fail another's transactions. Fixed quotas would waste the table when there is one project. Now, when one is full, the project that holds most gives way.
+
+## Rollback after a second, different commit (2027-01-01)
+
+The hostile clients found, once in about 7,000 trials, that the exception reaches further than we had written. A client commits to group A.
+With the home out of reach, it commits to group B under the same id, hears `ABORTED`, and then gets a successful `Rollback` at that node.
+
+An independent review looked for a cheap remedy, and found none. The node sees exactly what it sees when an honest client's only commit,
+for B, was lost with the home: B's log and the fence's log have never heard of the transaction. Three things could tell the cases apart.
+
+- Every commit could pass the fence and record its group there. That is a second round of consensus for every transaction.
+- `Rollback` could fail after such an `ABORTED`. Go and Java would then not run a transaction again after a failover.
+- The node could ask every shard whether any of its groups has the id. Outcomes are kept by group, so that needs an index by id, and a
+  way to stop a commit that is still in flight to a group that nobody can name.
+
+So the guarantees now state the case, and `check/hostile/exception.go` excuses it and nothing else. The same review found that the judge had not
+looked at all at a `Rollback` that succeeded when the commit to the *other* group had applied, and it does now.

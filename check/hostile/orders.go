@@ -150,7 +150,7 @@ func (m *misuse) make(what call, node *client.Node) {
 		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
 		m.keep(&m.otherReads, op)
 		if op.Answers[0].Code == history.Aborted && m.commitSentBy(op.Answers[0].At) && m.homeMayHaveRestarted() {
-			return // This is the one exception to promise 8 that docs/guarantees.md makes for a read.
+			return // docs/guarantees.md makes this exception to promise 8 for a read of another group.
 		}
 		answer, answer.Read = op.Answers[0], true
 	case read:
@@ -193,13 +193,7 @@ func (m *misuse) judge(mode client.Mode) {
 	if committed && mode == client.ReadOnly {
 		m.object(judge.Serializable, "A read-only transaction wrote.", m.write)
 	}
-	for _, other := range m.otherCommits {
-		if answer := other.Answers[0]; committed && answer.Code == history.OK {
-			m.object(judge.AtMostOnce, "One transaction committed to two groups.", other, m.write)
-		} else if committed && answer.Code == history.Aborted && answer.At < m.firstCommit {
-			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and then committed to another group.", other, m.write)
-		}
-	}
+	m.judgeTwoCommits(committed)
 	for _, read := range m.otherReads {
 		if counts(read) {
 			m.object(judge.Serializable, "A transaction read one group and committed to another, so nothing checked its read.", read, m.write)
@@ -215,6 +209,36 @@ func (m *misuse) judge(mode client.Mode) {
 			}
 		}
 	}
+}
+
+// judgeTwoCommits judges a transaction that was also asked to commit to another group. It takes out of the
+// write's record the answers that the exception to promises 8 and 10 allows.
+func (m *misuse) judgeTwoCommits(committed bool) {
+	home := homeNode{name: m.home.Name, mayHaveRestarted: sync.OnceValue(m.homeMayHaveRestarted)}
+	var ownCommits, otherCommits []sentCommit
+	for _, answer := range m.write.Answers {
+		if answer.OfCommit() {
+			ownCommits = append(ownCommits, sentCommit{m.firstCommit, answer})
+		}
+	}
+	for _, other := range m.otherCommits {
+		answer := other.Answers[0]
+		otherCommits = append(otherCommits, sentCommit{other.Call, answer})
+		isFalseRollback := func(a history.Answer) bool {
+			return a.Rollback && a.Code == history.OK && !home.repeatsAbort(a, other.Call, ownCommits)
+		}
+		switch {
+		case answer.Code == history.OK && committed:
+			m.object(judge.AtMostOnce, "One transaction committed to two groups.", other, m.write)
+		case answer.Code == history.OK && slices.ContainsFunc(m.write.Answers, isFalseRollback):
+			m.object(judge.HonestRollback, "A transaction was rolled back, and committed to another group.", other, m.write)
+		case answer.Code == history.Aborted && committed && !home.mayAbortSecond(m.firstCommit, answer):
+			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed to another group.", other, m.write)
+		}
+	}
+	m.write.Answers = slices.DeleteFunc(m.write.Answers, func(a history.Answer) bool {
+		return home.repeatsAbort(a, m.firstCommit, otherCommits)
+	})
 }
 
 // forgedIDs reads and commits with damaged transaction ids. Whatever such a commit

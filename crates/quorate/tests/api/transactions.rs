@@ -129,3 +129,20 @@ async fn what_was_aborted_without_its_home_commits_in_no_group() {
         home.commit(Some(slow), &[add("slow", 1)]).await.unwrap();
     }
 }
+
+/// The node that aborts the second commit may be wrong about the first, as the guarantees say. No other node
+/// follows it, and it corrects itself when it is sent the first commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_commit_for_another_group_never_hides_the_result_of_the_first() {
+    let running = Running::start(|_| {}).await;
+    let [home, other, third] = &[0, 1, 2].map(|node| Client::plain(&running.nodes[node]));
+    let transaction = &home.begin().await.unwrap();
+    home.commit(Some(transaction), &[add("first", 1)]).await.unwrap();
+    running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
+
+    assert_ne!(code(other.commit(Some(transaction), &[add("second", 1)]).await), Code::Ok);
+    assert_eq!(code(third.rollback(transaction).await), Code::FailedPrecondition);
+    other.commit(Some(transaction), &[add("first", 1)]).await.unwrap();
+    assert_ne!(code(other.rollback(transaction).await), Code::Ok);
+    assert_eq!((other.get(None, "first").await.unwrap(), other.get(None, "second").await.unwrap()), (1, 0));
+}
