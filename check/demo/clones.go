@@ -1,7 +1,6 @@
 package demo
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -94,9 +93,6 @@ func (s *Storms) revenant() bool {
 		s.inject("dark", nodes[0].Region) // Then only its own region can tell it that it is retired.
 	}
 	s.episode(nodes[0], 2*time.Second+s.lasting(), func(m *member, lasts time.Duration) {
-		if bytes.Contains(m.log(), []byte("the cluster has refused this node")) {
-			s.toldOfRetirement.Store(m.Name, true)
-		}
 		if wiped {
 			s.inject("wipe", m.Name)
 		}

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -256,7 +257,7 @@ func (s *Storms) probe(ctx context.Context) {
 			if _, busy := waiting.LoadOrStore(key, true); !busy {
 				go func() {
 					defer waiting.Delete(key)
-					judged := s.knowsOfRetirement(node) || !victim.leavesOut(node, kind)
+					judged := !victim.leavesOut(node, kind) || s.knowsOfRetirement(node)
 					status, err := s.tokens.show(node, victim, bytes.NewReader(kind.body()))
 					if err == nil {
 						s.tokens.shown.Add(1)
@@ -276,8 +277,14 @@ func (t *token) leavesOut(node Node, kind read) bool {
 	return kind == snapshotRead && slices.Contains(t.untold, node.Name)
 }
 
-// knowsOfRetirement reports whether the node had been told that it is retired before it was last started.
+// retirementNotice is logged by the process that takes the place of a retired node, so nothing is served after it.
+var retirementNotice = regexp.MustCompile(`the cluster has refused this node.*has been retired`)
+
+// knowsOfRetirement reports whether the node has ever been told that it is retired.
 func (s *Storms) knowsOfRetirement(node Node) bool {
+	if _, told := s.toldOfRetirement.Load(node.Name); !told && retirementNotice.Match(node.log()) {
+		s.toldOfRetirement.Store(node.Name, true)
+	}
 	_, told := s.toldOfRetirement.Load(node.Name)
 	return told
 }
