@@ -11,11 +11,20 @@ import (
 
 // The guarantees excuse each gap in the check by naming a test. A name that has gone would leave the gap open unseen.
 func TestEveryTestThatTheGuaranteesNameExists(t *testing.T) {
-	guarantees, err := os.ReadFile("../docs/guarantees.md")
+	checkNamesIn(t, "../docs/guarantees.md", "| The check does not | These tests do |\n|---|---|\n")
+}
+
+func TestEveryAuditedFaultStillHasItsTests(t *testing.T) {
+	checkNamesIn(t, "../docs/testing.md", "| Fault | What happened | Tests |\n|---|---|---|\n")
+}
+
+// checkNamesIn fails unless each row of the table with that head names tests, and all of them exist.
+func checkNamesIn(t *testing.T, document, head string) {
+	text, err := os.ReadFile(document)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, table, _ := strings.Cut(string(guarantees), "| The check does not | These tests do |\n|---|---|\n")
+	_, table, _ := strings.Cut(string(text), head)
 	table, _, _ = strings.Cut(table, "\n\n")
 
 	exists := map[string]bool{}

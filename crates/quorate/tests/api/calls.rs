@@ -93,6 +93,21 @@ impl Client {
         Ok(self.stub().lookup(self.signed(request)).await?.into_inner())
     }
 
+    /// Looks the keys up in a read-only transaction, which is a new one unless it is given.
+    pub async fn lookup_read_only(
+        &self,
+        transaction: Option<Bytes>,
+        keys: Vec<pb::Key>,
+    ) -> Result<pb::LookupResponse, Status> {
+        let mode = Some(pb::transaction_options::Mode::ReadOnly(Default::default()));
+        let new = ConsistencyType::NewTransaction(pb::TransactionOptions { mode });
+        let consistency_type = Some(transaction.map_or(new, ConsistencyType::Transaction));
+        let read_options = Some(pb::ReadOptions { consistency_type });
+        let request =
+            pb::LookupRequest { project_id: self.project.into(), keys, read_options, ..Default::default() };
+        Ok(self.stub().lookup(self.signed(request)).await?.into_inner())
+    }
+
     /// The first batch of a query.
     pub async fn run(&self, query: pb::Query) -> Result<pb::QueryResultBatch, Status> {
         let query_type = Some(pb::run_query_request::QueryType::Query(query));

@@ -141,3 +141,54 @@ async fn what_exceeds_a_limit_on_work_or_memory_is_refused_by_name() {
         "{refusal}"
     );
 }
+
+/// Outside a transaction the deferred keys may come from a later state, as the guarantees say.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_only_transaction_shows_its_deferred_keys_from_the_same_state() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let paths = ["user/1", "user/2", "user/3", "user/4"];
+    let write = async |length| client.commit(None, &paths.map(|path| put(path, blob(length)))).await.unwrap();
+    write(900_000).await;
+
+    let first = client.lookup_read_only(None, paths.map(key).into()).await.unwrap();
+    assert!(!first.deferred.is_empty());
+    write(1).await;
+    let rest = client.lookup_read_only(Some(first.transaction), first.deferred).await.unwrap();
+    let found = first.found.into_iter().chain(rest.found);
+    let is_old: Vec<_> =
+        found.map(|result| result.entity.unwrap().properties["a"] == blob(900_000)).collect();
+    assert_eq!(is_old, [true; 4]);
+}
+
+/// The most memory that a process has had so far, in MiB.
+fn peak_memory(pid: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
+    peak.trim().parse::<u64>().unwrap() >> 10
+}
+
+/// If each group answered in full, each of these lookups would hold 96 MB, to send a reply of 3 MB.
+#[tokio::test(flavor = "multi_thread")]
+async fn small_lookups_of_many_large_groups_take_little_more_memory_than_their_replies() {
+    let running = Running::start(|_| {}).await;
+    let (client, node) = (Client::plain(&running.nodes[0]), running.nodes[0].pid.unwrap());
+    let groups: Vec<_> = (0..32).map(|n| n.to_string()).collect();
+    for batch in groups.chunks(8) {
+        let entities: Vec<_> = batch.iter().map(|group| put(group, blob(1_000_000))).collect();
+        patiently(async || client.commit(None, &entities).await).await.unwrap();
+    }
+
+    let keys: Vec<_> = groups.iter().flat_map(|group| [key(group), key(group), key(group)]).collect();
+    let before = peak_memory(node);
+    let mut callers = JoinSet::new();
+    for _ in 0..32 {
+        let (client, keys) = (client.clone(), keys.clone());
+        let lookup = async move { client.lookup(keys).await.map(|reply| reply.found.len()) };
+        callers.spawn(lookup);
+    }
+    assert!(callers.join_all().await.into_iter().flatten().any(|found| found > 0));
+    let growth = peak_memory(node) - before;
+    println!("the node's peak memory grew by {growth} MiB");
+    assert!(growth < 600, "the node's peak memory grew by {growth} MiB");
+}

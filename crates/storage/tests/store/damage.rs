@@ -13,11 +13,18 @@ const USERS: i64 = 40;
 
 /// Half of the users are in tables and blob files, and half only in the write-ahead log.
 fn filled() -> (TempDir, Vec<Checksum>) {
+    filled_with_syncs(true)
+}
+
+/// Without a sync `after_each_user`, all of the log is written by its last sync.
+fn filled_with_syncs(after_each_user: bool) -> (TempDir, Vec<Checksum>) {
     let mut disk = Fixture::new();
     for user in 1..=USERS {
         disk.apply(user, delivery(user, 1, 10));
         disk.apply(user, delivery(user, 2, 3000));
-        disk.write(1, Vec::new());
+        if after_each_user {
+            disk.write(1, Vec::new());
+        }
         if user == USERS / 2 {
             disk = disk.reopen();
         }
@@ -55,6 +62,19 @@ fn a_flipped_byte_is_damage_or_an_older_stamp_or_harmless() {
             }
         }
         assert!(noticed > 0, "no flip in a .{extension} file was noticed");
+    }
+}
+
+/// Damage to what the last sync wrote looks like a torn write, so it must at least cost the store its stamp.
+#[test]
+fn a_flipped_byte_in_the_last_sync_is_damage_or_an_older_stamp() {
+    for trial in 0..6 {
+        let (dir, _) = filled_with_syncs(false);
+        files(dir.path(), "log").iter().for_each(|file| flip(file, f64::from(trial) / 6.0 + 0.01));
+        match read_all(dir.path()) {
+            Err(error) => assert!(matches!(error, Error::Damaged(_)), "{error}"),
+            Ok((saved, _)) => assert!(saved.stamp.seq < Seq(9), "trial {trial}"),
+        }
     }
 }
 

@@ -69,7 +69,10 @@ impl Server {
 async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
     let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (a, b) = (certify(ours.path(), CLUSTER, "a"), certify(ours.path(), CLUSTER, "b"));
-    let mut server = Server::start(transport(CLUSTER, "a", Some(&a))).await;
+    // The server trusts the other cluster's authority too, so only the names can keep that cluster out.
+    let sibling = also_trusting(certify(&ours.path().join("other"), "other", "d"), &a);
+    let trusting = also_trusting(a.clone(), &sibling);
+    let mut server = Server::start(transport(CLUSTER, "a", Some(&trusting))).await;
     assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
     assert!(!server.admits(&transport(CLUSTER, "b", None)).await);
 
@@ -79,7 +82,6 @@ async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
     let mut impostor = transport(CLUSTER, "b", Some(&b));
     impostor.me.name = "c".into();
     assert!(!server.admits(&impostor).await);
-    let sibling = also_trusting(certify(&ours.path().join("other"), "other", "d"), &a);
     let mut stranger = transport(CLUSTER, "d", None);
     stranger.tls = Some(Tls::new(&sibling, "other", "d").unwrap().calling(CLUSTER));
     assert!(!server.admits(&stranger).await);
