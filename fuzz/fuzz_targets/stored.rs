@@ -53,6 +53,7 @@ fn run((key, value, read, body): Input) {
         applied.next(),
         &[Entry { txns: [txn].into(), readers: None }],
         Effort::Long,
+        &mut Default::default(),
     ) {
         rows.write(applied.changes);
     }

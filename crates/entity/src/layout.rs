@@ -95,6 +95,11 @@ pub fn recent_row(number: u64) -> Vec<u8> {
     [&[RECENT][..], &number.to_be_bytes()].concat()
 }
 
+/// Stands for an entity's row among the results of a transaction's query.
+pub fn row_hash(row: &[u8]) -> [u8; 8] {
+    xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
+}
+
 /// Stands for an entity's row, or a kind's prefix, in a [`Footprint`](quorate_protocol::Footprint).
 /// Nodes compare these, so the function is part of the format.
 pub fn footprint(row: &[u8]) -> u32 {

@@ -37,4 +37,4 @@ pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
 pub use stored::root_of;
 pub use value::timestamp;
 pub use vet::vet_row;
-pub use write::{Applied, Commit, Committed, Mutation, Outcome, apply};
+pub use write::{Applied, Commit, Committed, Mutation, Outcome, Window, apply};

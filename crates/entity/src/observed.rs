@@ -17,7 +17,7 @@ use crate::head::Head;
 use crate::meter::cost;
 use crate::query::{Order, Probe, Query, Searcher};
 use crate::stored::Stored;
-use crate::write::{Budget, Interrupt, KEPT_CHANGES, Outcome};
+use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window};
 use crate::{Corrupt, Invalid, Rows, describe, layout, pb};
 
 /// It crosses the WAN with the commit, and every replica may have to check it.
@@ -54,16 +54,12 @@ enum Results {
 }
 
 impl Results {
-    fn may_include(&self, row: &[u8]) -> bool {
+    fn may_include(&self, hash: [u8; 8]) -> bool {
         match self {
-            Results::Listed(hashes) => hashes.binary_search(&hash(row)).is_ok(),
+            Results::Listed(hashes) => hashes.binary_search(&hash).is_ok(),
             Results::TooMany => true,
         }
     }
-}
-
-fn hash(row: &[u8]) -> [u8; 8] {
-    xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
 }
 
 fn key_of(entity: Stored) -> Result<pb::Key, Corrupt> {
@@ -88,7 +84,7 @@ impl Observed {
         searcher.each(&query, Order::Any, usize::MAX, &mut |hit| {
             let entity = Stored::parse(hit.row)?;
             meter.note(cost::FIELD * entity.key()?.len() / 2);
-            hashes.push(hash(&layout::entity_row(&key_of(entity)?)));
+            hashes.push(layout::row_hash(&layout::entity_row(&key_of(entity)?)));
             Ok(if hashes.len() > MAX_LISTED_RESULTS {
                 ControlFlow::Break(())
             } else {
@@ -135,6 +131,7 @@ impl Observed {
         &self,
         rows: &R,
         head: &Head,
+        window: &mut Window,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
         let Some(since) = self.since.filter(|&since| head.written > since) else { return Ok(()) };
@@ -142,18 +139,18 @@ impl Observed {
         if self.queries.is_empty() {
             return Ok(());
         }
-        let Some(changed) = head.recent.since(rows, since, budget)? else {
+        let mut probes = Vec::with_capacity(self.queries.len());
+        for (query, _) in &self.queries {
+            budget.compare(Probe::work_to_make(query))?;
+            probes.push(Probe::new(query, window));
+        }
+        let Some(mut changed) = window.since(&head.recent, rows, since, budget)? else {
             return abort(format!(
                 "the group has had more than {KEPT_CHANGES} changes, or five minutes have passed, since this \
                  transaction ran a query, so the query can no longer be checked"
             ));
         };
-        let mut probes = Vec::with_capacity(self.queries.len());
-        for (query, _) in &self.queries {
-            budget.compare(Probe::work_to_make(query))?;
-            probes.push(Probe::new(query));
-        }
-        changed.iter().try_for_each(|row| self.check_queries(&mut probes, rows, row, budget))
+        changed.try_for_each(|changed| self.check_queries(&mut probes, rows, changed, budget))
     }
 
     fn check_entities<R: Rows>(&self, rows: &R, budget: &mut Budget) -> Result<(), Interrupt<R::Error>> {
@@ -174,24 +171,27 @@ impl Observed {
         Ok(())
     }
 
-    /// Refuses the transaction if the changed entity in `row` was a result of a query, or now is one.
+    /// Refuses the transaction if the changed entity was a result of a query, or now is one.
     fn check_queries<R: Rows>(
         &self,
         probes: &mut [Probe],
         rows: &R,
-        row: &[u8],
+        mut changed: Changed,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
         const WHY: &str = "another transaction changed the results of a query after this one ran it";
-        let (kind, path) = layout::split_entity_row(row)?;
+        let (row, (kind, path)) = (changed.row, changed.kind_and_path());
         let mut loaded = None;
         for (probe, (_, results)) in probes.iter_mut().zip(&self.queries) {
             budget.compare(Probe::work_to_place(row))?;
             if !probe.covers(kind, path) {
                 continue;
             }
-            if results.may_include(row) {
+            if results.may_include(changed.hash()) {
                 return abort(WHY.into());
+            }
+            if !probe.may_find(rows, &mut changed, budget)? {
+                continue;
             }
             if loaded.is_none() {
                 let now = rows.get(row).map_err(Interrupt::Failed)?;

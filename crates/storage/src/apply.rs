@@ -1,7 +1,8 @@
 //! The unsynced way in: chosen entries become rows.
 
 use bytes::Bytes;
-use quorate_entity::{Applied, Catalog};
+use parking_lot::Mutex;
+use quorate_entity::{Applied, Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, GroupId};
 use rocksdb::WriteBatch;
 
@@ -14,10 +15,42 @@ use crate::log::Log;
 use crate::rows::GroupRows;
 use crate::{Error, Result};
 
+/// Only the hottest groups need a window kept, and each may take megabytes.
+const MAX_WINDOWS: usize = 8;
+
+/// The windows of recent changes that applies have left, the most recently used last.
+#[derive(Default)]
+pub struct Windows(Mutex<Vec<(GroupId, Digest, Window)>>);
+
+impl Windows {
+    /// The digest tells that the window is of the very state that the group is in now.
+    fn take(&self, group: GroupId, digest: Digest) -> Window {
+        let mut windows = self.0.lock();
+        let found = windows.iter().position(|(of, ..)| *of == group).map(|place| windows.remove(place));
+        drop(windows);
+        found.filter(|(_, kept, _)| *kept == digest).map(|(.., window)| window).unwrap_or_default()
+    }
+
+    fn keep(&self, group: GroupId, digest: Digest, window: Window) {
+        if window.is_worth_keeping() {
+            let mut windows = self.0.lock();
+            let oldest = (windows.len() >= MAX_WINDOWS).then(|| windows.remove(0));
+            windows.push((group, digest, window));
+            drop((windows, oldest));
+        }
+    }
+
+    /// A state that replaces the group's may have other rows under the same digest.
+    pub fn forget(&self, group: GroupId) {
+        self.take(group, Digest::default());
+    }
+}
+
 pub struct Applier<'a> {
     pub engine: &'a Engine,
     pub log: &'a Log,
     pub indexer: &'a Indexer,
+    pub windows: &'a Windows,
 }
 
 /// What some entries do to a group. It holds for as long as nothing else changes the group.
@@ -60,7 +93,9 @@ impl Applier<'_> {
             )));
         }
         let rows = GroupRows { reader: self.engine.latest(Reach::Disk), group, front: &before };
-        let applied = quorate_entity::apply(&rows, catalog, old.applied.next(), entries, effort)?;
+        let mut window = self.windows.take(group, before.state.digest);
+        let applied =
+            quorate_entity::apply(&rows, catalog, old.applied.next(), entries, effort, &mut window)?;
 
         let mut state = before.state;
         for (entry, effects) in entries.iter().zip(&applied.effects) {
@@ -71,6 +106,7 @@ impl Applier<'_> {
             let parts = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
             state.digest = Digest(layout::chain(0, parts.as_flattened()).to_le_bytes());
         }
+        self.windows.keep(group, state.digest, window);
         Ok(Decided { group, before, after: state, applied })
     }
 

@@ -9,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 use quorate_protocol::Shard;
 use rocksdb::Cache;
 
+use crate::apply::Windows;
 use crate::engine::Engine;
 use crate::indexer::Indexer;
 use crate::log::Log;
@@ -31,6 +32,7 @@ pub struct Parts {
     pub log: Log,
     pub transfers: Transfers,
     pub indexer: Indexer,
+    pub windows: Windows,
     pub shredder: Mutex<Shredder>,
     pub space: Mutex<Space>,
     pub blocks: Cache,

@@ -44,6 +44,7 @@ impl Store {
             blocks: tuning.cache,
             cache_bytes: options.cache_bytes,
             transfers: Default::default(),
+            windows: Default::default(),
             forgotten: Default::default(),
         });
         let _background = Background::start(&parts)?;
@@ -120,8 +121,8 @@ impl Store {
     }
 
     fn applier(&self) -> Applier<'_> {
-        let Parts { engine, log, indexer, .. } = &*self.parts;
-        Applier { engine, log, indexer }
+        let Parts { engine, log, indexer, windows, .. } = &*self.parts;
+        Applier { engine, log, indexer, windows }
     }
 
     /// Something that the node keeps for itself.
@@ -194,6 +195,7 @@ impl Disk for Store {
 
     fn keep_aside(&self, group: GroupId) -> Result<()> {
         self.parts.transfers.withdraw(group);
+        self.parts.windows.forget(group);
         diverged::keep_aside(&self.parts.engine, group)
     }
 

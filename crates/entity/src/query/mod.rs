@@ -19,7 +19,7 @@ mod search;
 pub use aggregation::Aggregation;
 use bytes::Bytes;
 pub use listing::Listing;
-pub use probe::Probe;
+pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
 pub use search::{Order, Searcher};
 use serde::{Deserialize, Serialize};
 

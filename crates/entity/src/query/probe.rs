@@ -5,21 +5,56 @@
 
 use std::ops::ControlFlow;
 
-use super::Query;
 use super::matcher::Matcher;
+use super::{Clause, KEY_PROPERTY, Query, Test};
 use crate::stored::Stored;
-use crate::write::{Budget, Interrupt, Work};
-use crate::{Corrupt, Meter, layout};
+use crate::write::{Budget, Changed, Interrupt, PropertyId, Window, Work};
+use crate::{Corrupt, Meter, Rows, layout};
 
-const WORK_PER_CONDITION: Work = 32;
+const WORK_PER_CONDITION: Work = 128;
 /// A meter counts in smaller units than a budget.
-const UNITS_PER_WORK: u64 = 4;
+pub const UNITS_PER_WORK: u64 = 4;
+
+const WORK_PER_RANGE: Work = 4;
+
+/// The least and the greatest of some values, each cut to its first 16 bytes. Cutting keeps their order,
+/// but may make different values equal, so a range can only rule an entity out.
+#[derive(Clone, Copy, Debug)]
+pub struct ValueRange {
+    least: u128,
+    greatest: u128,
+}
+
+impl ValueRange {
+    /// The range of one value, in its ordered encoding.
+    pub fn of(value: &[u8]) -> ValueRange {
+        let (mut prefix, length) = ([0; 16], value.len().min(16));
+        prefix[..length].copy_from_slice(&value[..length]);
+        ValueRange { least: u128::from_be_bytes(prefix), greatest: u128::from_be_bytes(prefix) }
+    }
+
+    #[must_use]
+    pub fn with(self, other: Option<ValueRange>) -> ValueRange {
+        let other = other.unwrap_or(self);
+        ValueRange { least: self.least.min(other.least), greatest: self.greatest.max(other.greatest) }
+    }
+}
+
+/// To satisfy a clause, an entity needs a value of this property that is at least so much, and one that
+/// is at most so much.
+struct Demand<'q> {
+    property: (PropertyId, &'q str),
+    at_least: u128,
+    at_most: u128,
+}
 
 /// A query that is ready to be tried on many entities.
 pub struct Probe<'q> {
     query: &'q Query,
     matcher: Matcher<'q>,
     kind: Option<Vec<u8>>,
+    /// For each clause.
+    demands: Vec<Vec<Demand<'q>>>,
 }
 
 impl<'q> Probe<'q> {
@@ -29,17 +64,40 @@ impl<'q> Probe<'q> {
 
     /// The work of [`Probe::covers`], and of looking for that row among a query's results.
     pub fn work_to_place(row: &[u8]) -> Work {
-        16 + row.len() as Work / 8
+        8 + row.len() as Work / 16
     }
 
-    pub fn new(query: &'q Query) -> Probe<'q> {
+    pub fn new(query: &'q Query, window: &mut Window) -> Probe<'q> {
+        let demands = query.clauses.iter().map(|clause| demands(clause, window)).collect();
         let kind = query.kind.as_deref().map(layout::kind_prefix);
-        Probe { query, matcher: Matcher::new(query), kind }
+        Probe { query, matcher: Matcher::new(query), kind, demands }
     }
 
     /// Whether the entity with that kind prefix and path is of the query's kind, and under its ancestor.
     pub fn covers(&self, kind: &[u8], path: &[u8]) -> bool {
         self.kind.as_ref().is_none_or(|own| own == kind) && path.starts_with(&self.query.lineage)
+    }
+
+    /// False if the ranges of a changed entity's values show that it is no result.
+    pub fn may_find<R: Rows>(
+        &self,
+        rows: &R,
+        changed: &mut Changed,
+        budget: &mut Budget,
+    ) -> Result<bool, Interrupt<R::Error>> {
+        'clauses: for demands in &self.demands {
+            for demand in demands {
+                budget.compare(WORK_PER_RANGE)?;
+                let range = changed.range(rows, demand.property, budget)?;
+                if !range
+                    .is_some_and(|range| range.greatest >= demand.at_least && range.least <= demand.at_most)
+                {
+                    continue 'clauses;
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
     }
 
     /// Whether an entity that the query covers is a result, between the query's cursors.
@@ -59,4 +117,25 @@ impl<'q> Probe<'q> {
         budget.compare(meter.spent().div_ceil(UNITS_PER_WORK))?;
         Ok(found)
     }
+}
+
+/// A clause's conditions are sorted by their properties.
+fn demands<'q>(clause: &'q Clause, window: &mut Window) -> Vec<Demand<'q>> {
+    let by_property = clause.chunk_by(|a, b| a.property == b.property);
+    let mut demands = Vec::new();
+    for conditions in by_property.filter(|conditions| conditions[0].property != KEY_PROPERTY) {
+        let name = conditions[0].property.as_str();
+        let mut demand = Demand { property: (window.property(name), name), at_least: 0, at_most: u128::MAX };
+        for condition in conditions {
+            let value = ValueRange::of(&condition.value).least;
+            if matches!(condition.test, Test::Equal | Test::Above | Test::AtLeast) {
+                demand.at_least = demand.at_least.max(value);
+            }
+            if matches!(condition.test, Test::Equal | Test::Below | Test::AtMost) {
+                demand.at_most = demand.at_most.min(value);
+            }
+        }
+        demands.push(demand);
+    }
+    demands
 }

@@ -11,7 +11,7 @@ use super::budget::{Budget, Interrupt};
 use super::commit::{Body, Work};
 use super::draft::Draft;
 use super::overlay::Overlay;
-use super::{Committed, Outcome, packing};
+use super::{Committed, Outcome, Window, packing};
 use crate::head::{Head, UNWRITTEN};
 use crate::{Catalog, Changes, Invalid, Rows, index, layout};
 
@@ -31,21 +31,27 @@ pub struct Applied {
 
 /// Applies the entries of slots `first` and on, or as many of them as make a reasonable slice of work.
 /// With [`Effort::Quick`] that may be none. A new group is born with the catalog's indexes.
+/// `window` is what the group's last apply left there, or else an empty one.
 pub fn apply<R: Rows>(
     rows: &R,
     catalog: &Catalog,
     first: Slot,
     mut entries: &[Entry],
     effort: Effort,
+    window: &mut Window,
 ) -> Result<Applied, R::Error> {
     // A slice that turns out too long is begun again, without the entry that made it so.
     while entries.iter().any(|entry| !entry.txns.is_empty()) {
         let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.at_birth()));
-        let budget = Budget::new(effort);
-        let mut group = Group { rows: Overlay::new(rows), head, slot: first, budget, hash: 0 };
+        // An attempt that is given up has shown its window changes that were never made, so that is dropped.
+        let (budget, taken) = (Budget::new(effort), std::mem::take(window));
+        let mut group = Group { rows: Overlay::new(rows), head, slot: first, budget, window: taken, hash: 0 };
         let mut applied = Applied::default();
         match group.apply(entries, &mut applied) {
-            Ok(()) => return Ok(applied),
+            Ok(()) => {
+                *window = group.window;
+                return Ok(applied);
+            }
             Err(Interrupt::TooLong) => entries = &entries[..applied.effects.len()],
             Err(Interrupt::Failed(error)) => return Err(error),
             Err(Interrupt::Refused(_)) => unreachable!("a refusal is the outcome of one transaction"),
@@ -59,6 +65,7 @@ struct Group<'a, R> {
     head: Head,
     slot: Slot,
     budget: Budget,
+    window: Window,
     /// Of the effects of the entry so far.
     hash: u64,
 }
@@ -68,7 +75,7 @@ type Step<T, R> = Result<T, Interrupt<<R as Rows>::Error>>;
 impl<R: Rows> Group<'_, R> {
     fn apply(&mut self, entries: &[Entry], applied: &mut Applied) -> Step<(), R> {
         for entry in entries {
-            self.budget.begin_entry();
+            self.budget.begin_entry(self.slot);
             for txn in entry.txns.iter() {
                 let outcome = self.once(txn)?;
                 self.digest(outcome.as_deref());
@@ -121,7 +128,7 @@ impl<R: Rows> Group<'_, R> {
     }
 
     fn decide(&mut self, work: &Work) -> Step<Committed, R> {
-        work.observed.check(&self.rows, &self.head, &mut self.budget)?;
+        work.observed.check(&self.rows, &self.head, &mut self.window, &mut self.budget)?;
         let mut draft = Draft::new(&self.head, work.now);
         let add = |change| draft.add(&self.rows, &self.head, change, &mut self.budget);
         let effects = work.changes.iter().map(add).collect::<Result<_, _>>()?;
@@ -140,6 +147,7 @@ impl<R: Rows> Group<'_, R> {
         if !draft.revisions.is_empty() {
             let rows = Vec::from_iter(draft.revisions.keys().copied());
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
+            self.window.follow(&self.head.recent, self.slot, &rows)?;
             self.head.written = self.slot;
         }
         for (row, revision) in draft.revisions {

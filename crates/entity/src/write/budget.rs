@@ -10,7 +10,7 @@
 //! - The limits on index upkeep and on a quick apply count what only this replica does. They decide
 //!   whether it keeps an index and on which thread it works, and never an outcome.
 
-use quorate_protocol::Effort;
+use quorate_protocol::{Effort, Slot};
 
 use super::Outcome;
 use crate::{Corrupt, Invalid};
@@ -54,6 +54,8 @@ impl<E: From<Corrupt>> From<Corrupt> for Interrupt<E> {
 /// What one apply has spent so far.
 pub struct Budget {
     effort: Effort,
+    /// That of the entry which is being applied.
+    slot: Slot,
     transaction: TransactionCost,
     entry: Work,
     indexes: Work,
@@ -69,7 +71,14 @@ struct TransactionCost {
 
 impl Budget {
     pub fn new(effort: Effort) -> Budget {
-        Budget { effort, transaction: TransactionCost::default(), entry: 0, indexes: 0, total: 0 }
+        Budget {
+            effort,
+            slot: Slot(0),
+            transaction: TransactionCost::default(),
+            entry: 0,
+            indexes: 0,
+            total: 0,
+        }
     }
 
     /// Whether one more entry is likely to fit in a quick apply. A long one does not go on either,
@@ -78,8 +87,12 @@ impl Budget {
         self.total < MAX_QUICK_WORK / 2
     }
 
-    pub fn begin_entry(&mut self) {
-        self.entry = 0;
+    pub fn begin_entry(&mut self, slot: Slot) {
+        (self.slot, self.entry) = (slot, 0);
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
     }
 
     /// Returns false if the entry has done enough, so that the transaction must be postponed.
@@ -95,7 +108,9 @@ impl Budget {
 
     /// Charges for an entity that a mutation names, whether it exists or not.
     pub fn load_to_write<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
-        self.load(bytes, || {
+        self.spend(work_to_load(bytes))?;
+        self.transaction.loaded_bytes += bytes as u64;
+        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || {
             invalid(format!(
                 "the entities that this commit replaces or deletes, with those that its transaction read, \
                  have more than {} MiB. Nothing was written. Split the commit.",
@@ -104,21 +119,30 @@ impl Budget {
         })
     }
 
-    /// Charges for a row that is looked at to see whether the transaction's reads still hold.
+    /// Charges for an entity that is looked at to see whether the transaction's reads still hold.
     pub fn load_to_check<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
-        self.load(bytes, || Outcome::Aborted {
+        self.fill_cache(bytes, 0)?;
+        self.use_cache(bytes, 0)
+    }
+
+    /// Charges this replica alone for loading that many bytes and doing that much work, which another
+    /// replica may have had in its cache.
+    pub fn fill_cache<E>(&mut self, bytes: usize, work: Work) -> Result<(), Interrupt<E>> {
+        self.spend_locally(work_to_load(bytes) + work)
+    }
+
+    /// Charges the transaction and its entry for the same, at every replica alike.
+    pub fn use_cache<E>(&mut self, bytes: usize, work: Work) -> Result<(), Interrupt<E>> {
+        self.entry += work_to_load(bytes);
+        self.transaction.loaded_bytes += bytes as u64;
+        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || Outcome::Aborted {
             why: format!(
                 "the group was written after this transaction read it, and checking its reads would take \
                  more than the limit of {} MiB of entities",
                 MAX_LOADED_BYTES >> 20
             ),
-        })
-    }
-
-    fn load<E>(&mut self, bytes: usize, refusal: impl FnOnce() -> Outcome) -> Result<(), Interrupt<E>> {
-        self.transaction.loaded_bytes += bytes as u64;
-        self.spend(WORK_PER_ENTITY + bytes as u64 / LOADED_BYTES_PER_WORK)?;
-        refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, refusal)
+        })?;
+        self.count_comparison(work)
     }
 
     /// Charges for decoding, changing and encoding that many bytes of an entity.
@@ -136,15 +160,18 @@ impl Budget {
 
     /// The most that [`Budget::compare`] would accept now.
     pub fn left_to_compare(&self) -> Work {
-        match self.effort {
-            Effort::Quick => MAX_QUICK_WORK - self.total,
-            Effort::Long => MAX_COMPARISON_WORK - self.transaction.comparisons,
-        }
+        let left = MAX_COMPARISON_WORK - self.transaction.comparisons;
+        if self.effort == Effort::Quick { left.min(MAX_QUICK_WORK - self.total) } else { left }
     }
 
     /// Charges for trying a query on a changed entity. A quick apply gives up before it could refuse.
     pub fn compare<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
-        self.spend(work)?;
+        self.spend_locally(work)?;
+        self.count_comparison(work)
+    }
+
+    fn count_comparison<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        self.entry += work;
         self.transaction.comparisons += work;
         refuse_if(self.transaction.comparisons > MAX_COMPARISON_WORK, || Outcome::Aborted {
             why:
@@ -175,6 +202,10 @@ impl Budget {
         }
         Ok(())
     }
+}
+
+fn work_to_load(bytes: usize) -> Work {
+    WORK_PER_ENTITY + bytes as u64 / LOADED_BYTES_PER_WORK
 }
 
 fn invalid(why: String) -> Outcome {

@@ -11,6 +11,7 @@ mod overlay;
 mod packing;
 mod recent;
 mod transform;
+mod window;
 
 pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
@@ -19,3 +20,4 @@ pub use ledger::Ledger;
 pub use mutation::Mutation;
 pub use outcome::{Committed, Outcome};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
+pub use window::{Changed, PropertyId, Window};

@@ -7,12 +7,10 @@
 //! numbered rows, called pages. The pages form two generations. When the newer is full or old, the
 //! older is deleted, so trimming reads nothing.
 
-use std::collections::BTreeSet;
-
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
-use super::budget::{Budget, Interrupt};
+use super::budget::{Budget, Interrupt, Work};
 use crate::{Changes, Corrupt, Rows, head, layout};
 
 const FORMAT: u8 = 1;
@@ -77,24 +75,26 @@ impl RecentChanges {
         }
     }
 
-    /// The rows of the entities that have changed after `slot`, or `None` if those are not all remembered.
-    pub(crate) fn since<R: Rows>(
+    /// Every change in a later slot than this is in the record.
+    pub(super) fn floor(&self) -> Slot {
+        self.floor
+    }
+
+    /// The changes after `slot`, which must be no lower than the floor. An entity may have several.
+    pub(super) fn since<R: Rows>(
         &self,
         rows: &R,
         slot: Slot,
         budget: &mut Budget,
-    ) -> Result<Option<BTreeSet<Vec<u8>>>, Interrupt<R::Error>> {
-        if slot < self.floor {
-            return Ok(None);
-        }
-        let (mut changed, mut list) = (BTreeSet::new(), self.inline.clone());
+    ) -> Result<Vec<Change>, Interrupt<R::Error>> {
+        let (mut changed, mut list) = (Vec::new(), self.inline.clone());
         let mut pages = (self.first_page..self.next_page()).rev();
         loop {
             let is_far_enough = list.first().is_some_and(|(oldest, _)| *oldest <= slot);
-            changed.extend(list.into_iter().filter(|(written, _)| *written > slot).map(|(_, row)| row));
-            let Some(number) = pages.next().filter(|_| !is_far_enough) else { return Ok(Some(changed)) };
+            changed.extend(list.into_iter().filter(|(written, _)| *written > slot));
+            let Some(number) = pages.next().filter(|_| !is_far_enough) else { return Ok(changed) };
             let page = rows.get(&layout::recent_row(number)).map_err(Interrupt::Failed)?.ok_or(DAMAGED)?;
-            budget.load_to_check(page.len())?;
+            budget.fill_cache(page.len(), 4 * page.len() as Work)?;
             list = decode_page(&page)?;
         }
     }
@@ -111,7 +111,8 @@ impl RecentChanges {
         self.first_page + self.older.pages + self.newer.pages
     }
 
-    fn last_slot(&self) -> Slot {
+    /// The slot of the newest change.
+    pub(super) fn last_slot(&self) -> Slot {
         let inline = self.inline.last().map(|(slot, _)| *slot);
         inline.unwrap_or(self.floor.max(self.older.last_slot).max(self.newer.last_slot))
     }
@@ -159,6 +160,8 @@ pub fn decode_page(page: &[u8]) -> Result<Vec<Change>, Corrupt> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use quorate_protocol::Effort;
 
     use super::*;
@@ -184,13 +187,13 @@ mod tests {
 
             let since = Slot(slot.0.saturating_sub(rng.choice([1, 5, 200, 2000]).unwrap()));
             let later = &history[history.partition_point(|(written, ..)| *written <= since)..];
-            match record.since(&rows, since, &mut Budget::new(Effort::Long)) {
-                Ok(Some(changed)) => assert!(changed == later.iter().map(|(.., row)| row.clone()).collect()),
-                Ok(None) => {
-                    forgotten += 1;
-                    assert!(later.len() > KEPT_CHANGES || now - later[0].1 > KEPT_FOR, "it forgot too soon");
-                }
-                Err(_) => panic!("the record cannot be read"),
+            if since < record.floor() {
+                forgotten += 1;
+                assert!(later.len() > KEPT_CHANGES || now - later[0].1 > KEPT_FOR, "it forgot too soon");
+            } else {
+                let changed = record.since(&rows, since, &mut Budget::new(Effort::Long)).ok().unwrap();
+                let changed: BTreeSet<_> = changed.into_iter().map(|(_, row)| row).collect();
+                assert!(changed == later.iter().map(|(.., row)| row.clone()).collect());
             }
             assert!(rows.0.len() as u64 == record.older.pages + record.newer.pages, "a page was left behind");
             assert!(record.older.changes + record.newer.changes < 5 * KEPT_CHANGES);

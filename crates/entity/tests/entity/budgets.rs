@@ -25,14 +25,18 @@ fn expensive_query() -> pb::Query {
     query("User/ada", "Doc", filters, &[])
 }
 
+/// An entity whose values lie on both sides of what that query asks for, so that it must be matched in full.
+fn near_miss(number: i64) -> pb::Mutation {
+    let properties = [("tags", array((1..19_999).map(int))), ("zone", array([-1, 100].map(int)))];
+    upsert(&format!("User/ada/Doc/{number}"), &properties)
+}
+
 #[test]
 fn queries_that_are_too_expensive_to_check_abort_their_transaction() {
     let mut replica = mailbox("", 0);
     let mut observed = Observed::default();
     (0..50).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
-    replica.write(
-        (1..=30).map(|n| upsert(&format!("User/ada/Doc/{n}"), &[("tags", array((0..19_999).map(int)))])),
-    );
+    replica.write((1..=30).map(near_miss));
     let Outcome::Aborted { why } = replica.commit(observed, vec![message(1)]) else {
         panic!("it was checked")
     };
@@ -46,11 +50,10 @@ fn the_limit_on_checking_queries_is_met_at_the_same_entity_in_every_release() {
         let mut replica = mailbox("", 0);
         let mut observed = Observed::default();
         (0..10).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
-        let doc = |n| upsert(&format!("User/ada/Doc/{n}"), &[("tags", array((0..19_999).map(int)))]);
-        replica.write((1..=entities).map(doc));
+        replica.write((1..=entities).map(near_miss));
         matches!(replica.commit(observed, Vec::new()), Outcome::Committed(_))
     };
-    assert!(commits_after(21) && !commits_after(22));
+    assert!(commits_after(19) && !commits_after(20));
 }
 
 #[test]
@@ -90,7 +93,10 @@ fn a_quick_apply_stops_before_an_expensive_entry_and_a_long_one_after_it() {
     let entry = |(write, n)| Entry { txns: [txn(n, Observed::default(), vec![write])].into(), readers: None };
     let entries: Vec<_> = writes.into_iter().zip(100..).map(entry).collect();
     let count = |entries, effort| {
-        quorate_entity::apply(&replica, &replica.catalog, Slot(9), entries, effort).unwrap().outcomes.len()
+        quorate_entity::apply(&replica, &replica.catalog, Slot(9), entries, effort, &mut Default::default())
+            .unwrap()
+            .outcomes
+            .len()
     };
     assert_eq!(count(&entries, Effort::Quick), 1);
     assert_eq!(count(&entries[1..], Effort::Quick), 0);

@@ -86,6 +86,7 @@ fn checking_a_query_reads_only_the_entities_that_have_changed() {
     replica.write([message(1)]);
     replica.cost.take();
     replica.commit(observed, Vec::new());
-    // The head, the page of the record that the snapshot falls in, and the message.
-    assert_eq!(replica.cost.take(), Cost { gets: 3, writes: 1, ..Cost::default() });
+    // The head, the page of the record that the snapshot falls in, and the message: once for the range of
+    // its values, and once to match it.
+    assert_eq!(replica.cost.take(), Cost { gets: 4, writes: 1, ..Cost::default() });
 }

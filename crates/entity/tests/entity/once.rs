@@ -104,8 +104,15 @@ fn random_copies_and_clocks_count_once_however_entries_are_batched() {
             sent.chunks(1).map(|txns| Entry { txns: txns.into(), ..Entry::default() }).collect();
         while let rest @ [_, ..] = &entries[together.effects.len()..] {
             let first = Slot(together.effects.len() as u64 + 1);
-            let applied =
-                quorate_entity::apply(&together, &together.catalog, first, rest, Effort::Quick).unwrap();
+            let applied = quorate_entity::apply(
+                &together,
+                &together.catalog,
+                first,
+                rest,
+                Effort::Quick,
+                &mut Default::default(),
+            )
+            .unwrap();
             together.rows.write(applied.changes);
             together.effects.extend(applied.effects);
         }

@@ -33,6 +33,17 @@ pub struct Replica {
     pub cost: Cell<Cost>,
     /// The hash of what each slot did.
     pub effects: Vec<u64>,
+    pub window: KeptWindow,
+}
+
+/// A clone of a replica begins with an empty window, as one does that has restarted.
+#[derive(Default)]
+pub struct KeptWindow(Cell<quorate_entity::Window>);
+
+impl Clone for KeptWindow {
+    fn clone(&self) -> Self {
+        KeptWindow::default()
+    }
 }
 
 impl Rows for Replica {
@@ -88,10 +99,13 @@ impl Replica {
     pub fn try_apply(&mut self, txns: &[Txn]) -> Vec<Option<Outcome>> {
         self.applied = self.applied.next();
         let entries = [Entry { txns: txns.into(), ..Entry::default() }];
-        let apply =
-            |effort| quorate_entity::apply(self, &self.catalog, self.applied, &entries, effort).unwrap();
+        let mut window = self.window.0.take();
+        let mut apply = |effort| {
+            quorate_entity::apply(self, &self.catalog, self.applied, &entries, effort, &mut window).unwrap()
+        };
         let applied = Some(apply(Effort::Quick)).filter(|quick| !quick.effects.is_empty());
         let applied = applied.unwrap_or_else(|| apply(Effort::Long));
+        self.window.0.set(window);
         self.cost.update(|cost| Cost { writes: cost.writes + applied.changes.len(), ..cost });
         self.store(applied.changes);
         self.effects.extend(applied.effects);

@@ -137,3 +137,36 @@ fn a_verdict_does_not_depend_on_index_rows() {
         }
     }
 }
+
+/// Queries of every age meet random writes. One replica keeps its window, and the other never has one.
+#[test]
+fn a_verdict_is_right_and_does_not_depend_on_what_a_replica_has_cached() {
+    let mut rng = fastrand::Rng::with_seed(0);
+    let (mut warm, mut cold, mut open) = (Replica::default(), Replica::default(), Vec::new());
+    let mut outcomes = [0; 2];
+    for number in 0..3000 {
+        let hour = rng.i64(0..2000);
+        let range = vec![
+            filter("start", Op::GreaterThanOrEqual, int(hour)),
+            filter("start", Op::LessThan, int(hour + 4)),
+        ];
+        let asked = query("User/ada", "Event", range, &[]);
+        open.push((warm.observe(listing(&asked)), warm.results(&asked), asked));
+        if open.len() < 100 {
+            continue;
+        }
+        let (observed, before, asked) = open.swap_remove(rng.usize(..open.len()));
+        let is_same = warm.results(&asked) == before;
+        let path = format!("User/ada/Event/{}", rng.u32(1..400));
+        let starts = array((0..rng.usize(..3)).map(|_| int(rng.i64(0..2000))));
+        let write = if rng.u8(..5) == 0 { delete(&path) } else { upsert(&path, &[("start", starts)]) };
+        let txns = [txn(number, observed, vec![write])];
+        cold.window = Default::default();
+        let outcome = warm.apply(&txns);
+        assert_eq!(outcome, cold.apply(&txns));
+        assert_eq!(matches!(outcome[0], Outcome::Committed(_)), is_same, "{outcome:?}");
+        outcomes[usize::from(is_same)] += 1;
+    }
+    assert!(warm.effects == cold.effects && outcomes.iter().all(|&count| count > 300), "{outcomes:?}");
+    assert!(warm.cost.get().gets < cold.cost.get().gets / 3, "the window saves loads");
+}
