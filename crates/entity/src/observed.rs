@@ -17,7 +17,7 @@ use crate::head::Head;
 use crate::meter::cost;
 use crate::query::{Order, Probe, Query, Searcher};
 use crate::stored::Stored;
-use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window};
+use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window, Work};
 use crate::{Corrupt, Invalid, Rows, describe, layout, pb};
 
 /// It crosses the WAN with the commit, and every replica may have to check it.
@@ -54,11 +54,23 @@ enum Results {
 }
 
 impl Results {
-    fn may_include(&self, hash: [u8; 8]) -> bool {
-        match self {
-            Results::Listed(hashes) => hashes.binary_search(&hash).is_ok(),
-            Results::TooMany => true,
-        }
+    /// Whether any of the changed entities may have been among them.
+    fn may_include<E>(
+        &self,
+        probe: &Probe,
+        changed: &[Changed],
+        budget: &mut Budget,
+    ) -> Result<bool, Interrupt<E>> {
+        let Results::Listed(hashes) = self else {
+            for changed in changed {
+                if probe.covers(changed, budget)? {
+                    return Ok(true);
+                }
+            }
+            return Ok(false);
+        };
+        budget.compare(changed.len() as Work * Work::from(usize::BITS - hashes.len().leading_zeros()))?;
+        Ok(changed.iter().any(|changed| hashes.binary_search(&changed.hash()).is_ok()))
     }
 }
 
@@ -150,7 +162,16 @@ impl Observed {
                  transaction ran a query, so the query can no longer be checked"
             ));
         };
-        changed.try_for_each(|changed| self.check_queries(&mut probes, rows, changed, budget))
+        for (mut probe, (_, results)) in probes.into_iter().zip(&self.queries) {
+            if results.may_include(&probe, &changed, budget)?
+                || finds_any(&mut probe, rows, &mut changed, budget)?
+            {
+                return abort(
+                    "another transaction changed the results of a query after this one ran it".into(),
+                );
+            }
+        }
+        Ok(())
     }
 
     fn check_entities<R: Rows>(&self, rows: &R, budget: &mut Budget) -> Result<(), Interrupt<R::Error>> {
@@ -170,42 +191,30 @@ impl Observed {
         }
         Ok(())
     }
+}
 
-    /// Refuses the transaction if the changed entity was a result of a query, or now is one.
-    fn check_queries<R: Rows>(
-        &self,
-        probes: &mut [Probe],
-        rows: &R,
-        mut changed: Changed,
-        budget: &mut Budget,
-    ) -> Result<(), Interrupt<R::Error>> {
-        const WHY: &str = "another transaction changed the results of a query after this one ran it";
-        let (row, (kind, path)) = (changed.row, changed.kind_and_path());
-        let mut loaded = None;
-        for (probe, (_, results)) in probes.iter_mut().zip(&self.queries) {
-            budget.compare(Probe::work_to_place(row))?;
-            if !probe.covers(kind, path) {
-                continue;
-            }
-            if results.may_include(changed.hash()) {
-                return abort(WHY.into());
-            }
-            if !probe.may_find(rows, &mut changed, budget)? {
-                continue;
-            }
-            if loaded.is_none() {
-                let now = rows.get(row).map_err(Interrupt::Failed)?;
-                budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
-                loaded = Some(now);
-            }
-            if let Some(Some(now)) = &loaded
-                && probe.finds(path, Stored::parse(now)?, budget)?
-            {
-                return abort(WHY.into());
-            }
+/// Whether any of the changed entities is now a result of the query.
+fn finds_any<R: Rows>(
+    probe: &mut Probe,
+    rows: &R,
+    changed: &mut [Changed],
+    budget: &mut Budget,
+) -> Result<bool, Interrupt<R::Error>> {
+    budget.compare(changed.len() as Work * probe.work_to_rule_out())?;
+    for place in probe.candidates(rows, changed, budget)? {
+        let changed = &changed[place];
+        if !probe.covers(changed, budget)? {
+            continue;
         }
-        Ok(())
+        let now = rows.get(changed.row).map_err(Interrupt::Failed)?;
+        budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
+        if let Some(now) = &now
+            && probe.finds(changed.path(), Stored::parse(now)?, budget)?
+        {
+            return Ok(true);
+        }
     }
+    Ok(false)
 }
 
 fn abort<E>(why: String) -> Result<(), Interrupt<E>> {

@@ -8,14 +8,14 @@ use std::ops::ControlFlow;
 use super::matcher::Matcher;
 use super::{Clause, KEY_PROPERTY, Query, Test};
 use crate::stored::Stored;
-use crate::write::{Budget, Changed, Interrupt, PropertyId, Window, Work};
+use crate::write::{Budget, Changed, Interrupt, NameId, Window, Work};
 use crate::{Corrupt, Meter, Rows, layout};
 
 const WORK_PER_CONDITION: Work = 128;
 /// A meter counts in smaller units than a budget.
 pub const UNITS_PER_WORK: u64 = 4;
 
-const WORK_PER_RANGE: Work = 4;
+const WORK_PER_RANGE: Work = 2;
 
 /// The least and the greatest of some values, each cut to its first 16 bytes. Cutting keeps their order,
 /// but may make different values equal, so a range can only rule an entity out.
@@ -43,7 +43,7 @@ impl ValueRange {
 /// To satisfy a clause, an entity needs a value of this property that is at least so much, and one that
 /// is at most so much.
 struct Demand<'q> {
-    property: (PropertyId, &'q str),
+    property: (NameId, &'q str),
     at_least: u128,
     at_most: u128,
 }
@@ -52,7 +52,7 @@ struct Demand<'q> {
 pub struct Probe<'q> {
     query: &'q Query,
     matcher: Matcher<'q>,
-    kind: Option<Vec<u8>>,
+    kind: Option<NameId>,
     /// For each clause.
     demands: Vec<Vec<Demand<'q>>>,
 }
@@ -62,42 +62,47 @@ impl<'q> Probe<'q> {
         query.properties().map(|property| WORK_PER_CONDITION + property.len() as Work).sum()
     }
 
-    /// The work of [`Probe::covers`], and of looking for that row among a query's results.
-    pub fn work_to_place(row: &[u8]) -> Work {
-        8 + row.len() as Work / 16
-    }
-
     pub fn new(query: &'q Query, window: &mut Window) -> Probe<'q> {
         let demands = query.clauses.iter().map(|clause| demands(clause, window)).collect();
-        let kind = query.kind.as_deref().map(layout::kind_prefix);
+        let kind = query.kind.as_deref().map(|kind| window.name(&layout::kind_prefix(kind)));
         Probe { query, matcher: Matcher::new(query), kind, demands }
     }
 
-    /// Whether the entity with that kind prefix and path is of the query's kind, and under its ancestor.
-    pub fn covers(&self, kind: &[u8], path: &[u8]) -> bool {
-        self.kind.as_ref().is_none_or(|own| own == kind) && path.starts_with(&self.query.lineage)
+    /// Whether a changed entity is of the query's kind, and under its ancestor.
+    pub fn covers<E>(&self, changed: &Changed, budget: &mut Budget) -> Result<bool, Interrupt<E>> {
+        budget.compare(WORK_PER_RANGE + self.query.lineage.len() as Work / 16)?;
+        Ok(self.is_of_kind(changed) && changed.path().starts_with(&self.query.lineage))
     }
 
-    /// False if the ranges of a changed entity's values show that it is no result.
-    pub fn may_find<R: Rows>(
+    fn is_of_kind(&self, changed: &Changed) -> bool {
+        self.kind.is_none_or(|kind| kind == changed.kind())
+    }
+
+    /// The places of those changed entities that their kinds and the ranges of their values do not rule out.
+    pub fn candidates<R: Rows>(
         &self,
         rows: &R,
-        changed: &mut Changed,
+        changed: &mut [Changed],
         budget: &mut Budget,
-    ) -> Result<bool, Interrupt<R::Error>> {
-        'clauses: for demands in &self.demands {
-            for demand in demands {
-                budget.compare(WORK_PER_RANGE)?;
-                let range = changed.range(rows, demand.property, budget)?;
-                if !range
-                    .is_some_and(|range| range.greatest >= demand.at_least && range.least <= demand.at_most)
-                {
-                    continue 'clauses;
+    ) -> Result<Vec<usize>, Interrupt<R::Error>> {
+        let mut candidates = Vec::new();
+        'entities: for (place, changed) in changed.iter_mut().enumerate() {
+            if !self.is_of_kind(changed) {
+                continue;
+            }
+            for demands in &self.demands {
+                if meets(demands, rows, changed, budget)? {
+                    candidates.push(place);
+                    continue 'entities;
                 }
             }
-            return Ok(true);
         }
-        Ok(false)
+        Ok(candidates)
+    }
+
+    /// The most work that [`Probe::candidates`] does for one entity, beside finding its ranges.
+    pub fn work_to_rule_out(&self) -> Work {
+        WORK_PER_RANGE * (1 + self.demands.iter().map(|demands| demands.len() as Work).sum::<Work>())
     }
 
     /// Whether an entity that the query covers is a result, between the query's cursors.
@@ -119,13 +124,30 @@ impl<'q> Probe<'q> {
     }
 }
 
+#[inline]
+fn meets<R: Rows>(
+    demands: &[Demand],
+    rows: &R,
+    changed: &mut Changed,
+    budget: &mut Budget,
+) -> Result<bool, Interrupt<R::Error>> {
+    for demand in demands {
+        let range = changed.range(rows, demand.property, budget)?;
+        if !range.is_some_and(|range| range.greatest >= demand.at_least && range.least <= demand.at_most) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
 /// A clause's conditions are sorted by their properties.
 fn demands<'q>(clause: &'q Clause, window: &mut Window) -> Vec<Demand<'q>> {
     let by_property = clause.chunk_by(|a, b| a.property == b.property);
     let mut demands = Vec::new();
     for conditions in by_property.filter(|conditions| conditions[0].property != KEY_PROPERTY) {
         let name = conditions[0].property.as_str();
-        let mut demand = Demand { property: (window.property(name), name), at_least: 0, at_most: u128::MAX };
+        let mut demand =
+            Demand { property: (window.name(name.as_bytes()), name), at_least: 0, at_most: u128::MAX };
         for condition in conditions {
             let value = ValueRange::of(&condition.value).least;
             if matches!(condition.test, Test::Equal | Test::Above | Test::AtLeast) {

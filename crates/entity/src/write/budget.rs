@@ -27,6 +27,9 @@ const MAX_ENTRY_WORK: Work = 64 << 20;
 const MAX_INDEX_WORK: Work = 128 << 20;
 /// An apply that would take more than this is not [`Effort::Quick`].
 const MAX_QUICK_WORK: Work = 1 << 20;
+/// Each transaction adds this much to that, which is about what it cost a node to receive it. So a hot
+/// group's full entries of ordinary transactions are quick.
+const QUICK_WORK_PER_TRANSACTION: Work = 16 << 10;
 
 const WORK_PER_ENTITY: Work = 512;
 const WORK_PER_DECODED_BYTE: Work = 8;
@@ -60,6 +63,8 @@ pub struct Budget {
     entry: Work,
     indexes: Work,
     total: Work,
+    /// The total at which a quick apply gives up.
+    quick_limit: Work,
 }
 
 #[derive(Default)]
@@ -78,6 +83,7 @@ impl Budget {
             entry: 0,
             indexes: 0,
             total: 0,
+            quick_limit: MAX_QUICK_WORK,
         }
     }
 
@@ -98,6 +104,7 @@ impl Budget {
     /// Returns false if the entry has done enough, so that the transaction must be postponed.
     pub fn begin_transaction(&mut self) -> bool {
         self.transaction = TransactionCost::default();
+        self.quick_limit += QUICK_WORK_PER_TRANSACTION;
         self.entry < MAX_ENTRY_WORK
     }
 
@@ -161,7 +168,7 @@ impl Budget {
     /// The most that [`Budget::compare`] would accept now.
     pub fn left_to_compare(&self) -> Work {
         let left = MAX_COMPARISON_WORK - self.transaction.comparisons;
-        if self.effort == Effort::Quick { left.min(MAX_QUICK_WORK - self.total) } else { left }
+        if self.effort == Effort::Quick { left.min(self.quick_limit - self.total) } else { left }
     }
 
     /// Charges for trying a query on a changed entity. A quick apply gives up before it could refuse.
@@ -197,7 +204,7 @@ impl Budget {
 
     fn spend_locally<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
         self.total += work;
-        if self.effort == Effort::Quick && self.total > MAX_QUICK_WORK {
+        if self.effort == Effort::Quick && self.total > self.quick_limit {
             return Err(Interrupt::TooLong);
         }
         Ok(())

@@ -20,4 +20,4 @@ pub use ledger::Ledger;
 pub use mutation::Mutation;
 pub use outcome::{Committed, Outcome};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
-pub use window::{Changed, PropertyId, Window};
+pub use window::{Changed, NameId, Window};

@@ -36,22 +36,23 @@ pub struct Window {
     since: Option<Slot>,
     changes: BTreeMap<(Slot, Vec<u8>), Change>,
     slots: HashMap<Vec<u8>, Slot>,
-    properties: HashMap<String, PropertyId>,
+    names: HashMap<Vec<u8>, NameId>,
     /// About how much memory it takes.
     bytes: usize,
 }
 
-/// Stands for a property's name within one window.
+/// Stands for a property's name, or for a kind's prefix, within one window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PropertyId(usize);
+pub struct NameId(usize);
 
 /// What is known of one changed entity, as it is now.
 #[derive(Debug)]
 struct Change {
+    kind: NameId,
     /// The length of the kind's prefix in its row's key.
     kind_length: usize,
     hash: [u8; 8],
-    ranges: BTreeMap<PropertyId, Known>,
+    ranges: BTreeMap<NameId, Known>,
 }
 
 /// One changed entity of a window.
@@ -77,12 +78,12 @@ impl Window {
         self.changes.len() >= MIN_KEPT_CHANGES && self.bytes <= MAX_KEPT_BYTES
     }
 
-    pub(crate) fn property(&mut self, name: &str) -> PropertyId {
-        if !self.properties.contains_key(name) {
+    pub(crate) fn name(&mut self, name: &[u8]) -> NameId {
+        if !self.names.contains_key(name) {
             self.bytes += ITEM_BYTES + name.len();
-            self.properties.insert(name.to_owned(), PropertyId(self.properties.len()));
+            self.names.insert(name.to_owned(), NameId(self.names.len()));
         }
-        self.properties[name]
+        self.names[name]
     }
 
     /// Each entity that has changed after `slot`, by slot and then by key. `None` if the record
@@ -93,7 +94,7 @@ impl Window {
         rows: &R,
         slot: Slot,
         budget: &mut Budget,
-    ) -> Result<Option<impl Iterator<Item = Changed<'a>> + use<'a, R>>, Interrupt<R::Error>> {
+    ) -> Result<Option<Vec<Changed<'a>>>, Interrupt<R::Error>> {
         if slot < record.floor() {
             return Ok(None);
         }
@@ -108,8 +109,9 @@ impl Window {
         }
         let (changes, window_bytes) =
             (self.changes.range_mut((slot.next(), Vec::new())..), Cell::from_mut(&mut self.bytes));
-        let window_bytes = &*window_bytes;
-        Ok(Some(changes.map(move |((_, row), change)| Changed { row, change, window_bytes })))
+        let mut changed = Vec::new();
+        changes.for_each(|((_, row), change)| changed.push(Changed { row, change, window_bytes }));
+        Ok(Some(changed))
     }
 
     /// Follows a transaction that has written or deleted these entities, and that `record` has noted.
@@ -141,8 +143,9 @@ impl Window {
             return Ok(());
         }
         self.remove(&row);
-        let kind_length = layout::split_entity_row(&row)?.0.len();
-        let change = Change { kind_length, hash: layout::row_hash(&row), ranges: BTreeMap::new() };
+        let (prefix, _) = layout::split_entity_row(&row)?;
+        let (kind, kind_length) = (self.name(prefix), prefix.len());
+        let change = Change { kind, kind_length, hash: layout::row_hash(&row), ranges: BTreeMap::new() };
         self.bytes += ITEM_BYTES + 2 * row.len();
         self.slots.insert(row.clone(), slot);
         self.changes.insert((slot, row), change);
@@ -158,9 +161,12 @@ impl Window {
 }
 
 impl<'a> Changed<'a> {
-    /// The prefix of its kind, and its path.
-    pub fn kind_and_path(&self) -> (&'a [u8], &'a [u8]) {
-        self.row.split_at(self.change.kind_length)
+    pub fn kind(&self) -> NameId {
+        self.change.kind
+    }
+
+    pub fn path(&self) -> &'a [u8] {
+        &self.row[self.change.kind_length..]
     }
 
     /// The [`layout::row_hash`] of its row.
@@ -169,10 +175,24 @@ impl<'a> Changed<'a> {
     }
 
     /// The range of the entity's indexed values under a property, or `None` if it has none or is deleted.
+    #[inline]
     pub(crate) fn range<R: Rows>(
         &mut self,
         rows: &R,
-        (id, name): (PropertyId, &str),
+        (id, name): (NameId, &str),
+        budget: &mut Budget,
+    ) -> Result<Option<ValueRange>, Interrupt<R::Error>> {
+        match self.change.ranges.get(&id) {
+            Some(known) if known.charged_in == budget.slot() => Ok(known.range),
+            _ => self.range_at_first_use(rows, (id, name), budget),
+        }
+    }
+
+    #[inline(never)]
+    fn range_at_first_use<R: Rows>(
+        &mut self,
+        rows: &R,
+        (id, name): (NameId, &str),
         budget: &mut Budget,
     ) -> Result<Option<ValueRange>, Interrupt<R::Error>> {
         let known = match self.change.ranges.entry(id) {
@@ -184,9 +204,8 @@ impl<'a> Changed<'a> {
                 vacant.insert(known)
             }
         };
-        if std::mem::replace(&mut known.charged_in, budget.slot()) != budget.slot() {
-            budget.use_cache(known.loaded_bytes, known.work)?;
-        }
+        known.charged_in = budget.slot();
+        budget.use_cache(known.loaded_bytes, known.work)?;
         Ok(known.range)
     }
 }
