@@ -43,7 +43,7 @@ pub use admission::Permit;
 pub use clock::now as uptime;
 pub use cluster::{
     ClusterMap, Command, Created, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
-    create_cluster,
+    await_vacancy, create_cluster,
 };
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
 pub use control::on_control_thread;

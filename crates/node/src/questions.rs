@@ -114,6 +114,7 @@ impl Node {
                 tokio::spawn(async move { connection.send(&CreationAnswer::Member).await });
             }
             (Purpose::Join { seat }, _) => drop(tokio::spawn(node.welcome(connection, from, seat))),
+            (Purpose::Return, _) => drop(tokio::spawn(node.describe_vacancy(connection, from))),
         }
     }
 

@@ -50,11 +50,24 @@ pub type StartError = Box<dyn std::error::Error + Send + Sync>;
 /// What a node that cannot serve yet is waiting for, in words for its operator.
 pub type Waiting = watch::Sender<Option<String>>;
 
-/// Why the cluster will not have this process. Trying again by itself would be useless or harmful:
-/// a copy that kept trying would take the original's place at the original's next restart.
+/// The cluster will not have this process. Simply trying again would be useless or harmful: a copy
+/// that kept trying would take the original's place at the original's next restart.
 #[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Refused(pub String);
+#[error("{why}")]
+pub struct Refused {
+    /// The reason, in words for an operator.
+    pub why: String,
+    /// The node was refused as a copy, although its folder is where it last served. So it may be
+    /// the original, and should wait in [`await_vacancy`](crate::await_vacancy).
+    pub may_return: bool,
+}
+
+impl Refused {
+    /// A refusal that lasts until an operator restarts the node.
+    pub fn for_good(why: impl ToString) -> Refused {
+        Refused { why: why.to_string(), may_return: false }
+    }
+}
 
 impl Node {
     /// Starts the node, in the same way at its first start, at a restart and on an empty disk. With
@@ -86,7 +99,7 @@ impl Node {
         Directory::save(&store, &map)?;
         let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
         if map.is_retired(id) || store.local(RETIRED)?.is_some() {
-            return Err(Refused(Refusal::Retired { name: config.name }.to_string()).into());
+            return Err(Refused::for_good(Refusal::Retired { name: config.name }).into());
         }
         cluster::found_seats(&store, &counter, &map, id, ticket, &mut saved)?;
         let home = Home::load(&store, &config, &saved)?;
@@ -129,7 +142,9 @@ impl Node {
         {
             tracing::warn!(%error, "cannot record this node's retirement on its disk");
         }
-        Refused(refusal.to_string())
+        let may_return = matches!(&refusal, Refusal::Duplicate { address, .. }
+            if self.home.lock().may_be_original(&self.config, address));
+        Refused { why: refusal.to_string(), may_return }
     }
 
     #[allow(clippy::too_many_arguments, reason = "it only gathers the parts that `start` has made")]

@@ -12,6 +12,8 @@ use tracing_subscriber::EnvFilter;
 
 /// Holds the reason, in a process that has replaced one which the cluster refused.
 const REFUSED: &str = "QUORATE_REFUSED";
+/// The same, if the node may return once the other process of its name is gone.
+const DISPLACED: &str = "QUORATE_DISPLACED";
 
 /// Run one node of a cluster
 ///
@@ -78,12 +80,20 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
     let waiting = Waiting::new(None);
     let start = async {
         let data = config.data.clone();
-        let error = match Node::start(config, crew, &waiting).await {
-            Ok(node) => return Ok(node),
-            Err(error) => error,
+        let displaced = std::env::var(DISPLACED).ok();
+        let error = match &displaced {
+            None => match Node::start(config, crew, &waiting).await {
+                Ok(node) => return Ok(node),
+                Err(error) => error,
+            },
+            Some(why) => match quorate_node::await_vacancy(&config, why, &waiting).await {
+                Ok(()) => return Err(restart(None).into()),
+                Err(error) => error,
+            },
         };
         let had_no_room = quorate_node::outwait_full_disk(&data, &error.to_string(), &waiting).await;
-        Err(if had_no_room { restart(None).into() } else { error })
+        let refused = displaced.map(|why| Refused { why, may_return: true });
+        Err(if had_no_room { restart(refused).into() } else { error })
     };
     let started = tokio::select! {
         started = start => started,
@@ -113,11 +123,13 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
 }
 
 /// Replaces this process with a fresh one of the same id, so no supervisor is needed. After a
-/// refusal the new process opens neither the store nor the peer port, and only says why.
+/// refusal the new process opens no peer port and serves nobody, and says why.
 fn restart(refused: Option<Refused>) -> anyhow::Error {
     let program =
         std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
     let mut command = std::process::Command::new(program);
-    command.args(std::env::args_os().skip(1)).envs(refused.map(|Refused(why)| (REFUSED, why)));
+    let reason =
+        refused.map(|Refused { why, may_return }| (if may_return { DISPLACED } else { REFUSED }, why));
+    command.args(std::env::args_os().skip(1)).env_remove(DISPLACED).envs(reason);
     anyhow!(command.exec()).context("cannot restart")
 }

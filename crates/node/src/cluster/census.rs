@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_protocol::{NodeId, Seat, SeatState, Shard, Standing};
+use quorate_protocol::{NodeId, Seat, SeatState, Shard, Standing, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::questions::Question;
@@ -19,6 +19,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
     pub(super) seats: BTreeMap<Shard, SeatState>,
+    /// The incarnations that each of those seats has recorded.
+    pub(super) tables: BTreeMap<Shard, Table>,
     /// It keeps a damaged store in its data folder. That is looked for only if a seat needs a salvage.
     pub(super) has_damaged_store: bool,
 }
@@ -54,9 +56,12 @@ impl Node {
         let shards = self.map().shards();
         let seats: BTreeMap<Shard, SeatState> =
             self.driver.look(|host, _| shards.filter_map(|shard| Some((shard, host.seat(shard)?))).collect());
+        let tables = self
+            .driver
+            .look(|host, _| seats.keys().filter_map(|&shard| Some((shard, host.table(shard)?))).collect());
         let has_damaged_store = seats.values().any(|seat| seat.needs_salvage)
             && !quorate_storage::kept_stores(&self.config.data).is_empty();
-        (!self.driver.is_halted()).then_some(Holdings { seats, has_damaged_store })
+        (!self.driver.is_halted()).then_some(Holdings { seats, tables, has_damaged_store })
     }
 
     /// Asks these nodes at once, and keeps trying those that do not answer for `patience`.

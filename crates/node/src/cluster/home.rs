@@ -64,6 +64,13 @@ impl Home {
         store.set_local(STORED_AS, &postcard::to_stdvec(self).expect("strings serialize"))
     }
 
+    /// Whether this folder is where it last served, and the other process of its name, at `rival`, is not.
+    /// A copy that was given the original's very configuration finds the original at its own address.
+    pub fn may_be_original(&self, config: &Config, rival: &str) -> bool {
+        let here = Home::here(config, self.arrived);
+        (&self.address, &self.machine) == (&here.address, &here.machine) && self.address != rival
+    }
+
     /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
     pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
         let here = Home::here(config, self.arrived);

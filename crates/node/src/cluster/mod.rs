@@ -20,6 +20,7 @@ mod moves;
 mod newcomer;
 mod placement;
 mod salvage;
+mod standby;
 mod system;
 #[cfg(test)]
 pub mod testing;
@@ -33,4 +34,5 @@ pub use home::Home;
 pub use map::{ClusterMap, Member, Place, Role};
 pub use newcomer::await_membership;
 pub use salvage::{Damage, LostShard};
+pub use standby::await_vacancy;
 pub use system::SYSTEM_GROUP;

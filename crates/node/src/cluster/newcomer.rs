@@ -174,9 +174,9 @@ impl Newcomer<'_> {
             let answer = async { timeout(patience, dial).await??.answer().await }.await;
             let why = match answer {
                 Ok(Admission::Map(map, addresses)) => return Ok((map, addresses)),
-                Ok(Admission::Refused(why)) => return Err(Refused(why).into()),
+                Ok(Admission::Refused(why)) => return Err(Refused::for_good(why).into()),
                 Ok(Admission::Later(why)) => why,
-                Err(error) if refusal(&error).is_some() => return Err(Refused(error.to_string()).into()),
+                Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
                 Err(error) => error.to_string(),
             };
             let status = format!(

@@ -54,6 +54,8 @@ pub enum Purpose {
     Join {
         seat: Seat,
     },
+    /// Another process has taken the caller's place, and the caller asks whether it is gone.
+    Return,
 }
 
 impl Purpose {

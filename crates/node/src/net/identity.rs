@@ -49,9 +49,9 @@ pub enum Refusal {
     )]
     Retired { name: String },
     #[error(
-        "{name} is already running at {address}, so the other process of that name is a copy. Give a new \
-         node a name of its own and an empty data folder. To move {name}, stop it at {address} first, and \
-         then restart it on its new machine"
+        "{name} is already running at {address}, so one of the two processes of that name is a copy. Give \
+         a new node a name of its own and an empty data folder. To move {name}, stop it at {address} first, \
+         and then restart it on its new machine"
     )]
     Duplicate { name: String, address: String },
     #[error("{name} is not in the cluster's map, or the news that it has joined is still on its way")]

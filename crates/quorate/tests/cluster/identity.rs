@@ -1,5 +1,7 @@
 //! An address is not an identity: nodes may move, and copies and retired nodes are kept out.
 
+use std::time::Duration;
+
 use nix::sys::signal::Signal;
 
 use crate::machines::{
@@ -96,6 +98,74 @@ async fn peers_refuse_the_old_machine_of_a_node_that_has_moved() {
     for node in &mut nodes[1..3] {
         node.kill().await;
     }
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
+/// Starts a copy at an address of its own, and waits until these peers take it for the node.
+async fn stand_in(copy: &mut Machine, peers: &[Machine]) {
+    copy.settings = format!("advertise = {:?}", copy.peer());
+    copy.start();
+    for node in peers {
+        let knows = async || node.order("cluster list").await.is_ok_and(|list| list.contains(&copy.peer()));
+        crate::rig::eventually("its peers take the copy for the node", knows).await;
+    }
+}
+
+/// Every region has rebooted, so no shard can recover without this node.
+#[tokio::test]
+async fn an_original_that_a_clone_has_displaced_returns_when_the_clone_is_gone() {
+    let mut nodes = cluster().await;
+    let mut clone = snapshots(&mut nodes[..1]).await.remove(0);
+    // A clone gives way if it finds its original where it was copied. This one always looks in vain.
+    nodes[0].kill().await;
+    nodes[0].host = new_host();
+    list_as_founders(&mut nodes);
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    for mark in 2..20 {
+        nodes[0].client().mark(1, mark).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    for node in &mut nodes {
+        node.power_off().await;
+    }
+    nodes[1..4].iter_mut().for_each(Machine::start);
+    stand_in(&mut clone, &nodes[1..4]).await;
+    nodes[0].start();
+    nodes[0].complains(COPY).await;
+
+    clone.kill().await;
+    nodes[4].start();
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[0].count(1).await, 19);
+}
+
+#[tokio::test]
+async fn an_old_machine_does_not_return_while_its_successor_may_have_the_last_copy() {
+    let mut nodes = cluster().await;
+    nodes[0].power_off().await;
+    let mut moved = nodes[0].duplicate();
+    stand_in(&mut moved, &nodes[1..]).await;
+    moved.becomes_ready().await;
+    nodes[0].start();
+    nodes[0].complains(COPY).await;
+    for node in &mut nodes[3..] {
+        node.kill().await;
+    }
+    assert_eq!(moved.client().mark(1, 2).await.unwrap(), 2);
+    moved.power_off().await;
+    for node in &mut nodes[1..3] {
+        node.wipe().await;
+    }
+    nodes[1..].iter_mut().for_each(Machine::start);
+    nodes[0].complains("its disk may have the last copy").await;
+
+    moved.start();
+    all_become_ready(&nodes[1..]).await;
+    assert_eq!(nodes[4].count(1).await, 2);
+    // Now the others have everything.
+    moved.kill().await;
+    nodes[0].becomes_ready().await;
     assert_eq!(nodes[0].count(1).await, 2);
 }
 
