@@ -106,7 +106,7 @@ impl Node {
                 }));
             }
             (Purpose::Locate, Some(_)) => {
-                tokio::spawn(async move { connection.send(&node.whereabouts()).await });
+                tokio::spawn(async move { connection.send(&node.directions()).await });
             }
             (Purpose::Stream | Purpose::Bulk { .. } | Purpose::Calls | Purpose::Locate, None)
             | (Purpose::Probe, _) => {}

@@ -26,6 +26,9 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const CONTACTS_ASKED: usize = 10;
 const MEMBERS_ASKED: usize = 2;
 
+/// A node's map and the addresses that it knows, its region, and the arrivals that it knows of.
+type Directions = ((Bytes, Addresses), Seat, Arrivals);
+
 /// What [`save_addresses`] last stored.
 pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
     Ok(store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
@@ -48,6 +51,11 @@ impl Node {
         let mut addresses = self.peers.addresses();
         addresses.extend(self.config.own_addresses().into_iter().next().map(|own| (self.id, own)));
         (self.map().encode(), addresses)
+    }
+
+    /// The answer to a member that is searching for others.
+    pub(crate) fn directions(&self) -> Directions {
+        (self.whereabouts(), self.id.seat, self.peers.arrivals())
     }
 
     /// Searches for the members that do not answer, and saves what is learnt.
@@ -114,8 +122,9 @@ impl Node {
     /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
     async fn locate(&self, address: &str, region: Option<Seat>) -> Option<Addresses> {
         let dialed = self.transport.locate(address, region).await.ok()?;
-        let (map, addresses): (Bytes, Addresses) = dialed.answer().await.ok()?;
+        let ((map, addresses), witness, arrivals): Directions = dialed.answer().await.ok()?;
         self.adopt_encoded(&map).await;
+        self.peers.hear_of_arrivals(self.id.seat, witness, &arrivals);
         Some(addresses)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{MAJORITY, NodeId};
+use quorate_protocol::{MAJORITY, NodeId, Seat};
 use tokio::sync::watch;
 
 use super::identity::{Arrival, Identity, Refusal};
@@ -43,6 +43,8 @@ struct Peer {
     process: Option<u64>,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
     arrived: Option<Arrival>,
+    /// The same, as the nodes of each region last reported it.
+    reported: BTreeMap<Seat, Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -87,6 +89,21 @@ impl Peers {
     /// Every arrival that this node has learnt of.
     pub fn arrivals(&self) -> Arrivals {
         self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
+    }
+
+    /// Takes note of the arrivals that an admitted node of the region `witness` knows of.
+    ///
+    /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
+    /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
+    pub fn hear_of_arrivals(&self, me: Seat, witness: Seat, arrivals: &Arrivals) {
+        for (id, peer) in self.peers.lock().iter_mut().filter(|(id, _)| ![me, id.seat].contains(&witness)) {
+            let Some(&arrival) = arrivals.get(id) else { continue };
+            peer.reported.insert(witness, arrival);
+            let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
+            if witnesses + 1 >= MAJORITY && peer.arrived.is_some_and(|known| arrival.is_move_from(known)) {
+                peer.arrived = Some(arrival);
+            }
+        }
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
