@@ -274,6 +274,7 @@ impl Node {
     /// An operator's word that this node's disk is intact. Returns how many seats that concerned,
     /// or the evidence that the operator is mistaken.
     pub fn vouch(&self) -> Result<usize, String> {
+        self.note_if_doubled();
         self.home.lock().check_vouch(&self.config)?;
         tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
         Ok(self.driver.act(|host, now| host.vouch(now)))

@@ -20,7 +20,8 @@ pub struct Home {
     address: String,
     /// The content of `/etc/machine-id`, or nothing on a machine that has none.
     machine: String,
-    /// The freshness counter has been ahead of the disk. This is stored because recovery overwrites the counter.
+    /// The freshness counter has been ahead of the disk, or the peers have known a later incarnation of the node.
+    /// This is stored because recovery overwrites both kinds of evidence.
     is_old: bool,
     /// When the folder was made, or last started in a place other than its home.
     arrived: u64,
@@ -75,7 +76,7 @@ impl Home {
     pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
         let here = Home::here(config, self.arrived);
         let evidence = if self.is_old {
-            "the freshness counter proves that this node has written more than its disk holds".into()
+            "the freshness counter or the peers prove that this node has gone on without this disk".into()
         } else if self.address != here.address {
             format!("this data folder last served at {}, where its original may start again", self.address)
         } else if self.machine != here.machine {
@@ -91,6 +92,18 @@ impl Home {
 }
 
 impl Node {
+    /// Marks the folder as old if the peers show that the node has served from another disk since.
+    pub(crate) fn note_if_doubled(&self) {
+        if self.driver.look(|host, _| host.has_been_doubled()) {
+            let mut home = self.home.lock();
+            if !std::mem::replace(&mut home.is_old, true)
+                && let Err(error) = tokio::task::block_in_place(|| home.save(&self.store))
+            {
+                tracing::warn!(%error, "cannot record that this data folder is out of date");
+            }
+        }
+    }
+
     /// Until this node is ready, watches the address at which its folder last served. If the node is
     /// still running there, this process is a copy. Once it is ready, the present place becomes its home.
     pub(crate) async fn settle_in(self: Arc<Self>) {
@@ -108,6 +121,7 @@ impl Node {
         };
         let ready = async {
             while self.readiness().is_err() {
+                self.note_if_doubled();
                 tokio::time::sleep(LOOK_EVERY).await;
             }
         };
@@ -116,7 +130,7 @@ impl Node {
             () = ready => {}
         }
         let (here, store) = (Home::here(&self.config, before.arrived), self.store.clone());
-        if here != before
+        if here != *self.home.lock()
             && let Ok(Ok(here)) = tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
         {
             *self.home.lock() = here;

@@ -86,6 +86,11 @@ impl Host {
         is_quiet
     }
 
+    /// Whether peers have shown that this node has taken a seat with another disk since this one was written.
+    pub fn has_been_doubled(&self) -> bool {
+        self.replicas.values().any(|replica| replica.has_been_doubled)
+    }
+
     /// The operator says that this disk has lost nothing. Returns how many seats stop recovering.
     pub fn vouch(&mut self, now: Instant) -> usize {
         self.begin(now);

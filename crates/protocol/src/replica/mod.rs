@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     salvage: Option<Salvage>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
+    /// A peer has told of an incarnation of this very node that its disk knew nothing of. No rule depends on it.
+    pub has_been_doubled: bool,
     life: u64,
     /// The shard map's row. It says whom to ask while the table is empty or out of date.
     hints: Option<[NodeId; SEATS]>,
@@ -75,6 +77,7 @@ impl Replica {
             table: record.table,
             salvage: record.salvage,
             is_obsolete: false,
+            has_been_doubled: false,
             life: env.random.draw(),
             hints: None,
             claims: BTreeMap::new(),
@@ -206,6 +209,10 @@ impl Replica {
             return;
         }
         let table = claim.table;
+        let (theirs, ours) = (table[env.me.seat.index()], self.table[env.me.seat.index()]);
+        self.has_been_doubled |= theirs > ours
+            && theirs.is_some_and(|holder| holder.node == env.me)
+            && matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.merge(env, table);
