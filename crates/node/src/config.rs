@@ -160,6 +160,13 @@ impl Config {
         {
             *path = base.join(&*path);
         }
+        if config.counter_dir.starts_with(&config.data) {
+            return Err(
+                "`counter_dir` is inside `data`, so an old copy of the data folder would pass for the \
+                        latest. Name a folder in memory, such as /dev/shm"
+                    .into(),
+            );
+        }
         Ok(config)
     }
 
@@ -304,6 +311,7 @@ mod tests {
     fn mistakes_are_named() {
         for (from, to, complaint) in [
             ("shards = 256", "shards = 0", "`shards`"),
+            ("\"/dev/shm\"", "\"data/us-east-0/counter\"", "inside `data`"),
             ("shards = 256", "shard = 256", "unknown field"),
             ("\nregion = \"us-east\"", "\nregion = \"mars\"", "mars is not one of"),
             ("\nregion = \"us-east\"", "\nregion = \"us-west\"", "puts this node in"),

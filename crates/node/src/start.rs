@@ -251,13 +251,21 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
 fn check_owner(store: &Store, config: &Config) -> Result<(), StartError> {
     let me = owner(config);
     match store.local(OWNER)?.as_deref().map(String::from_utf8_lossy) {
-        Some(owner) if owner != me => {
-            Err(format!("{} belongs to {owner}, and this is {me}", config.data.display()).into())
-        }
+        Some(owner) if owner != me => Err(format!(
+            "{} belongs to {owner}, and this is {me}. Correct the configuration, or give this node its own \
+                 data folder",
+            config.data.display()
+        )
+        .into()),
         _ => Ok(()),
     }
 }
 
+/// The settings that a data folder is bound to. A region's place in the list is its seat, so the order counts.
 fn owner(config: &Config) -> String {
-    format!("node {} in region {} of cluster {}", config.name, config.region, config.cluster.id)
+    let (cluster, regions) = (&config.cluster.id, config.cluster.regions.join(", "));
+    format!(
+        "node {} in region {} of cluster {cluster} with the regions [{regions}]",
+        config.name, config.region
+    )
 }

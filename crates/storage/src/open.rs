@@ -107,7 +107,7 @@ fn check_format(found: Format, shards: u16) -> Result<()> {
     }
     if found.shards != shards {
         return Err(Error::Incompatible(format!(
-            "it belongs to a cluster of {} shards, not {shards}; the number cannot change after creation",
+            "it belongs to a cluster of {} shards, not {shards}; the number cannot change after creation. Correct `shards`, or empty the folder if its node has never got past waiting for a cluster",
             found.shards
         )));
     }

@@ -236,6 +236,60 @@ async fn an_old_disk_is_not_taken_for_a_fork_after_wipes_and_moves() {
     assert_eq!(nodes[0].count(1).await, 2);
 }
 
+/// Each of the two has a view of the other that looks like half of a fork.
+#[tokio::test]
+async fn a_node_that_returns_after_a_stand_in_accepts_a_peer_that_moved_meanwhile() {
+    let mut nodes = cluster().await;
+    // A node saves what it knows of its peers a few times a second.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    nodes[0].power_off().await;
+    let mut copy = nodes[0].duplicate();
+    stand_in(&mut copy, &nodes[1..]).await;
+    copy.becomes_ready().await;
+    nodes[1].kill().await;
+    nodes[1].host = new_host();
+    list_as_founders(&mut nodes);
+    nodes[1].start();
+    nodes[1].becomes_ready().await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    copy.kill().await;
+
+    // This recovery needs all four peers.
+    nodes[2].power_off().await;
+    nodes[3].power_off().await;
+    [0, 2, 3].into_iter().for_each(|index| nodes[index].start());
+    all_become_ready(&nodes).await;
+}
+
+#[tokio::test]
+async fn vouching_is_refused_for_a_folder_whose_copy_has_served_since() {
+    let mut nodes = cluster().await;
+    nodes[0].power_off().await;
+    let mut copy = nodes[0].duplicate();
+    stand_in(&mut copy, &nodes[1..]).await;
+    copy.becomes_ready().await;
+    copy.kill().await;
+    for node in &mut nodes[1..3] {
+        node.kill().await;
+    }
+    // The second start shows that the evidence is kept.
+    for _ in 0..2 {
+        nodes[0].start();
+        nodes[0].complains("2 answer, 2 in good standing").await;
+        assert!(nodes[0].order("vouch us-east-1").await.unwrap_err().contains("without this disk"));
+        nodes[0].power_off().await;
+    }
+}
+
+#[tokio::test]
+async fn a_folder_is_refused_when_the_order_of_the_regions_has_changed() {
+    let mut nodes = cluster().await;
+    nodes[2].kill().await;
+    nodes[2].regions.swap(0, 4);
+    nodes[2].start();
+    crate::rig::eventually("it refuses", async || nodes[2].log().contains("Correct the configuration")).await;
+}
+
 /// Fault 22.
 #[tokio::test]
 async fn vouching_is_refused_for_a_folder_that_has_moved_or_is_known_to_be_old() {

@@ -25,6 +25,8 @@ pub struct Machine {
     /// Names and peer addresses.
     pub founders: Vec<(String, String)>,
     pub seeds: Vec<String>,
+    /// The `regions` of its configuration.
+    pub regions: [Region; 5],
     /// Further lines for the top of its configuration.
     pub settings: String,
     process: Option<Child>,
@@ -45,7 +47,16 @@ impl Machine {
     pub fn new(name: &str) -> Machine {
         let dir = TempDir::new().unwrap();
         let (founders, seeds, settings) = Default::default();
-        Machine { name: name.into(), host: new_host(), founders, seeds, settings, process: None, dir }
+        Machine {
+            regions: Region::ALL,
+            name: name.into(),
+            host: new_host(),
+            founders,
+            seeds,
+            settings,
+            process: None,
+            dir,
+        }
     }
 
     pub fn peer(&self) -> String {
@@ -78,7 +89,7 @@ impl Machine {
             self.endpoint(),
             self.peer(),
             self.settings,
-            Region::ALL.map(Region::name),
+            self.regions.map(Region::name),
             self.seeds,
             self.founders.iter().map(founder).collect::<Vec<_>>().join(", "),
         );
@@ -108,6 +119,13 @@ impl Machine {
     /// Runs `quorate cluster create`. Returns what it said, as an error if it failed.
     pub async fn create(&self, wait_s: u32) -> Result<String, String> {
         said(self.begin_create(wait_s).wait_with_output().await.unwrap())
+    }
+
+    /// Runs `quorate restore-store` with this machine's configuration.
+    pub async fn restore_store(&self, from: &Path) -> Result<String, String> {
+        let mut command = Command::new(BINARY);
+        command.args(["restore-store", "--config"]).arg(self.write_config()).arg("--from").arg(from);
+        said(command.output().await.unwrap())
     }
 
     /// Runs an operator's command against this node.
