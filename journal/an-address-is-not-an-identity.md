@@ -33,3 +33,5 @@ soon restored an old disk after three wipes, and that node and its peers called 
 a live node that has moved since the fork. It can also part two honest nodes, if one moved while a copy stood in for the other elsewhere;
 emptying either folder ends that. `vouch` cannot see a copy that has the original's address and machine id. A node that has not
 heard of a retirement trusts the retired node until it does.
+
+[An independent review](the-review-of-the-fixes.md) later let a displaced original return by itself, and let two honest nodes find each other through their peers.

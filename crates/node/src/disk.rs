@@ -85,7 +85,9 @@ impl Node {
             quorate_storage::delete_kept_stores(&self.config.data)
         };
         match spawn_blocking(delete).await {
-            Ok(Ok(())) => tracing::info!("this node has recovered, so the damaged store has been deleted"),
+            Ok(Ok(())) => tracing::info!(
+                "this node has recovered, so the damaged store has been deleted, unless a salvage preserved it"
+            ),
             Ok(Err(error)) => tracing::warn!(%error, "could not delete the damaged store; delete it by hand"),
             Err(_) => {}
         }

@@ -17,6 +17,8 @@ const KEPT: &str = "damaged";
 const SCRATCH: &str = "scratch";
 /// Damage that one read ran into may go unseen by the next start, so it is written down.
 pub(crate) const VERDICT: &str = "DAMAGED";
+/// Marks a kept store that only an operator may delete.
+const PRESERVED: &str = "PRESERVED";
 /// How long a disk is given to get over a failed read, before the read is tried again.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
 /// A process that has been killed may hold its lock for a moment longer.
@@ -192,11 +194,20 @@ fn kept_by_number(dir: &Path) -> Vec<(u64, PathBuf)> {
     kept
 }
 
-/// Deletes every store that has been set aside in a data folder, slowly. The caller must have the
+/// Exempts the stores that are set aside now from [`delete_kept_stores`], and leaves the reason in each.
+pub fn preserve_kept_stores(dir: &Path, why: &str) -> Result<()> {
+    for (_, kept) in kept_by_number(dir) {
+        fs::write(kept.join(PRESERVED), why)?;
+        sync_folder(&kept)?;
+    }
+    Ok(())
+}
+
+/// Deletes every store that has been set aside and is not preserved, slowly. The caller must have the
 /// folder's store open, and must know that none of them can hold the last copy of anything.
 pub fn delete_kept_stores(dir: &Path) -> Result<()> {
     let folder = Folder(dir.to_owned());
-    for (_, kept) in kept_by_number(dir) {
+    for (_, kept) in kept_by_number(dir).into_iter().filter(|(_, kept)| !kept.join(PRESERVED).exists()) {
         // Renamed first, so that a crash leaves no half of a store that looks as if it could be restored.
         let doomed = folder.scratch("deleted")?.0.join(KEPT);
         fs::rename(kept, &doomed)?;

@@ -31,7 +31,7 @@ mod write;
 
 pub use engine::{Reach, Sizes};
 pub use error::{Error, Result};
-pub use folder::{KeptStore, delete_kept_stores, kept_stores, set_aside};
+pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, set_aside};
 pub use restore::{RESTORED, Restored, restore};
 pub use store::Store;
 pub use transfer::vet_page;

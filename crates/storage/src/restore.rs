@@ -101,7 +101,11 @@ fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, SeatReco
             let newer: SeatRecord = postcard::from_bytes(&value)?;
             let chosen = seats.entry(shard).or_insert((source, newer.clone()));
             let table = std::array::from_fn(|seat| chosen.1.table[seat].max(newer.table[seat]));
-            if newer.standing != (Standing::Recovering { blank: true }) {
+            // A copy from before a salvage has another history, which the newer table would disguise.
+            let salvages = |seat: &SeatRecord| seat.salvage.map(|salvage| salvage.number);
+            if newer.standing != (Standing::Recovering { blank: true })
+                || salvages(&newer) > salvages(&chosen.1)
+            {
                 *chosen = (source, newer);
             }
             // Peers may rely on an incarnation that either store has recorded.

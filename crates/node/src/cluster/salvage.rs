@@ -94,6 +94,11 @@ impl Node {
 
     /// One node's part in a salvage.
     pub(crate) fn accept_loss(&self, shards: &[Shard]) {
+        // From now on a damaged store may be the only place where the abandoned writes still exist.
+        let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
+        if let Err(error) = quorate_storage::preserve_kept_stores(&self.config.data, why) {
+            tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
+        }
         for &shard in shards {
             if self.driver.act(|host, now| host.salvage(now, shard)) {
                 tracing::warn!(

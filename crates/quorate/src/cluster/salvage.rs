@@ -67,8 +67,8 @@ fn describe(damage: &Damage) -> Result<()> {
         }
         if !damaged.is_empty() {
             say!(
-                "  A damaged store is kept on {}. Try `quorate restore-store` there first, or copy the store \
-                 away: it is deleted once the node has recovered.",
+                "  A damaged store is kept on {}. Try `quorate restore-store` there first. After a salvage \
+                 the store cannot be put back, and it stays until you delete it.",
                 damaged.join(", ")
             )?;
         }

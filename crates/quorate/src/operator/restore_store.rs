@@ -29,8 +29,8 @@ pub fn run(args: &Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     let restored = quorate_node::restore_store(&config, args.from.as_deref()).map_err(|error| {
         anyhow!(
-            "{}.\nNo store was restored, and none was deleted. If this one cannot be read, try another \
-             node's.",
+            "{}.\nNo store was restored, and none was deleted. If this one cannot be read, run the \
+             command on another machine that has set its store aside.",
             error.cause()
         )
     })?;

@@ -18,6 +18,7 @@ mod membership;
 mod operator;
 mod overload;
 mod recovery;
+mod restoring;
 mod retiring;
 mod rig;
 mod salvage;
