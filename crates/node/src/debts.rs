@@ -5,8 +5,6 @@
 //! project that has the node to itself is not limited. journal/expensive-reads.md has the measurements.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -16,7 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::beat::Beat;
 
-/// A node counts as shared for this long after requests of two projects have followed each other.
+/// A project is held to its share for this long after any other has used the node.
 const SHARED_FOR: Duration = Duration::from_secs(3);
 /// A project that waits looks this often whether the node is still shared.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -27,14 +25,16 @@ const SPREAD: Duration = Duration::from_millis(100);
 const SHARE_OF_THREADS: f64 = 1.0 / 32.0;
 /// While the cores are at ease, work is charged at this rate.
 const DISCOUNT: f64 = 0.25;
+/// A project may use this part of the time for each kind of work that writes to the store.
+const SHARE_OF_STORE: f64 = 0.25;
 
-/// Whether more than one project is using this node, and how much of it each may have.
+/// Which projects are using this node, and how much of it each may have.
 #[derive(Default)]
 pub struct Neighbours {
     beat: Arc<Beat>,
     threads: usize,
-    latest: AtomicU64,
-    alternated: Mutex<Option<Instant>>,
+    /// The last two projects that were seen, each with the time. The later one comes first.
+    latest: Mutex<[Option<(Tenant, Instant)>; 2]>,
 }
 
 impl Neighbours {
@@ -43,22 +43,41 @@ impl Neighbours {
         Arc::new(Neighbours { beat, threads, ..Neighbours::default() })
     }
 
-    /// Takes note of a client's request.
+    /// Takes note of a project's request, or of its commit that has arrived from another region.
     pub fn note(&self, tenant: Tenant) {
-        let is_other = tenant != Tenant::default() && self.latest.load(Relaxed) != tenant.0;
-        if is_other && self.latest.swap(tenant.0, Relaxed) != Tenant::default().0 {
-            *self.alternated.lock() = Some(Instant::now());
+        self.note_at(tenant, Instant::now());
+    }
+
+    fn note_at(&self, tenant: Tenant, now: Instant) {
+        if tenant != Tenant::default() {
+            let [last, previous] = &mut *self.latest.lock();
+            if let Some(other) = last.replace((tenant, now)).filter(|&(other, _)| other != tenant) {
+                *previous = Some(other);
+            }
         }
     }
 
-    fn is_shared(&self) -> bool {
-        self.alternated.lock().is_some_and(|alternated| alternated.elapsed() < SHARED_FOR)
+    /// Whether any project but this one has used the node lately. When this one last did so must not matter,
+    /// because a project whose work is all waiting for its share sends nothing new.
+    pub fn has_others(&self, tenant: Tenant) -> bool {
+        let latest = *self.latest.lock();
+        latest.into_iter().flatten().any(|(other, seen)| other != tenant && seen.elapsed() < SHARED_FOR)
     }
+}
+
+/// What a kind of work takes away from other projects.
+#[derive(Clone, Copy)]
+pub enum Resource {
+    /// The work runs at a low priority, so a project may have more of it when there are more cores, or idle ones.
+    Cores,
+    /// Every vote waits while something else is written to the store, however many cores are idle.
+    Store,
 }
 
 /// An account for each project, for one kind of work. It is a token bucket that may be overdrawn.
 pub struct Debts {
     neighbours: Arc<Neighbours>,
+    resource: Resource,
     /// The seconds of work that a project may take in each second.
     share: f64,
     /// How far a project may be ahead of its share before it has to wait.
@@ -69,17 +88,23 @@ pub struct Debts {
 
 impl Debts {
     /// A project may take `burst` of work at once, and then its share.
-    pub fn new(neighbours: Arc<Neighbours>, burst: Duration) -> Debts {
-        let share = SHARE_OF_THREADS * neighbours.threads.max(4) as f64;
-        Debts { neighbours, share, grace: burst.div_f64(share), paid_until: Mutex::default() }
+    pub fn new(neighbours: Arc<Neighbours>, resource: Resource, burst: Duration) -> Debts {
+        let share = match resource {
+            Resource::Cores => SHARE_OF_THREADS * neighbours.threads.max(4) as f64,
+            Resource::Store => SHARE_OF_STORE,
+        };
+        Debts { neighbours, resource, share, grace: burst.div_f64(share), paid_until: Mutex::default() }
     }
 
     /// Counts work that was done for a project. The cluster's own work is free.
     pub fn charge(&self, tenant: Tenant, work: Duration) {
-        if tenant == Tenant::default() || !self.neighbours.is_shared() {
+        if tenant == Tenant::default() || !self.neighbours.has_others(tenant) {
             return;
         }
-        let work = work.mul_f64((DISCOUNT + 2.0 * self.neighbours.beat.pressure()).min(1.0));
+        let work = match self.resource {
+            Resource::Cores => work.mul_f64((DISCOUNT + 2.0 * self.neighbours.beat.pressure()).min(1.0)),
+            Resource::Store => work,
+        };
         let (now, mut accounts) = (Instant::now(), self.paid_until.lock());
         if accounts.len() == accounts.capacity() {
             accounts.retain(|_, paid_until| *paid_until > now);
@@ -98,7 +123,9 @@ impl Debts {
     /// How long the project has to wait before it takes more, if it has to.
     pub fn delay(&self, tenant: Tenant) -> Option<Duration> {
         let paid_until = *self.paid_until.lock().get(&tenant)?;
-        paid_until.checked_duration_since(Instant::now() + self.grace).filter(|_| self.neighbours.is_shared())
+        paid_until
+            .checked_duration_since(Instant::now() + self.grace)
+            .filter(|_| self.neighbours.has_others(tenant))
     }
 
     /// Ends when the project may take more.
@@ -126,7 +153,7 @@ mod tests {
     #[test]
     fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
         let (neighbours, hour) = (Arc::new(Neighbours::default()), Duration::from_secs(3600));
-        let debts = Debts::new(neighbours.clone(), hour);
+        let debts = Debts::new(neighbours.clone(), Resource::Cores, hour);
         [Tenant(1), Tenant::default(), Tenant(1)].into_iter().for_each(|tenant| neighbours.note(tenant));
         debts.charge(Tenant(1), 99 * hour);
         neighbours.note(Tenant(2));
@@ -136,5 +163,17 @@ mod tests {
         debts.charge(Tenant(2), hour / 2);
         assert!(debts.delay(Tenant(1)).is_some_and(|delay| delay > hour));
         assert_eq!(debts.delay(Tenant(2)), None);
+    }
+
+    #[test]
+    fn a_project_that_has_sent_nothing_lately_still_waits_while_another_uses_the_node() {
+        let (neighbours, hour) = (Arc::new(Neighbours::default()), Duration::from_secs(3600));
+        let debts = Debts::new(neighbours.clone(), Resource::Store, Duration::ZERO);
+        let long_ago = Instant::now() - SHARED_FOR;
+        [Tenant(1), Tenant(2)].into_iter().for_each(|tenant| neighbours.note_at(tenant, long_ago));
+        neighbours.note_at(Tenant(2), Instant::now() + hour);
+        [Tenant(1), Tenant(2)].into_iter().for_each(|tenant| debts.charge(tenant, hour));
+        assert!(debts.delay(Tenant(1)).is_some());
+        assert_eq!(debts.delay(Tenant(2)), None, "nobody else has used the node lately");
     }
 }

@@ -103,10 +103,11 @@ mod tests {
     use futures_util::FutureExt;
 
     use super::*;
+    use crate::debts::Resource;
 
     fn pool() -> FairPool {
         let staff = Staff { name: "test", threads: 2, threads_per_tenant: 1, niceness: 1 };
-        FairPool::start(&staff, Debts::new(Arc::default(), Duration::ZERO)).unwrap()
+        FairPool::start(&staff, Debts::new(Arc::default(), Resource::Cores, Duration::ZERO)).unwrap()
     }
 
     fn until_abandoned(is_abandoned: &dyn Fn() -> bool) {

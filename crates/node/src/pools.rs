@@ -11,7 +11,7 @@ use quorate_protocol::{Tenant, Txn};
 use tokio::time::timeout_at;
 
 use crate::admission::{Gate, Permit};
-use crate::debts::{Debts, Neighbours};
+use crate::debts::{Debts, Neighbours, Resource};
 use crate::fair_pool::{FairPool, Staff};
 use crate::{Error, Node};
 
@@ -31,6 +31,8 @@ const LONGEST_WAIT_TO_PACK: Duration = Duration::from_secs(3);
 
 /// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.
 const NANOS_PER_COMMITTED_BYTE: u64 = 200;
+/// What all replicas together spend on one group of a commit that has many.
+const COST_PER_COMMITTED_GROUP: Duration = Duration::from_millis(2);
 /// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
 const BYTES_EARNED_BY_A_SMALL_COMMIT: u64 = 2 << 10;
 /// Of the large commits that wait for their projects' shares.
@@ -50,7 +52,7 @@ pub struct Pools {
     packing: FairPool,
     pub medium_reads: FairPool,
     pub long_reads: FairPool,
-    /// What large commits cost the links and the disks.
+    /// What large commits, and those over many groups, cost the links and the stores of all replicas.
     large_commits: Debts,
     waiting_commits: Arc<Gate>,
     replies: Arc<Gate>,
@@ -59,13 +61,13 @@ pub struct Pools {
 impl Pools {
     /// Starts their threads, which sleep until they are needed.
     pub fn start(neighbours: Arc<Neighbours>) -> io::Result<Pools> {
-        let debts = |burst| Debts::new(neighbours.clone(), burst);
+        let debts = |burst| Debts::new(neighbours.clone(), Resource::Cores, burst);
         Ok(Pools {
             preparing: FairPool::start(&PREPARING, debts(BURST))?,
             packing: FairPool::start(&PACKING, debts(NO_LIMIT))?,
             medium_reads: FairPool::start(&MEDIUM_READS, debts(BURST))?,
             long_reads: FairPool::start(&LONG_READS, debts(LONG_READS_BURST))?,
-            large_commits: debts(BURST),
+            large_commits: Debts::new(neighbours.clone(), Resource::Store, BURST),
             waiting_commits: Gate::new(usize::MAX, MOST_WAITING_COMMIT_BYTES),
             replies: Gate::new(usize::MAX, MOST_REPLY_BYTES),
             neighbours,
@@ -142,7 +144,12 @@ impl Node {
         Ok(())
     }
 
-    /// For one part of a request that has many, such as one of its groups. Waits until the project is out of
+    /// Call before each group of a commit that has many. Waits until the project is out of debt.
+    pub async fn pay_for_group(&self, tenant: Tenant, deadline: Instant) -> Result<(), Error> {
+        self.pay_to(&self.pools.large_commits, tenant, COST_PER_COMMITTED_GROUP, deadline).await
+    }
+
+    /// For one part of a read that has many, such as some of its groups. Waits until the project is out of
     /// debt, and then charges it with `work`.
     pub async fn pay(&self, tenant: Tenant, work: Duration, deadline: Instant) -> Result<(), Error> {
         self.pay_to(&self.pools.preparing.debts, tenant, work, deadline).await

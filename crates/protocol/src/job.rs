@@ -203,13 +203,17 @@ impl Job {
     /// Whom it works for, if it may take seconds. It must then run where no other kind of job waits for it.
     /// Work that no client has asked for is the default tenant's.
     pub fn long_for(&self) -> Option<Tenant> {
+        matches!(self.0, Work::ApplyAtLength { .. } | Work::Replace { .. }).then(|| self.tenant())
+    }
+
+    /// Whose recent commits it applies. All other work, catch-up included, is the default tenant's.
+    pub fn tenant(&self) -> Tenant {
         match &self.0 {
-            Work::ApplyAtLength { advance, background: false } => {
+            Work::Apply { advance, .. } | Work::ApplyAtLength { advance, background: false } => {
                 let txns = advance.entries.iter().flat_map(|entry| entry.txns.iter());
-                Some(txns.map(|txn| txn.tenant).max().unwrap_or_default())
+                txns.map(|txn| txn.tenant).max().unwrap_or_default()
             }
-            Work::ApplyAtLength { .. } | Work::Replace { .. } => Some(Tenant::default()),
-            _ => None,
+            _ => Tenant::default(),
         }
     }
 

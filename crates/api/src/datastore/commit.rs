@@ -1,7 +1,6 @@
 //! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures_util::StreamExt;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
@@ -17,7 +16,6 @@ use crate::transaction::{Fate, Handle, Open, unguessable};
 const GROUPS_AT_ONCE: usize = 256;
 /// A commit over more groups than this is charged to its project, at what each costs all replicas together.
 const FREE_GROUPS: usize = 16;
-const COST_PER_GROUP: Duration = Duration::from_millis(2);
 
 /// What a commit is to write.
 pub struct Writes {
@@ -209,11 +207,8 @@ impl Call<'_> {
             (self.permit.lock().widen(groups.len().min(GROUPS_AT_ONCE)), groups.len() > FREE_GROUPS);
         // Only the next group waits for the project's share. Thousands that did would keep waking each other.
         let paid = StreamExt::boxed(in_slices(groups).then(|group| async move {
-            let paid = if is_wide {
-                self.node.pay(self.tenant, COST_PER_GROUP, self.deadline).await
-            } else {
-                Ok(())
-            };
+            let paid =
+                if is_wide { self.node.pay_for_group(self.tenant, self.deadline).await } else { Ok(()) };
             (paid, group)
         }));
         let commits = paid.map(|(paid, (group, (places, mutations)))| async move {

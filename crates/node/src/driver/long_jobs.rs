@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex};
 use quorate_protocol::{Job, Tenant};
 
 use super::Driver;
-use crate::debts::{Debts, Neighbours, processor_time};
+use crate::debts::{Debts, Neighbours, Resource, processor_time};
 
 /// A tenant is behind while this many of its groups wait, and the first has waited this long. A chosen
 /// entry must be applied, so the only way to bound the queue is to refuse that tenant's next commits.
@@ -47,7 +47,7 @@ struct Waiting<J> {
 
 impl<J> LongJobs<J> {
     pub fn new(neighbours: Arc<Neighbours>) -> Self {
-        let debts = Debts::new(neighbours, BURST);
+        let debts = Debts::new(neighbours, Resource::Store, BURST);
         LongJobs { tenants: Mutex::default(), added: Condvar::new(), debts, waiting: 0.into() }
     }
 

@@ -254,6 +254,8 @@ impl Driver {
     fn dispatch(&self, jobs: Vec<Job>) -> Vec<Done> {
         let mut loaded = Vec::new();
         for job in jobs.into_iter().filter(|_| !self.is_halted()) {
+            // A project needs this node's votes even if none of its clients is in this region.
+            self.neighbours.note(job.tenant());
             if let Some(tenant) = job.long_for() {
                 self.long_jobs.add(tenant, job, std::time::Instant::now());
             } else if job.is_background() {
