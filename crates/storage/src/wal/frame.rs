@@ -18,6 +18,8 @@ impl Draft {
     }
 
     pub fn push(&mut self, commit: &[u8]) {
+        // Without room to spare, the small commit after a huge one would copy all of that again.
+        self.0.reserve(WORD + commit.len() + commit.len() / 4);
         self.0.extend((commit.len() as u64).to_le_bytes());
         self.0.extend_from_slice(commit);
     }
