@@ -24,6 +24,9 @@ use crate::{Corrupt, Meter, Rows, layout, ordered};
 
 /// About what a change or a range takes in memory, beside its key.
 const ITEM_BYTES: usize = 640;
+/// What a transaction is charged for a range, beside the entity's values. A deleted entity has neither
+/// values nor bytes, so only this bounds how many ranges one transaction makes a replica find and hold.
+const WORK_PER_RANGE_FOUND: Work = 512;
 /// A window of fewer changes is quick to read again, and one of more bytes is not worth its memory.
 const MIN_KEPT_CHANGES: usize = 32;
 const MAX_KEPT_BYTES: usize = 12 << 20;
@@ -205,7 +208,7 @@ impl<'a> Changed<'a> {
             }
         };
         known.charged_in = budget.slot();
-        budget.use_cache(known.loaded_bytes, known.work)?;
+        budget.use_cache(known.loaded_bytes, WORK_PER_RANGE_FOUND + known.work)?;
         Ok(known.range)
     }
 }

@@ -149,3 +149,19 @@ fn the_hash_of_a_slot_shows_different_rows_with_the_same_outcome() {
     });
     assert!(one.0 == other.0 && one.1 != other.1);
 }
+
+#[test]
+fn deleted_entities_are_not_free_to_try_queries_on() {
+    let mut replica = mailbox("", 0);
+    let path = |n| format!("User/ada/Doc/{n}");
+    replica.write((1..=1000).map(|n| upsert(&path(n), &[])));
+    let mut observed = Observed::default();
+    for n in 0..3000 {
+        let asked = query("User/ada", "Doc", vec![filter(&format!("p{n}"), Op::Equal, int(1))], &[]);
+        observed.merge(replica.observe(listing(&asked))).unwrap();
+    }
+    replica.write((1..=1000).map(|n| delete(&path(n))));
+    replica.cost.take();
+    assert!(matches!(replica.commit(observed, Vec::new()), Outcome::Aborted { .. }));
+    assert!(replica.cost.take().gets < 600_000);
+}
