@@ -5,6 +5,7 @@ mod build;
 mod cost;
 mod differential;
 mod generate;
+mod histories;
 mod indexes;
 mod limits;
 mod mutations;

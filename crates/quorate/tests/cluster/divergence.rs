@@ -1,7 +1,7 @@
 //! Replicas that come to differ notice it, and repair themselves or stop.
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
@@ -138,4 +138,49 @@ async fn postponed_transactions_are_proposed_again_and_apply_once() {
     })
     .await;
     all_count(&rig, marked).await;
+}
+
+/// The group is written all the time and takes many pages. The wrong replica takes half of the writes, and it is
+/// killed as soon as it has stopped serving.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_busy_group_is_repaired_through_a_restart() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    for part in 0..30 {
+        let mut ballast = put_noise(0, 1, 1_000_000);
+        let Some(pb::mutation::Operation::Upsert(entity)) = &mut ballast.operation else { unreachable!() };
+        entity.key = Some(key(&[("Tally", TALLY), ("Part", part + 1)]));
+        rig.client(EuWest).commit(None, vec![ballast]).await.unwrap();
+    }
+    let (stop, stopped) = tokio::sync::watch::channel(false);
+    let mut writers = JoinSet::new();
+    for (writer, region) in (1..=20).zip([EuWest, UsEast, EuWest, EuEast].into_iter().cycle()) {
+        let (client, stopped) = (rig.client(region), stopped.clone());
+        writers.spawn(async move {
+            let (mut mark, mut acknowledged) = (writer, Vec::new());
+            while !*stopped.borrow() {
+                mark += 20;
+                match client.mark(TALLY, mark).await {
+                    Ok(_) => acknowledged.push(mark),
+                    Err(_) => tokio::time::sleep(Duration::from_millis(100)).await,
+                }
+            }
+            (mark, acknowledged)
+        });
+    }
+    let began = Instant::now();
+    eventually("it stops", async || metric(rig.node(EuWest), "quorate_groups_stopped").await == 1).await;
+    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+    rig.mend().await;
+    eventually("it is repaired", async || metric(rig.node(EuWest), "quorate_groups_stopped").await == 0)
+        .await;
+    println!("repaired after {:?}", began.elapsed());
+    stop.send(true).unwrap();
+    let (lasts, acknowledged): (Vec<i64>, Vec<Vec<i64>>) = writers.join_all().await.into_iter().unzip();
+    eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+    let (count, marks) = rig.client(EuWest).marks(TALLY, lasts.into_iter().max().unwrap()).await.unwrap();
+    assert_eq!(count, marks.len() as i64);
+    assert!(acknowledged.iter().flatten().all(|mark| marks.contains(mark)), "an acknowledged mark is lost");
+    all_count(&rig, count).await;
+    assert!(!kept_copies(&rig, EuWest).is_empty());
 }
