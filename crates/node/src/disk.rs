@@ -58,6 +58,14 @@ pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, E
 }
 
 impl Node {
+    /// Stores something that this node must never forget without knowing it, such as a revocation. The
+    /// freshness counter covers it when this returns, which [`Store::set_local`] alone does not ensure.
+    /// It blocks.
+    pub fn remember(&self, name: &str, value: &[u8]) -> Result<(), Error> {
+        self.store.set_local(name, value)?;
+        self.driver.advance_counter()
+    }
+
     /// The damaged stores in this node's data folder. It looks at their files, so it may block.
     pub fn kept_stores(&self) -> Vec<KeptStore> {
         quorate_storage::kept_stores(&self.config.data)

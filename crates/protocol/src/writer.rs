@@ -73,7 +73,14 @@ impl Writer {
 
     /// Makes a batch of the lazy records, if there are any.
     pub fn flush(&mut self, now: Instant) {
-        if !self.records.is_empty() && !self.has_batch() {
+        if !self.records.is_empty() {
+            self.demand_batch(now);
+        }
+    }
+
+    /// Makes a batch, even if it has no records.
+    pub fn demand_batch(&mut self, now: Instant) {
+        if !self.has_batch() {
             self.awaited.push_back((self.open, now));
         }
     }

@@ -156,7 +156,7 @@ impl Keeper {
             let tokens = decide(&book)?;
             if book.merge(tokens.clone()) {
                 let stored = encode(&book.tokens().collect::<Vec<_>>());
-                keeper.node.store().set_local(STORED_AS, &stored).map_err(io::Error::other)?;
+                keeper.node.remember(STORED_AS, &stored).map_err(io::Error::other)?;
                 let digest = book.digest();
                 let mut state = keeper.state.write();
                 (state.book, state.digest) = (book, digest);

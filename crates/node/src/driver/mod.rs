@@ -41,6 +41,8 @@ pub struct Driver {
     pub store: Arc<Store>,
     beat: Arc<Beat>,
     batch_ready: Condvar,
+    /// Also notified by a halt, after which no batch is synced.
+    batch_synced: Condvar,
     alarm_moved: Notify,
     foreground: Jobs,
     background: Jobs,
@@ -99,6 +101,7 @@ impl Driver {
             core: Mutex::new(core),
             store,
             batch_ready: Condvar::new(),
+            batch_synced: Condvar::new(),
             alarm_moved: Notify::new(),
             foreground: Jobs::new(beat.clone(), Duration::ZERO),
             background: Jobs::new(beat.clone(), BULK_TURN),
@@ -208,6 +211,7 @@ impl Driver {
             tracing::error!(%error, "this node's seats are out of service until it has restarted itself");
             self.core.lock().waiting.clear();
             self.failure.send_replace(Some(error));
+            self.batch_synced.notify_all();
         }
     }
 

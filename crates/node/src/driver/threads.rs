@@ -46,7 +46,22 @@ impl Driver {
                 Ok(()) => self.act(|host, now| host.synced(now, stamp.seq)),
                 Err(error) => self.halt(error),
             }
+            self.batch_synced.notify_all();
         }
+    }
+
+    /// Blocks until the freshness counter covers all that has been written to the store, so that a disk
+    /// which lacks any of it is known to be old.
+    pub fn advance_counter(&self) -> quorate_storage::Result<()> {
+        let seq = self.act(|host, now| host.advance_stamp(now));
+        let mut core = self.core.lock();
+        while !core.host.has_synced(seq) {
+            if self.is_halted() {
+                return Err(quorate_storage::Error::Io("an earlier write has failed".into()));
+            }
+            self.batch_synced.wait(&mut core);
+        }
+        Ok(())
     }
 
     /// After a halt there is none, but the thread stays, since it holds the lock on the counter.

@@ -234,6 +234,18 @@ impl Host {
         self.env.writer.take_batch()
     }
 
+    /// Makes a batch, even if it has no records, and returns its number. Once that has been synced, the
+    /// freshness counter also covers whatever else the caller had written to the disk before this call.
+    pub fn advance_stamp(&mut self, now: Instant) -> Seq {
+        self.env.writer.demand_batch(now);
+        self.env.writer.open()
+    }
+
+    /// Whether [`Host::synced`] has reported this batch.
+    pub fn has_synced(&self, seq: Seq) -> bool {
+        seq <= self.env.writer.synced()
+    }
+
     /// The batch with that stamp is durable, with all before it, and the freshness counter says so.
     pub fn synced(&mut self, now: Instant, seq: Seq) {
         self.begin(now);

@@ -184,3 +184,30 @@ async fn a_node_learns_of_a_revocation_although_its_neighbours_in_the_map_are_sw
     };
     tokio::time::timeout(PATIENCE, refused).await.expect("the revocation never arrived");
 }
+
+/// Nothing is committed between the copy and the revocation, so the two disks differ only in their tokens.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_that_lacks_only_a_revocation_is_known_to_be_old() {
+    let secure = &Secure::start().await;
+    let (leaked, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
+    let (name, old) = (|| node.name.clone(), node.data.with_extension("old"));
+    let copy = || {
+        _ = std::fs::remove_dir_all(&old);
+        Command::new("cp").arg("-a").args([&node.data, &old]).status().unwrap().success()
+    };
+    // A new cluster writes for a moment, and RocksDB may delete a file while it is being copied.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!((0..5).any(|_| copy()));
+    secure.running.command(&format!("token revoke {leaked}"));
+
+    inject(secure, Fault::Kill { node: name() }).await;
+    std::fs::remove_dir_all(&node.data).unwrap();
+    std::fs::rename(old, &node.data).unwrap();
+    inject(secure, Fault::Dark { region: node.region }).await;
+    inject(secure, Fault::Start { node: name() }).await;
+    // A node that trusts its disk begins to answer once it has failed to reach the others.
+    for _ in 0..4 {
+        assert_eq!(secure.status("GET", "/admin/tokens", Some(leaked), None), 503);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
