@@ -15,7 +15,7 @@ use crate::folder::Folder;
 use crate::front::Front;
 use crate::layout::{self, Family};
 use crate::tuning::Tuning;
-use crate::wal::Wal;
+use crate::wal::{Position, Wal};
 use crate::{Error, Result};
 
 const MOST_ROWS_FROM_MEMORY: usize = 1000;
@@ -165,9 +165,22 @@ impl Engine {
         self.write(|| {
             let segment = self.wal.rotate()?;
             let families = Family::ALL.map(|family| self.family(family));
-            self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
-            self.wal.discard_before(segment)
+            // When an earlier flush is under way, RocksDB may report success as soon as that one has ended.
+            loop {
+                self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+                if self.position_in_tables()?.is_some_and(|position| segment.is_reached_by(position)) {
+                    return self.wal.discard_before(segment);
+                }
+            }
         })
+    }
+
+    /// Where a restart would begin to replay the log. A store that has never been flushed has no position.
+    fn position_in_tables(&self) -> Result<Option<Position>> {
+        let mut options = ReadOptions::default();
+        options.set_read_tier(ReadTier::Persisted);
+        let position = self.db.get_opt(layout::POSITION, &options)?;
+        Ok(position.map(|bytes| postcard::from_bytes(&bytes)).transpose()?)
     }
 
     /// [`Engine::checkpoint`], if more than `bytes` have been committed since the last one.
@@ -300,5 +313,32 @@ impl Reader<'_> {
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         self.scan(family, span, false, &mut |key, value| visit(key, value).map(ControlFlow::Continue))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, open};
+
+    #[test]
+    fn a_crash_after_a_checkpoint_that_overlapped_another_flush_is_not_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, options) = (Folder(dir.path().into()), Options { shards: 1, cache_bytes: 0 });
+        let open = || open::open(&folder, &Tuning::new(&options), 1).unwrap().0;
+        let mut value = vec![0; 16 << 20];
+        fastrand::fill(&mut value);
+        for _ in 0..3 {
+            let engine = open();
+            // The first commit fills a write buffer, so the second begins a flush that leaves it out.
+            for family in [Family::Fronts, Family::Meta] {
+                let mut batch = WriteBatch::default();
+                batch.put_cf(engine.family(family), b"large", &value);
+                engine.commit(batch).unwrap();
+            }
+            engine.checkpoint().unwrap();
+            engine.db.cancel_all_background_work(false);
+        }
+        open();
     }
 }

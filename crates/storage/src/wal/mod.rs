@@ -50,6 +50,11 @@ impl Segment {
         Some(Segment { first: first.parse().ok()?, salt: salt.parse().ok()? })
     }
 
+    /// Whether tables at this position hold every commit before this segment.
+    pub fn is_reached_by(self, position: Position) -> bool {
+        position.salt == self.salt && position.next >= self.first
+    }
+
     fn path(self, folder: &Path) -> PathBuf {
         folder.join(format!("wal-{:012}-{:020}.log", self.first, self.salt))
     }
