@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{Host, NodeId};
-use quorate_storage::Store;
+use quorate_storage::{IDENTITY, Store};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 
@@ -96,6 +96,10 @@ impl Node {
                 map
             }
         };
+        if store.local(IDENTITY)?.is_none() {
+            let identity = format!("{} (creation {:032x})", owner(&config), map.creation.cluster);
+            store.set_local(IDENTITY, identity.as_bytes())?;
+        }
         Directory::save(&store, &map)?;
         let id = map.named(&config.name).ok_or("this node is not in the cluster's map")?.id;
         if map.is_retired(id) || store.local(RETIRED)?.is_some() {

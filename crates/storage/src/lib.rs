@@ -32,7 +32,7 @@ mod write;
 pub use engine::{Reach, Sizes};
 pub use error::{Error, Result};
 pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, set_aside};
-pub use restore::{RESTORED, Restored, restore};
+pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;
 pub use transfer::vet_page;
 pub use tuning::Options;

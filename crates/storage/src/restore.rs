@@ -20,6 +20,8 @@ use crate::{Error, Options, Result, open, wal};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
 pub const RESTORED: &str = "restored";
+/// The name under which a node says whose store this is, in words. [`restore`] never mixes two that differ.
+pub const IDENTITY: &str = "identity";
 const BATCH_BYTES: usize = 1 << 20;
 const CHECKPOINT_BYTES: u64 = 64 << 20;
 
@@ -62,7 +64,10 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
             shards,
             &mut restored.losses,
         ) {
-            Ok(present) => sources.push(present),
+            Ok(present) => {
+                check_same_identity(&sources[0], &present)?;
+                sources.push(present);
+            }
             Err(Error::Damaged(why)) => restored.losses.push(format!("the store that was in use: {why}")),
             Err(error) => return Err(error),
         }
@@ -90,6 +95,20 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     output.commit()?;
     engine.checkpoint()?;
     Ok((built, restored))
+}
+
+/// The result gets the present store's identity. Another cluster's groups would then replace this
+/// cluster's in every region, and another node's disk would be counted twice.
+fn check_same_identity(kept: &Source, present: &Source) -> Result<()> {
+    let identity = |source: &Source| source.db.get(layout::local_key(IDENTITY));
+    match (identity(kept)?, identity(present)?) {
+        (Some(kept), Some(present)) if kept != present => Err(Error::Incompatible(format!(
+            "that store belongs to {}, and this is {}. A store can be put back only at its own node",
+            String::from_utf8_lossy(&kept),
+            String::from_utf8_lossy(&present)
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// For each shard, the newest store that has had all of it, and the record that the seat gets.

@@ -52,6 +52,11 @@ async fn three_damaged_stores_are_kept_until_one_is_put_back_and_all_have_recove
     };
     assert!(!restore().unwrap().status.success(), "the store of a running node was replaced");
     to_nodes(&rig, &[UsEast, UsWest], |node| Fault::Kill { node }).await;
+    let mut of_another_node = Command::new(BINARY);
+    of_another_node.args(["restore-store", "--config"]).arg(&rig.node(UsEast).config);
+    of_another_node.arg("--from").arg(rig.node(UsWest).data.join("damaged"));
+    let refusal = String::from_utf8(block_in_place(|| of_another_node.output()).unwrap().stderr).unwrap();
+    assert!(refusal.contains(&format!("belongs to node {}", rig.name(UsWest))), "{refusal}");
     let said = String::from_utf8(restore().unwrap().stdout).unwrap();
     assert!(said.contains("could not be read"), "{said}");
     to_nodes(&rig, &[UsEast], |node| Fault::Start { node }).await;

@@ -4,7 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use quorate_protocol::{Disk, Record, Shard, Slot, Standing, Stop};
-use quorate_storage::{Error, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside};
+use quorate_storage::{
+    Error, IDENTITY, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside,
+};
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
@@ -163,4 +165,16 @@ fn a_group_that_was_stopped_is_still_stopped_in_a_restored_store() {
     let dir = disk.close();
     let kept = set_aside(dir.path()).unwrap();
     assert_eq!(put_back(dir, &kept).0.saved.stopped.len(), 1);
+}
+
+#[test]
+fn a_store_of_another_node_or_cluster_is_not_put_back() {
+    let [theirs, ours] = ["theirs", "ours"].map(|identity| {
+        let disk = Fixture::new();
+        disk.store.set_local(IDENTITY, identity.as_bytes()).unwrap();
+        disk.close()
+    });
+    let (kept, before) = (set_aside(theirs.path()).unwrap(), read_files(ours.path()));
+    assert!(matches!(restore(ours.path(), &kept, &OPTIONS), Err(Error::Incompatible(_))));
+    assert!(read_files(ours.path()) == before);
 }
