@@ -74,7 +74,7 @@ impl Node {
     /// an empty disk it waits until a cluster says who it is, and reports that in `waiting`. The error
     /// may be a [`Refused`]. Must be called on the crew's runtime.
     pub async fn start(config: Config, crew: Arc<Crew>, waiting: &Waiting) -> Result<Arc<Node>, StartError> {
-        let counter = outwait(|| Counter::lock(&config.counter_dir, &config.cluster.id, &config.name))?;
+        let counter = lock_counter(&config, waiting).await?;
         let listener =
             listen(config.peer_listen).map_err(|error| format!("cannot listen for peers: {error}"))?;
         let (store, mut saved) = disk::open(&config).await?;
@@ -222,6 +222,22 @@ impl Node {
                 node.pins.expire();
             }
         });
+    }
+}
+
+/// Waits while `counter_dir` is full. It is not on the data folder's disk, so the operator is told which to free.
+async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter> {
+    loop {
+        match outwait(|| Counter::lock(&config.counter_dir, &config.cluster.id, &config.name)) {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                let why = format!("its `counter_dir` is full, and it will start when there is room: {error}");
+                if waiting.send_replace(Some(why.clone())).is_none() {
+                    tracing::error!("this node cannot start: {why}");
+                }
+                tokio::time::sleep(HOUSEKEEPING_EVERY).await;
+            }
+            result => return result.inspect(|_| _ = waiting.send_replace(None)),
+        }
     }
 }
 
