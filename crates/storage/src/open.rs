@@ -8,7 +8,7 @@ use quorate_protocol::{GroupId, Saved, SeatRecord, Shard, Slot};
 use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 
 use crate::engine::{Engine, Reach};
-use crate::folder::Folder;
+use crate::folder::{Folder, sync_folder};
 use crate::layout::{self, Family, Format, GROUP_LEN};
 use crate::tuning::Tuning;
 use crate::wal::{self, Position};
@@ -24,6 +24,8 @@ pub fn open(folder: &Folder, tuning: &Tuning, shards: u16) -> Result<(Engine, Sa
         drop(create(&built, tuning, shards)?);
         folder.adopt(&built)?;
     }
+    // An earlier start may have ended between renaming the store into place and making that durable.
+    sync_folder(&folder.0)?;
     let engine = reopen(folder, tuning, shards).map_err(|error| folder.diagnose(error))?.holding(lock);
 
     let mut tidy = WriteBatch::default();
