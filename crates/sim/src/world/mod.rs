@@ -169,7 +169,8 @@ impl World {
 
     fn noticed(&mut self, node: Node, notice: Notice) {
         self.note(format_args!("{node} notes {notice:?}"));
-        if let Notice::Stop { group, stop: Some(_) } = notice {
+        // An operator may overrule any copy, so only the replicas' own rulings are judged.
+        if let Notice::Stop { group, stop: Some(Stop::Undecided(_) | Stop::Outvoted(_)) } = notice {
             let is_at_fault = self.oracle.misapplied.contains(&group);
             assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
         }
