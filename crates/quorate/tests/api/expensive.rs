@@ -168,12 +168,12 @@ fn peak_memory(pid: u32) -> u64 {
     peak.trim().parse::<u64>().unwrap() >> 10
 }
 
-/// If each group answered in full, each of these lookups would hold 96 MB, to send a reply of 3 MB.
+/// If each group answered in full, each of these lookups would hold 288 MB, to send a reply of 3 MB.
 #[tokio::test(flavor = "multi_thread")]
 async fn small_lookups_of_many_large_groups_take_little_more_memory_than_their_replies() {
     let running = Running::start(|_| {}).await;
     let (client, node) = (Client::plain(&running.nodes[0]), running.nodes[0].pid.unwrap());
-    let groups: Vec<_> = (0..32).map(|n| n.to_string()).collect();
+    let groups: Vec<_> = (0..96).map(|n| n.to_string()).collect();
     for batch in groups.chunks(8) {
         let entities: Vec<_> = batch.iter().map(|group| put(group, blob(1_000_000))).collect();
         patiently(async || client.commit(None, &entities).await).await.unwrap();
@@ -182,13 +182,13 @@ async fn small_lookups_of_many_large_groups_take_little_more_memory_than_their_r
     let keys: Vec<_> = groups.iter().flat_map(|group| [key(group), key(group), key(group)]).collect();
     let before = peak_memory(node);
     let mut callers = JoinSet::new();
-    for _ in 0..32 {
+    for _ in 0..16 {
         let (client, keys) = (client.clone(), keys.clone());
-        let lookup = async move { client.lookup(keys).await.map(|reply| reply.found.len()) };
-        callers.spawn(lookup);
+        let lookup = async move || client.lookup(keys.clone()).await.map(|reply| reply.found.len());
+        callers.spawn(patiently(lookup));
     }
-    assert!(callers.join_all().await.into_iter().flatten().any(|found| found > 0));
+    assert!(callers.join_all().await.into_iter().all(|found| found.unwrap() > 0));
     let growth = peak_memory(node) - before;
     println!("the node's peak memory grew by {growth} MiB");
-    assert!(growth < 600, "the node's peak memory grew by {growth} MiB");
+    assert!(growth < 500, "the node's peak memory grew by {growth} MiB");
 }
