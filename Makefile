@@ -23,6 +23,7 @@ setup-test:
 lint: build
 	cargo fmt --all --check
 	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo check --locked --manifest-path fuzz/Cargo.toml --target-dir target/fuzz
 
 test-rust: build
 	cargo test --release --locked --workspace --exclude quorate-sim
