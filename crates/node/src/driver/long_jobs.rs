@@ -2,7 +2,7 @@
 //!
 //! Tenants take turns, and none gets more than half of the threads. So an expensive transaction
 //! delays its own group, and a flood of them delays its own tenant, and neither delays anybody else.
-//! On a node that other tenants use, a tenant's next job also waits until it is out of [debt](crate::debts).
+//! On a node that other tenants use, a tenant runs one job at a time, and only while it is out of [debt](crate::debts).
 //! These threads keep the usual priority, because every other write to the store waits while one of them writes.
 
 use std::collections::VecDeque;
@@ -24,9 +24,13 @@ use crate::debts::{Debts, Neighbours, Resource, processor_time};
 const BEHIND_GROUPS: usize = 16;
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
 /// A tenant may use this much time at once before it is held to its share.
-const BURST: Duration = Duration::from_secs(1);
+const BURST: Duration = Duration::from_millis(500);
 /// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
-const CHARGED_TIMES: u32 = 2;
+const LEAST_SURCHARGE: f64 = 2.0;
+/// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
+/// charged once more for each so much time that it takes, up to the most.
+const SURCHARGE_STEP: Duration = Duration::from_millis(25);
+const MOST_SURCHARGE: f64 = 8.0;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// The queue of long jobs. A group has at most one job in it.
@@ -34,6 +38,7 @@ pub struct LongJobs<J = Job> {
     /// The tenant whose turn is next comes first.
     tenants: Mutex<VecDeque<Waiting<J>>>,
     added: Condvar,
+    neighbours: Arc<Neighbours>,
     debts: Debts,
     /// Lets a commit see without a lock that nobody is behind.
     waiting: AtomicUsize,
@@ -47,8 +52,8 @@ struct Waiting<J> {
 
 impl<J> LongJobs<J> {
     pub fn new(neighbours: Arc<Neighbours>) -> Self {
-        let debts = Debts::new(neighbours, Resource::Store, BURST);
-        LongJobs { tenants: Mutex::default(), added: Condvar::new(), debts, waiting: 0.into() }
+        let debts = Debts::new(neighbours.clone(), Resource::Store, BURST);
+        LongJobs { tenants: Mutex::default(), added: Condvar::new(), neighbours, debts, waiting: 0.into() }
     }
 
     pub fn add(&self, tenant: Tenant, job: J, now: Instant) {
@@ -69,12 +74,12 @@ impl<J> LongJobs<J> {
             })
     }
 
-    /// Waits for a job of a tenant that has fewer than `share` running.
+    /// Waits for a job of a tenant that has fewer than `share` running, or none if others use the node.
     fn take(&self, share: usize) -> (Tenant, J) {
         let mut tenants = self.tenants.lock();
         loop {
             let next = tenants.iter().position(|waiting| {
-                waiting.running < share
+                waiting.running < if self.neighbours.has_others(waiting.tenant) { 1 } else { share }
                     && !waiting.jobs.is_empty()
                     && self.debts.delay(waiting.tenant).is_none()
             });
@@ -103,6 +108,11 @@ impl<J> LongJobs<J> {
     }
 }
 
+/// What a tenant is charged for a job that took this much processor time.
+fn price(work: Duration) -> Duration {
+    work.mul_f64((LEAST_SURCHARGE + work.div_duration_f64(SURCHARGE_STEP)).min(MOST_SURCHARGE))
+}
+
 impl Driver {
     /// `share` is how many threads one tenant may use at a time.
     pub(super) fn start_long_jobs(self: &Arc<Self>, share: usize) -> io::Result<()> {
@@ -113,10 +123,7 @@ impl Driver {
                     let (tenant, job) = driver.long_jobs.take(share);
                     let began = processor_time();
                     let done = job.run(&*driver.store);
-                    driver
-                        .long_jobs
-                        .debts
-                        .charge(tenant, CHARGED_TIMES * processor_time().saturating_sub(began));
+                    driver.long_jobs.debts.charge(tenant, price(processor_time().saturating_sub(began)));
                     match done {
                         Ok(done) => driver.act(|host, now| host.done(now, done)),
                         Err(error) => driver.halt(error),
