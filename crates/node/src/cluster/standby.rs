@@ -2,8 +2,8 @@
 //!
 //! A copy that starts while its original is restarting looks like a move, so the peers refuse the original.
 //! The original cannot tell that from being the forgotten old machine of a node that really has moved.
-//! It therefore returns by itself only if that would be harmless in both cases: the other process has been
-//! gone for longer than a restart takes, and its disk cannot hold the last copy of a write.
+//! It therefore returns by itself only if that would be harmless in both cases: the other process is gone,
+//! and either it never voted, or a majority of other seats has all its writes and it is not merely restarting.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ use crate::net::identity::Identity;
 use crate::{ClusterMap, Config, Node, Refused, StartError, Waiting, disk};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
-/// The other process must have been gone for this long, so that its restart does not cost it its place.
+/// A process that has served must have been gone for this long, so that a restart does not cost it its place.
 const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
 
 /// A member's answer to a displaced node: `None` while another process answers under that node's name,
@@ -54,11 +54,10 @@ impl Testimony {
         }
     }
 
-    /// Whether the shard can do without the other process's disk, given the incarnation on this node's own.
-    /// A majority in good standing has every write. Otherwise the other process must never have voted. Before
-    /// it could, it had to record a new incarnation at a majority of seats, and one of the witnesses is among those.
-    fn spares_the_other_disk(&self, own: Option<Holder>) -> bool {
-        self.good >= MAJORITY || (self.witnesses >= SEATS - MAJORITY && self.newest <= own)
+    /// Whether the other process has never voted in the shard, given the incarnation on this node's own disk.
+    /// Before it could, it had to record a newer one at a majority of seats, and one of the witnesses is among those.
+    fn shows_no_votes(&self, own: Option<Holder>) -> bool {
+        self.witnesses >= SEATS - MAJORITY && self.newest <= own
     }
 }
 
@@ -110,21 +109,25 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
                 vacant_since = None;
                 report(standing_by);
             }
-            Ok(Some(_))
-                if vacant_since.get_or_insert_with(Instant::now).elapsed() < LONGER_THAN_A_RESTART => {}
-            Ok(Some(shards)) => {
-                let own = |shard| own_incarnation(&saved, shard, seat);
-                let Some(risk) = shards.iter().find(|it| !it.spares_the_other_disk(own(it.shard))) else {
+            Ok(Some(mut shards)) => {
+                let gone_for = vacant_since.get_or_insert_with(Instant::now).elapsed();
+                let holds_shards = !shards.is_empty();
+                shards.retain(|it| !it.shows_no_votes(own_incarnation(&saved, it.shard, seat)));
+                let has_never_served = holds_shards && shards.is_empty();
+                // A majority in good standing has every write.
+                if let Some(risk) = shards.iter().find(|it| it.good < MAJORITY) {
+                    report(&format!(
+                        "The other process is gone, but its disk may have the last copy of a write in shard {}. \
+                         Start it again, or bring the shard's other nodes back. If its disk is lost, restart \
+                         this node",
+                        risk.shard.0
+                    ));
+                } else if has_never_served || gone_for >= LONGER_THAN_A_RESTART {
                     tracing::warn!(
                         "the other process of this name is gone, so this node takes its place back"
                     );
                     return Ok(());
-                };
-                report(&format!(
-                    "The other process is gone, but its disk may have the last copy of a write in shard {}. \
-                     Start it again, or bring the shard's other nodes back. If its disk is lost, restart this node",
-                    risk.shard.0
-                ));
+                }
             }
             Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
             Err(_) => {}

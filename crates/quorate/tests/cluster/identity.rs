@@ -254,11 +254,15 @@ async fn a_node_that_returns_after_a_stand_in_accepts_a_peer_that_moved_meanwhil
     tokio::time::sleep(Duration::from_secs(1)).await;
     copy.kill().await;
 
-    // This recovery needs all four peers.
-    nodes[2].power_off().await;
-    nodes[3].power_off().await;
-    [0, 2, 3].into_iter().for_each(|index| nodes[index].start());
-    all_become_ready(&nodes).await;
+    let links = nodes[0].log().matches("link up peer=\"us-central-1\"").count();
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    let has_linked = async || nodes[0].log().matches("link up peer=\"us-central-1\"").count() > links;
+    crate::rig::eventually("the two are linked", has_linked).await;
+    // The two are now needed for a majority.
+    nodes[2].kill().await;
+    nodes[3].kill().await;
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
 }
 
 #[tokio::test]

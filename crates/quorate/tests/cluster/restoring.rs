@@ -11,7 +11,9 @@ async fn a_store_from_before_a_salvage_is_neither_deleted_nor_put_back() {
     for node in &mut nodes[3..] {
         node.kill().await;
     }
-    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    for mark in 2..6 {
+        assert_eq!(nodes[0].client().mark(1, mark).await.unwrap(), mark);
+    }
     nodes[0].power_off().await;
     std::fs::write(nodes[0].data().join("state/DAMAGED"), "a bad bit").unwrap();
     for node in &mut nodes[1..3] {
@@ -27,7 +29,7 @@ async fn a_store_from_before_a_salvage_is_neither_deleted_nor_put_back() {
     };
     eventually("the shards are salvaged", is_salvaged).await;
     all_become_ready(&nodes).await;
-    eventually("it has recovered", async || nodes[0].log().contains("this node has recovered")).await;
+    eventually("it has recovered", async || nodes[0].log().contains("has been deleted")).await;
     let kept = nodes[0].data().join("damaged");
     assert!(kept.exists());
 
