@@ -21,3 +21,28 @@ of the bound (452 MiB against 244, with a limit of 600). With 96 groups the node
 
 Two things that the real shard map allows are not in the simulator's stand-in for it: a rebuild beside the replacement of another seat, and
 the moment between the retirement of a move's target and the holder's new claim. The membership model runs the real rules for claims.
+
+## A careless operator (2027-01-01)
+
+An independent review made mistakes that the audit's scripts do not make. Each finding was reproduced against the real binary, except the last.
+
+- **A displaced original stayed refused for good.** The independent check found this. A clone that starts while its original is restarting
+  looks like a move, so the peers refuse the original. After a reboot of all regions a recovery needs all four peers, so a shard stayed
+  stopped. Our tests had always restarted the original by hand. Now a refused node whose folder has not moved asks the members about the other process.
+  - *Simply trying again* lets the forgotten old machines of three moved nodes take over in one outage, as three old disks, which loses writes.
+  - *Counting the returning disk as empty* is safe, but turns three displaced originals that have lost nothing into a salvage.
+  - *Chosen:* it returns at once if the peers' tables show that the other process never voted. Otherwise each shard needs three other seats in
+    good standing, and the other process must have been gone for 15 s. A clone that has voted and is deleted while two more seats recover
+    therefore still needs an operator, because nobody else knows that its disk is gone. These rules are in no model.
+- **The fork check parted two honest nodes**, as its journal entry feared. A node now believes a move that two other regions report. A real
+  fork is still refused, since only nodes that pass the check can report. A node that was stood in for while three or more regions moved must still be emptied.
+- **`vouch` accepted an original after its clone had served**, and a current read then missed an acknowledged write. The peers' tables prove
+  that such a disk is old, so that is now evidence too. A crash just after a node has drawn an incarnation may give the same evidence wrongly.
+- **`restore-store --from` took any store.** Another cluster's overwrote the data in all five regions. Another node's was counted twice, which lost
+  a write and got three damaged stores deleted. The review of the disks found and fixed the same fault.
+- **A store from before a salvage could be restored**, because it was given the newer store's table, and writes that had been given up came back.
+- **A salvage got a kept store deleted** ten seconds later, when it had become the only copy of the abandoned writes. It now stays until an operator deletes it.
+- **`regions` could be put in another order** in all files. The cluster served, with two regions' names exchanged. A folder is now bound to the list.
+- **`counter_dir` could be inside the data folder**, where a backup would include it. That is now refused.
+
+One risk is documented and not removed: if only one of three damaged stores is restored, the other two are deleted after the recovery.

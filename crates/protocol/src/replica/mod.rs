@@ -37,7 +37,8 @@ pub(crate) struct Replica {
     salvage: Option<Salvage>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
-    /// A peer has told of an incarnation of this very node that its disk knew nothing of. No rule depends on it.
+    /// A peer has told of an incarnation of this very node that its disk knew nothing of, and the seat has not
+    /// recovered since. No rule of the protocol depends on it.
     pub has_been_doubled: bool,
     life: u64,
     /// The shard map's row. It says whom to ask while the table is empty or out of date.

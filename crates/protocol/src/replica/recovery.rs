@@ -308,6 +308,7 @@ impl Replica {
     pub fn reinstate(&mut self, env: &mut Env, token: u64) {
         if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
             env.count(Event::Recovered);
+            self.has_been_doubled = false;
             self.stand(env, Standing::Good, None);
         }
     }
