@@ -31,6 +31,30 @@ pub fn each_indexed(entity: &[u8], names: &[&str], meter: &Meter, found: &mut Fo
     flow.break_value().flatten().map_or(Ok(()), Err)
 }
 
+/// Counts each value of an encoded `Entity`, indexed or not, once for each level of its nesting. The time that
+/// it takes to decode the entity and encode it again is in proportion to that.
+pub fn levels_of_values(entity: &[u8]) -> usize {
+    levels_within(entity, 1)
+}
+
+fn levels_within(entity: &[u8], level: usize) -> usize {
+    let properties = wire::delimited(entity, PROPERTIES).filter_map(name_and_value);
+    properties.map(|(_, value)| levels_of_value(value, level)).sum()
+}
+
+/// The same for one encoded `Value` that lies at `level`, where an entity's own properties are at 1.
+pub fn levels_of_value(value: &[u8], level: usize) -> usize {
+    let inner = match Outline::of(value) {
+        _ if level > MOST_NESTING => 0,
+        Outline { array: Some(array), .. } => {
+            wire::delimited(array, ITEMS).map(|item| levels_of_value(item, level + 1)).sum()
+        }
+        Outline { entity: Some(entity), .. } => levels_within(entity, level + 1),
+        _ => 0,
+    };
+    level + inner
+}
+
 /// The parts of an encoded `Value` that say whether and where to look inside it.
 #[derive(Default)]
 pub struct Outline<'a> {

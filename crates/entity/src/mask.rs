@@ -50,6 +50,11 @@ impl PropertyPath {
         self.names().map(|name| 32 + name.len()).sum()
     }
 
+    /// How many names it has.
+    pub fn depth(&self) -> usize {
+        self.parents.len() + 1
+    }
+
     fn names(&self) -> impl Iterator<Item = &String> {
         self.parents.iter().chain([&self.name])
     }

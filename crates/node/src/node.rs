@@ -162,11 +162,13 @@ impl Node {
     }
 
     /// May be dropped at any time, after which the transaction may still commit.
+    /// The outcome may lack those of its mutations' results that take more than `results` bytes.
     pub async fn commit(
         &self,
         group: GroupId,
         txn: Txn,
         fare: Fare,
+        results: usize,
         deadline: Instant,
     ) -> Result<Outcome, Error> {
         let txn = &txn;
@@ -176,9 +178,9 @@ impl Node {
         }
         let attempt = |node, plea, deadline| async move {
             if node == self.id {
-                return self.commit_here(group, txn.clone(), fare).await;
+                return self.commit_here(group, txn.clone(), fare, results).await;
             }
-            self.ask(node, Question::Commit { group, txn: txn.clone(), fare, plea }, deadline).await
+            self.ask(node, Question::Commit { group, txn: txn.clone(), fare, results, plea }, deadline).await
         };
         let outcome: Bytes =
             self.route(txn.tenant, self.shard_of(group), is_large, deadline, attempt).await?;

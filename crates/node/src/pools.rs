@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_entity::Commit;
+use quorate_entity::{Commit, Outcome};
 use quorate_protocol::{Tenant, Txn};
 use tokio::time::timeout_at;
 
@@ -54,6 +54,8 @@ pub struct Pools {
     pub long_reads: FairPool,
     /// What large commits, and those over many groups, cost the links and the stores of all replicas.
     large_commits: Debts,
+    /// What it costs them to repeat large outcomes for requests that have no use for the results.
+    large_outcomes: Debts,
     waiting_commits: Arc<Gate>,
     replies: Arc<Gate>,
 }
@@ -68,6 +70,7 @@ impl Pools {
             medium_reads: FairPool::start(&MEDIUM_READS, debts(BURST))?,
             long_reads: FairPool::start(&LONG_READS, debts(LONG_READS_BURST))?,
             large_commits: Debts::new(neighbours.clone(), Resource::Store, BURST),
+            large_outcomes: Debts::new(neighbours.clone(), Resource::Store, BURST),
             waiting_commits: Gate::new(usize::MAX, MOST_WAITING_COMMIT_BYTES),
             replies: Gate::new(usize::MAX, MOST_REPLY_BYTES),
             neighbours,
@@ -142,6 +145,23 @@ impl Node {
             tokio::time::sleep(spread.mul_f64(rand::random())).await;
         }
         Ok(())
+    }
+
+    /// Cuts an outcome's results to the `room` that its request has paid for. A rollback of a few bytes gets an
+    /// outcome that can have megabytes, and every replica has read that, so the project is charged for the excess.
+    pub(crate) fn fit_outcome(&self, tenant: Tenant, outcome: Bytes, room: usize) -> Bytes {
+        let Some(shorter) = Outcome::shorten(&outcome, room.max(self.large_entry)) else { return outcome };
+        let excess = (outcome.len() - shorter.len()) as u64;
+        // Many calls can share one outcome, and must not keep their project waiting for minutes.
+        if !self.owes_for_outcomes(tenant) {
+            self.pools.large_outcomes.charge(tenant, Duration::from_nanos(excess * NANOS_PER_COMMITTED_BYTE));
+        }
+        shorter
+    }
+
+    /// Whether the project has had its share of outcomes that were cut.
+    pub(crate) fn owes_for_outcomes(&self, tenant: Tenant) -> bool {
+        self.pools.large_outcomes.delay(tenant).is_some()
     }
 
     /// Call before each group of a commit that has many. Waits until the project is out of debt.

@@ -30,6 +30,8 @@ pub enum Question<'a> {
         group: GroupId,
         txn: Txn,
         fare: Fare,
+        /// How many bytes of results the caller has a use for.
+        results: usize,
         plea: Plea,
     },
     /// Gets no answer.
@@ -169,8 +171,8 @@ impl Node {
                     responder.send_in_turn(bytes, answer).await;
                 }
             }
-            Question::Commit { group, txn, fare, .. } => {
-                responder.send(self.commit_here(group, txn, fare).await)
+            Question::Commit { group, txn, fare, results, .. } => {
+                responder.send(self.commit_here(group, txn, fare, results).await)
             }
             Question::Call(Service::Transactions, request) => {
                 let calling = self.call_here(Service::Transactions, request, deadline);

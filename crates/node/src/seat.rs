@@ -81,8 +81,16 @@ impl Node {
         Ok(Reply { body: self.pools.count_reply(read.tenant(), reply.body).ok_or(Miss::OverShare)?, ..reply })
     }
 
-    pub(crate) async fn commit_here(&self, group: GroupId, txn: Txn, fare: Fare) -> Result<Bytes, Miss> {
-        if group != crate::SYSTEM_GROUP && self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) {
+    pub(crate) async fn commit_here(
+        &self,
+        group: GroupId,
+        txn: Txn,
+        fare: Fare,
+        results: usize,
+    ) -> Result<Bytes, Miss> {
+        let is_over_share =
+            self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) || self.owes_for_outcomes(txn.tenant);
+        if group != crate::SYSTEM_GROUP && is_over_share {
             // An instant refusal would only bring the commit back sooner.
             tokio::time::sleep(REFUSE_AFTER).await;
             return Err(Miss::OverShare);
@@ -109,6 +117,7 @@ impl Node {
         });
         match answer.await {
             Answer::Decided(outcome) => {
+                let outcome = self.fit_outcome(tenant, outcome, results);
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
                     self.driver.act(|host, now| host.note_conflict(now, group));
                     tokio::time::sleep(ABORT_JITTER.mul_f64(rand::random())).await;

@@ -61,6 +61,8 @@ impl Call<'_> {
             self.node.pay_for_commit(self.tenant, mutations.iter().map(Mutation::size).sum(), self.deadline);
         paid.await.map_err(errors::failed_harmlessly)?;
         let allocated: Vec<_> = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
+        let transforms: Vec<_> = mutations.iter().map(Mutation::transforms).collect();
+        let results_of = |committed| results_of(committed, &transforms);
         let group = mutations.first().map(|mutation| mutation.group);
         let in_one_group = mutations.iter().all(|mutation| Some(mutation.group) == group);
         let (mut results, version) = match (self.handle, group) {
@@ -88,7 +90,7 @@ impl Call<'_> {
             true => self.node.pack(self.tenant, bytes, self.deadline, commit).await?,
             false => commit.into_txn(),
         };
-        self.node.commit(group, Txn { tenant: self.tenant, ..txn }, fare, self.deadline).await
+        self.node.commit(group, Txn { tenant: self.tenant, ..txn }, fare, bytes, self.deadline).await
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
@@ -102,7 +104,7 @@ impl Call<'_> {
         let is_open = self.transactions.lock().touch(handle.id, uptime()).is_some();
         let now = if is_open && !handle.read_only { self.stamp().await? } else { self.node.stamp() };
         let Some(Sealed { open, group, is_old }) = self.seal(handle, written)? else {
-            return self.commit_again(handle, written).await;
+            return self.commit_again(handle, written, mutations.iter().map(Mutation::size).sum()).await;
         };
         self.release(&open);
         if is_old {
@@ -156,6 +158,7 @@ impl Call<'_> {
         &self,
         handle: Handle,
         written: Option<GroupId>,
+        bytes: usize,
     ) -> Result<Option<Committed>, Status> {
         match (self.fate(handle), written) {
             (Some(Fate::Sent(group)), Some(written)) if group != written => {
@@ -163,7 +166,7 @@ impl Call<'_> {
             }
             (Some(Fate::Sent(group) | Fate::Refused(group)), None)
             | (Some(Fate::Sent(_) | Fate::Refused(_)) | None, Some(group)) => {
-                errors::verdict(self.settle(handle, group).await?).map(Some)
+                errors::verdict(self.settle(handle, group, bytes).await?).map(Some)
             }
             (Some(Fate::Finished), None) => Ok(None),
             (Some(Fate::Finished), Some(_)) => Err(errors::ended("committed")),
@@ -225,8 +228,13 @@ impl Call<'_> {
     }
 }
 
-fn results_of(committed: Option<Committed>) -> (Vec<pb::MutationResult>, Option<u64>) {
-    committed.map_or_else(Default::default, |committed| (committed.results(), Some(committed.version)))
+/// The results for a request whose mutations have so many `transforms` each, and the commit's version. A
+/// transaction's second commit need not repeat its first, and a tiny one must not get megabytes of results.
+fn results_of(committed: Option<Committed>, transforms: &[usize]) -> (Vec<pb::MutationResult>, Option<u64>) {
+    let Some(committed) = committed else { return Default::default() };
+    let results = transforms.iter().zip(committed.each_result());
+    let results = results.take_while(|(asked, result)| result.transform_results.len() <= **asked);
+    (results.map(|(_, result)| result).collect(), Some(committed.version))
 }
 
 fn partly_done(failure: Status) -> Status {

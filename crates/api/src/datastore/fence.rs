@@ -49,7 +49,7 @@ impl Call<'_> {
         if handle.home == self.node.id() || handle.read_only {
             return Ok(());
         }
-        if let Outcome::Committed(_) = self.cancel(handle, self.fence_group(handle)).await? {
+        if let Outcome::Committed(_) = self.cancel(handle, self.fence_group(handle), 0).await? {
             // The home has taken its one commit already.
             return Ok(());
         }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_entity::pb::transaction_options::Mode;
 use quorate_entity::{Commit, Outcome, pb};
 use quorate_node::{Error, Fare, uptime};
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Txn};
 use tonic::Status;
 
 use super::{Call, errors};
@@ -62,7 +62,7 @@ impl Call<'_> {
         let committed = match self.fate(handle) {
             Some(Fate::Refused(_) | Fate::Abandoned | Fate::RolledBack) => false,
             Some(Fate::Finished) => true,
-            Some(Fate::Sent(group)) => match self.settle(handle, group).await? {
+            Some(Fate::Sent(group)) => match self.settle(handle, group, 0).await? {
                 Outcome::Committed(_) => true,
                 Outcome::Forgotten => return Err(cannot_tell()),
                 _ => false,
@@ -73,20 +73,30 @@ impl Call<'_> {
     }
 
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
-    /// Another group's log still might.
-    pub(super) async fn cancel(&self, handle: Handle, group: GroupId) -> Result<Outcome, Status> {
+    /// Another group's log still might. `results` is how many bytes of its results are wanted.
+    pub(super) async fn cancel(
+        &self,
+        handle: Handle,
+        group: GroupId,
+        results: usize,
+    ) -> Result<Outcome, Status> {
         let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
         if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MOST_SKEW {
             let why = "by this node's clock, the transaction has not begun yet".into();
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }
-        let cancellation = Commit::cancel(handle.id, handle.begun);
-        self.send(group, cancellation, 0, Fare::Due).await.map_err(unknown)
+        let cancellation = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
+        self.node.commit(group, cancellation, Fare::Due, results, self.deadline).await.map_err(unknown)
     }
 
     /// Decides for good a transaction that is not open here, and whose commit is for `group`.
-    pub(super) async fn settle(&self, handle: Handle, group: GroupId) -> Result<Outcome, Status> {
-        let outcome = self.cancel(handle, group).await?;
+    pub(super) async fn settle(
+        &self,
+        handle: Handle,
+        group: GroupId,
+        results: usize,
+    ) -> Result<Outcome, Status> {
+        let outcome = self.cancel(handle, group, results).await?;
         // Any other outcome shows that the home has sent its one commit, and to this group.
         if matches!(outcome, Outcome::Cancelled) && self.fate(handle).is_none() {
             self.raise_fence(handle).await?;
@@ -112,7 +122,7 @@ impl Call<'_> {
             None if handle.read_only => errors::not_open(),
             // The home has restarted, so the transaction never opens again, and waiting would not help. Its
             // commit may have been sent before. This log knows only of its own group, so no fate is recorded.
-            None if handle.home == self.node.id() => match self.cancel(handle, group).await {
+            None if handle.home == self.node.id() => match self.cancel(handle, group, 0).await {
                 Ok(Outcome::Committed(_) | Outcome::Forgotten) => errors::ended("asked to commit"),
                 Ok(_) => errors::not_open(),
                 Err(status) => status,

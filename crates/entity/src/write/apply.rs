@@ -99,6 +99,9 @@ impl<R: Rows> Group<'_, R> {
 
     /// Decides the first copy of a transaction, and gives later ones its outcome.
     fn once(&mut self, txn: &Txn) -> Step<Option<Bytes>, R> {
+        if !self.budget.may_recall() {
+            return Ok(None);
+        }
         self.budget.decode(packing::unpacked_size(&txn.body))?;
         // Every replica has the same bytes. Were this an error, it would stop them all, for good.
         let Some(Body { begun, work }) = Body::decode(txn) else {
@@ -108,6 +111,7 @@ impl<R: Rows> Group<'_, R> {
         if let Some(outcome) =
             self.head.ledger.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)?
         {
+            self.budget.recall(outcome.len())?;
             return Ok(Some(outcome));
         }
         let outcome = match work {
@@ -131,10 +135,10 @@ impl<R: Rows> Group<'_, R> {
         work.observed.check(&self.rows, &self.head, &mut self.window, &mut self.budget)?;
         let mut draft = Draft::new(&self.head, work.now);
         let add = |change| draft.add(&self.rows, &self.head, change, &mut self.budget);
-        let effects = work.changes.iter().map(add).collect::<Result<_, _>>()?;
+        let effects = work.changes.iter().map(add).collect::<Result<Vec<_>, _>>()?;
         let version = draft.version;
         self.adopt(draft, work.now)?;
-        Ok(Committed { version, effects })
+        Ok(Committed::new(version, &effects))
     }
 
     /// The transaction has committed, so nothing in here may refuse it.

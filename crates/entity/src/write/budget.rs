@@ -19,6 +19,8 @@ use crate::{Corrupt, Invalid};
 const MAX_LOADED_BYTES: u64 = 512 << 20;
 /// How many bytes of entities one transaction's masks and transforms may rewrite.
 const MAX_EDITED_BYTES: u64 = 64 << 20;
+/// How many values they may rewrite, each counted once for each level of its nesting.
+const MAX_EDITED_LEVELS: u64 = 16_000_000;
 /// How much work it may take to try one transaction's queries on the entities that have changed.
 const MAX_COMPARISON_WORK: Work = 256 << 20;
 /// An entry decides no further transaction once it has done this much. It postpones the rest.
@@ -30,9 +32,17 @@ const MAX_QUICK_WORK: Work = 1 << 20;
 /// Each transaction adds this much to that, which is about what it cost a node to receive it. So a hot
 /// group's full entries of ordinary transactions are quick.
 const QUICK_WORK_PER_TRANSACTION: Work = 16 << 10;
+/// An apply is not quick if one transaction's mutations take more than this to load and edit entities, or its
+/// copy to recall an outcome. A small request can cause that work, and projects share only long applies fairly.
+const MAX_QUICK_STORED_WORK: Work = 128 << 10;
+/// An entry postpones its further transactions once it has recalled this many bytes of earlier outcomes.
+const MAX_RECALLED_BYTES: u64 = 8 << 20;
 
 const WORK_PER_ENTITY: Work = 512;
 const WORK_PER_DECODED_BYTE: Work = 8;
+const WORK_PER_COPIED_BYTE: Work = 2;
+/// For decoding and encoding a value, and again for each array or embedded entity that it lies in.
+const WORK_PER_VALUE_AND_LEVEL: Work = 64;
 const LOADED_BYTES_PER_WORK: u64 = 8;
 
 /// An estimate of processor time, in units of a few nanoseconds. No clock is involved.
@@ -61,6 +71,7 @@ pub struct Budget {
     slot: Slot,
     transaction: TransactionCost,
     entry: Work,
+    recalled_bytes: u64,
     indexes: Work,
     total: Work,
     /// The total at which a quick apply gives up.
@@ -71,7 +82,9 @@ pub struct Budget {
 struct TransactionCost {
     loaded_bytes: u64,
     edited_bytes: u64,
+    edited_levels: u64,
     comparisons: Work,
+    stored_work: Work,
 }
 
 impl Budget {
@@ -81,6 +94,7 @@ impl Budget {
             slot: Slot(0),
             transaction: TransactionCost::default(),
             entry: 0,
+            recalled_bytes: 0,
             indexes: 0,
             total: 0,
             quick_limit: MAX_QUICK_WORK,
@@ -94,7 +108,7 @@ impl Budget {
     }
 
     pub fn begin_entry(&mut self, slot: Slot) {
-        (self.slot, self.entry) = (slot, 0);
+        (self.slot, self.entry, self.recalled_bytes) = (slot, 0, 0);
     }
 
     pub fn slot(&self) -> Slot {
@@ -108,6 +122,19 @@ impl Budget {
         self.entry < MAX_ENTRY_WORK
     }
 
+    /// Returns false if the entry holds so many recalled outcomes that the transaction must be postponed.
+    pub fn may_recall(&self) -> bool {
+        self.recalled_bytes < MAX_RECALLED_BYTES
+    }
+
+    /// Charges for giving a copy or a cancellation the outcome of its transaction, which can have megabytes.
+    pub fn recall<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
+        self.recalled_bytes += bytes as u64;
+        self.transaction = TransactionCost::default();
+        self.use_stored(bytes as u64 * WORK_PER_COPIED_BYTE)?;
+        self.spend_locally(work_to_load(bytes))
+    }
+
     /// Charges for decoding a transaction. The size of an entry bounds that already.
     pub fn decode<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         self.spend_locally(WORK_PER_ENTITY + bytes as u64 * WORK_PER_DECODED_BYTE)
@@ -116,6 +143,7 @@ impl Budget {
     /// Charges for an entity that a mutation names, whether it exists or not.
     pub fn load_to_write<E>(&mut self, bytes: usize) -> Result<(), Interrupt<E>> {
         self.spend(work_to_load(bytes))?;
+        self.use_stored(bytes as u64 / LOADED_BYTES_PER_WORK)?;
         self.transaction.loaded_bytes += bytes as u64;
         refuse_if(self.transaction.loaded_bytes > MAX_LOADED_BYTES, || {
             invalid(format!(
@@ -162,7 +190,33 @@ impl Budget {
                 MAX_EDITED_BYTES >> 20
             ))
         })?;
+        self.use_stored(bytes as u64 * WORK_PER_COPIED_BYTE)?;
         self.spend(bytes as u64 * WORK_PER_DECODED_BYTE)
+    }
+
+    /// Charges for the values of an entity that is edited, as [`levels_of_values`] counts them. An entity
+    /// of tiny nested values takes hundreds of times as long as a string of the same size.
+    ///
+    /// [`levels_of_values`]: crate::indexed::levels_of_values
+    pub fn edit_values<E>(&mut self, levels: usize) -> Result<(), Interrupt<E>> {
+        self.transaction.edited_levels += levels as u64;
+        refuse_if(self.transaction.edited_levels > MAX_EDITED_LEVELS, || {
+            invalid(format!(
+                "the commit's masks and transforms would rewrite more than {MAX_EDITED_LEVELS} values, where a \
+                 nested value counts once for each level. Nothing was written. Split the commit."
+            ))
+        })?;
+        let work = levels as u64 * WORK_PER_VALUE_AND_LEVEL;
+        self.use_stored(work)?;
+        self.spend(work)
+    }
+
+    fn use_stored<E>(&mut self, work: Work) -> Result<(), Interrupt<E>> {
+        self.transaction.stored_work += work;
+        if self.effort == Effort::Quick && self.transaction.stored_work > MAX_QUICK_STORED_WORK {
+            return Err(Interrupt::TooLong);
+        }
+        Ok(())
     }
 
     /// The most that [`Budget::compare`] would accept now.

@@ -11,6 +11,7 @@ use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
 use super::transform::Transform;
 use crate::head::Head;
+use crate::indexed::levels_of_values;
 use crate::stored::{self, Stored};
 use crate::{Corrupt, Rows, value};
 
@@ -100,7 +101,12 @@ impl<'a> Draft<'a> {
         let size = current.map_or(0, |current| current.entity.len())
             + change.entity.len()
             + arrays.clone().sum::<usize>();
-        budget.edit(size * arrays.count().max(1))?;
+        let passes = arrays.count().max(1);
+        budget.edit(size * passes)?;
+        let levels = current.map_or(0, |current| levels_of_values(current.entity))
+            + levels_of_values(&change.entity)
+            + change.transforms.iter().map(Transform::levels).sum::<usize>();
+        budget.edit_values(levels * passes)?;
         let mut entity = stored::decode(&change.entity)?;
         if let Some(mask) = &change.mask {
             let given =

@@ -18,6 +18,8 @@ const KEEP: u64 = 10 * MINUTE;
 /// Rows wait this much longer, so that one scan deletes several.
 const SLACK: u64 = 2 * MINUTE;
 const MOST_SWEPT: usize = 32;
+/// A scan reads the outcomes that it steps over, and one of them can have megabytes.
+const MOST_SWEPT_BYTES: usize = 256 << 10;
 
 /// A quiet group's outcomes all fit in the head, and cost no read or write of their own.
 const MOST_INLINE: usize = 3;
@@ -86,11 +88,12 @@ impl Ledger {
         // Starting at the oldest, the scan never steps over the traces of earlier deletions.
         let [first, last] =
             [oldest, newest.saturating_add(1)].map(|stamp| layout::outcome_row(stamp, TxnId([0; 16])));
-        let mut swept = Vec::new();
+        let (mut swept, mut bytes) = (Vec::new(), 0);
         self.spilled = None;
-        try_scan(rows, &(first..last), false, |row, _| {
+        try_scan(rows, &(first..last), false, |row, outcome| {
             let begun = layout::outcome_stamp(row)?;
-            if begun < horizon && swept.len() < MOST_SWEPT {
+            if begun < horizon && swept.len() < MOST_SWEPT && bytes < MOST_SWEPT_BYTES {
+                bytes += outcome.len();
                 self.floor = self.floor.max(begun + 1);
                 swept.push((row.to_vec(), None));
             } else {

@@ -137,6 +137,11 @@ impl Mutation {
         size_of::<Mutation>() + self.change.row.len() + self.change.size()
     }
 
+    /// How many transforms it has. Each gives one value of its result.
+    pub fn transforms(&self) -> usize {
+        self.change.transforms.len()
+    }
+
     /// Datastore's rules for several mutations of one entity in one request.
     fn check_repeats(mutations: &[Mutation], transactional: bool) -> Result<(), Invalid> {
         let mut last = HashMap::with_capacity(mutations.len());

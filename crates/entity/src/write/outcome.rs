@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Corrupt, Invalid, head, pb, timestamp};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// All but `Committed` and `Forgotten` mean that the transaction never had any effect, and never will.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +38,19 @@ impl Outcome {
         head::decode(FORMAT, bytes, "an outcome")
     }
 
+    /// The encoded outcome with only the first `room` bytes of its results, or `None` if it has no more.
+    /// Those of a commit are never longer than its mutations, by [`Mutation::size`](crate::Mutation::size).
+    pub fn shorten(encoded: &[u8], room: usize) -> Option<Bytes> {
+        /// The first variant of an outcome, which borrows its results instead of copying them.
+        #[derive(Deserialize)]
+        enum Borrowed<'a> {
+            Committed { version: u64, effects: &'a [u8] },
+        }
+        let Borrowed::Committed { version, effects } = head::decode(FORMAT, encoded, "an outcome").ok()?;
+        let effects = (effects.len() > room).then(|| Bytes::copy_from_slice(&effects[..room]))?;
+        Some(Outcome::Committed(Committed { version, effects }).encode())
+    }
+
     pub(super) fn encode(&self) -> Bytes {
         head::encode(FORMAT, self, 48)
     }
@@ -47,7 +60,8 @@ impl Outcome {
 pub struct Committed {
     /// Also the commit's time, in microseconds since 1970.
     pub version: u64,
-    pub(super) effects: Vec<Effect>,
+    /// One encoded [`Effect`] after another. There can be megabytes of them, and a rollback needs none.
+    effects: Bytes,
 }
 
 /// What one mutation did. Times count back from the commit's version, which keeps them short.
@@ -61,10 +75,29 @@ pub(super) struct Effect {
 }
 
 impl Committed {
+    pub(super) fn new(version: u64, effects: &[Effect]) -> Committed {
+        let append = |bytes, effect| postcard::to_io(effect, bytes).expect("a vector takes any value");
+        Committed { version, effects: effects.iter().fold(Vec::new(), append).into() }
+    }
+
     /// One for each mutation, without `key`.
     pub fn results(&self) -> Vec<pb::MutationResult> {
+        self.each_result().collect()
+    }
+
+    /// The same, decoded only as they are taken.
+    pub fn each_result(&self) -> impl Iterator<Item = pb::MutationResult> {
+        let mut rest = &self.effects[..];
+        std::iter::from_fn(move || {
+            let effect: Effect;
+            (effect, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(self.result(&effect))
+        })
+    }
+
+    fn result(&self, effect: &Effect) -> pb::MutationResult {
         let at = |age| self.version.saturating_sub(age);
-        let result = |effect: &Effect| pb::MutationResult {
+        pb::MutationResult {
             key: None,
             version: at(effect.ages.map_or(0, |(_, changed)| changed)) as i64,
             create_time: effect.ages.map(|(created, _)| timestamp(at(created))),
@@ -75,7 +108,6 @@ impl Committed {
                 .iter()
                 .flat_map(|value| pb::Value::decode(&value[..]))
                 .collect(),
-        };
-        self.effects.iter().map(result).collect()
+        }
     }
 }

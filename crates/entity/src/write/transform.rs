@@ -8,6 +8,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{refuse, require};
+use crate::indexed::levels_of_value;
 use crate::mask::PropertyPath;
 use crate::pb::property_transform::{ServerValue, TransformType};
 use crate::pb::value::ValueType::{self, ArrayValue, DoubleValue, EntityValue, IntegerValue};
@@ -59,6 +60,12 @@ impl Transform {
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         self.path.size() + self.operand.len()
+    }
+
+    /// The [levels of the values](crate::indexed::levels_of_values) that it may add to an entity.
+    pub fn levels(&self) -> usize {
+        let depth = self.path.depth();
+        (1..depth).sum::<usize>() + levels_of_value(&self.operand, depth)
     }
 
     /// The size of its elements, if it goes through a whole array.

@@ -1,11 +1,12 @@
 //! What a transaction may cost, and that every replica counts it alike.
 
-use quorate_entity::{Invalid, Observed, Outcome, pb};
-use quorate_protocol::{Effort, Entry, Slot};
+use quorate_entity::pb::property_transform::TransformType;
+use quorate_entity::{Commit, Invalid, Observed, Outcome, pb};
+use quorate_protocol::{Effort, Entry, Slot, Txn};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
-use crate::replica::{Replica, listing, txn};
+use crate::replica::{Replica, SECOND, START, id, listing, txn, txn_at};
 
 fn large(number: i64) -> pb::Mutation {
     upsert(&format!("User/ada/Message/{number}"), &[("time", int(number)), ("body", filler(1_040_000))])
@@ -150,6 +151,14 @@ fn the_hash_of_a_slot_shows_different_rows_with_the_same_outcome() {
     assert!(one.0 == other.0 && one.1 != other.1);
 }
 
+/// Whether a quick apply would take this transaction as the group's next entry.
+fn is_quick(replica: &Replica, txn: Txn) -> bool {
+    let (entries, slot) = ([Entry { txns: [txn].into(), readers: None }], replica.applied.next());
+    let window = &mut Default::default();
+    let applied = quorate_entity::apply(replica, &replica.catalog, slot, &entries, Effort::Quick, window);
+    !applied.unwrap().outcomes.is_empty()
+}
+
 #[test]
 fn deleted_entities_are_not_free_to_try_queries_on() {
     let mut replica = mailbox("", 0);
@@ -164,4 +173,69 @@ fn deleted_entities_are_not_free_to_try_queries_on() {
     replica.cost.take();
     assert!(matches!(replica.commit(observed, Vec::new()), Outcome::Aborted { .. }));
     assert!(replica.cost.take().gets < 600_000);
+}
+
+#[test]
+fn a_small_commit_that_edits_many_nested_values_is_not_quick() {
+    let nested = (0..18).fold(null(), |inner, _| embedded(&[("a", inner)]));
+    for (content, expected) in [(filler(10_000), true), (array(vec![nested; 50]), false)] {
+        let (mut replica, write) = (Replica::default(), upsert("User/ada", &[("content", content)]));
+        let masked = pb::Mutation { property_mask: mask(&["content"]), ..write.clone() };
+        assert_eq!(is_quick(&replica, txn(8, Observed::default(), vec![masked])), expected);
+        replica.write([write]);
+        assert_eq!(
+            is_quick(&replica, txn(9, Observed::default(), vec![increment("User/ada", "n")])),
+            expected
+        );
+    }
+}
+
+#[test]
+fn cancellations_that_recall_large_outcomes_are_not_quick_and_an_entry_holds_few() {
+    let now = increment("User/ada", "n").property_transforms.remove(0);
+    let now = pb::PropertyTransform { transform_type: Some(TransformType::SetToServerValue(1)), ..now };
+    let stamps = pb::Mutation { property_transforms: vec![now; 500], ..upsert("User/ada", &[]) };
+    let (mut replica, mut cancellations) = (Replica::default(), Vec::new());
+    for n in 0..12 {
+        replica.apply(&[txn_at(n, START, Observed::default(), vec![stamps.clone(); 200])]);
+        cancellations.push(Commit::cancel(id(n), START).into_txn());
+    }
+    assert!(!is_quick(&replica, cancellations[0].clone()));
+    let outcomes = replica.try_apply(&cancellations);
+    assert!(matches!(outcomes[0], Some(Outcome::Committed(_))) && outcomes[11].is_none());
+    assert!(matches!(replica.apply(&cancellations[11..])[0], Outcome::Committed(_)));
+
+    replica.cost.take();
+    replica.apply(&[txn_at(99, START + 3600 * SECOND, Observed::default(), Vec::new())]);
+    assert!(replica.cost.take().scanned <= 2, "one transaction read them all to forget them");
+}
+
+#[test]
+fn an_outcome_is_shortened_to_its_first_results_and_never_for_its_own_commit() {
+    let mut replica = Replica::default();
+    let largest = TransformType::Maximum(pb::Value { exclude_from_indexes: true, ..int(-1) });
+    let one = transform("User/ada", "n", largest);
+    let write = pb::Mutation { property_transforms: vec![one.property_transforms[0].clone(); 500], ..one };
+    let size = quorate_entity::Mutation::new(scope(), write.clone(), || 1).unwrap().size();
+    let whole = replica.write(vec![write; 10]).results();
+    let mut rows = replica.rows.0.values();
+    let encoded =
+        rows.find(|row| matches!(Outcome::decode(row), Ok(Outcome::Committed(_))) && row.len() > 50_000);
+    let encoded = encoded.unwrap();
+    assert_eq!(Outcome::shorten(encoded, 10 * size), None);
+    let shorter = Outcome::decode(&Outcome::shorten(encoded, encoded.len() / 4).unwrap());
+    let Ok(Outcome::Committed(shorter)) = shorter else { panic!("{shorter:?}") };
+    assert_eq!(shorter.results(), whole[..2]);
+}
+
+#[test]
+fn nested_values_count_towards_what_a_commit_may_rewrite() {
+    let (mut replica, nested) =
+        (Replica::default(), (0..18).fold(null(), |inner, _| embedded(&[("a", inner)])));
+    replica.write([upsert("User/ada", &[("content", array(vec![nested; 1000]))])]);
+    let one = transform("User/ada", "content", TransformType::RemoveAllFromArray(Default::default()));
+    let many =
+        pb::Mutation { property_transforms: vec![one.property_transforms[0].clone(); 100], ..one.clone() };
+    assert!(refusal(replica.commit(Observed::default(), vec![many])).contains("16000000 values"));
+    replica.write([one]);
 }

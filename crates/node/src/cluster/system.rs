@@ -85,7 +85,11 @@ impl Node {
             after.version += 1;
             let (id, now) = (TxnId(rand::random()), self.confirmed_stamp(deadline).await?);
             let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
-            match insist(deadline, || self.commit(SYSTEM_GROUP, txn.clone(), Fare::Paid, deadline)).await? {
+            match insist(deadline, || {
+                self.commit(SYSTEM_GROUP, txn.clone(), Fare::Paid, usize::MAX, deadline)
+            })
+            .await?
+            {
                 Outcome::Committed(_) => {
                     self.adopt(after).await;
                     return Ok(());

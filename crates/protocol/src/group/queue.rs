@@ -99,8 +99,11 @@ impl Asker {
         match self {
             Asker::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
             Asker::Peer(peer, serial) => {
+                // An outcome can have megabytes, which must not hold up votes and pongs.
+                let lane = cx.env.lane_for(outcome.as_ref().map_or(0, Bytes::len));
                 let decided = outcome.map(|outcome| GroupMessage::Outcome { id, outcome });
-                cx.tell(peer, group, decided.unwrap_or(GroupMessage::Shed { id, serial }));
+                let message = decided.unwrap_or(GroupMessage::Shed { id, serial });
+                cx.env.send_on(lane, peer, Message::Group(group, message));
             }
         }
     }

@@ -26,6 +26,12 @@ async fn resends_change_nothing(home: &Client, other: &Client) {
     assert!(first.mutation_results[1].key.is_some());
     for node in [home, other] {
         assert_eq!(node.commit(Some(transaction), &mutations).await.unwrap(), first);
+        let shorter = node.commit(Some(transaction), &mutations[..1]).await.unwrap();
+        assert_eq!(
+            shorter.mutation_results,
+            first.mutation_results[..1],
+            "a reply is no longer than its request"
+        );
         assert_ne!(code(node.commit(Some(transaction), &[add("elsewhere", 5)]).await), Code::Aborted);
         assert_eq!(code(node.rollback(transaction).await), Code::InvalidArgument);
     }
