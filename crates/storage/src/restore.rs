@@ -176,7 +176,8 @@ impl Source {
         for file in fs::read_dir(from)? {
             let file = file?;
             let (path, target) = (file.path(), state.join(file.file_name()));
-            if file.file_name() != VERDICT && path.is_file() {
+            // RocksDB may write over `LOG`, the file with its own messages.
+            if file.file_name() != VERDICT && file.file_name() != "LOG" && path.is_file() {
                 // RocksDB never changes a file that it has finished, so the two stores can share them.
                 fs::hard_link(&path, &target).or_else(|_| fs::copy(&path, &target).map(drop))?;
             }
