@@ -46,3 +46,30 @@ An independent review made mistakes that the audit's scripts do not make. Each f
 - **`counter_dir` could be inside the data folder**, where a backup would include it. That is now refused.
 
 One risk is documented and not removed: if only one of three damaged stores is restored, the other two are deleted after the recovery.
+
+## A bad disk (2027-01-01)
+
+An independent review made single file operations fail, or killed the process at them: each in turn during a start and during a restore, and
+at random in all five nodes under load. It found four faults, which are fixed.
+
+- **A crash could be taken for damage.** Some 300 random failures made nodes set five intact stores aside. In four, we had deleted a segment of
+  the log that the tables did not hold yet. RocksDB 11.8's atomic flush can report success as soon as an *earlier* flush ends: it pairs the
+  column families with their write buffers' numbers in the order of a hash table. A long replay makes two flushes overlap, so the restart after a
+  power cut or a full disk was the likeliest moment, and that comes to all regions together. A checkpoint now reads the position back from the
+  tables, and flushes again until it is right. Our tests had spoiled the files of closed stores, or replayed logs too short to fill a write
+  buffer. The review's own sweep of one start missed it for the same reason, and its first regression test passed without the fix.
+- **`restore-store --from` took another cluster's store,** and gave it the present node's identity. Its groups had longer logs, so all five
+  regions replaced their data with them. A store now records its node and its cluster's creation, and a restore refuses to mix two.
+- **A disk that lacked only a revocation passed for fresh.** The freshness counter followed votes alone. After a quiet moment, a node with such a disk
+  and no peers served snapshot reads to the revoked token. Storing tokens now advances the counter before it is confirmed.
+- **A full `/dev/shm` made a node restart every second,** and blame its disk. It now takes the counter's room first, and waits with the right
+  reason. The counter also has a checksum now, since a damaged one could read as lower and vouch for an old disk.
+
+**The slow round of the full-disk test** (17.7 s on a starved machine) has a likely cause outside the store. A node restarts by `exec`, which waits until every
+thread has been scheduled once more, and the threads for long reads run at `nice` 19. With six busy loops on each core, a killed node took 0.8 to 1.3 s
+to end, against 0.02 s with those threads at normal priority. An unprivileged process cannot raise them again, so this waits for the new threads. Without
+starvation, seven rounds took 0.6 to 1.2 s.
+
+**What is left.** The fifth store lacked a table. As we read RocksDB, after a failed sync of the folder it protects the new tables, but our next change of its
+options ends that protection. Three nodes that each lose their last synced frame lose that write silently, as three old disks may, although their
+counters prove that they are old. A restore takes each shard from one store, and does not look in the other for a group that it cannot read.
