@@ -97,6 +97,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
+| [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and why the generator is still not cheap |

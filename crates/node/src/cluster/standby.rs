@@ -85,9 +85,9 @@ impl Node {
 /// no peer port, and reports in `waiting` what it waits for. The error may be a lasting [`Refused`].
 pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Result<(), StartError> {
     let report = |status: &str| {
-        let status = Some(format!("the cluster has refused this node: {why}. {status}"));
-        if waiting.send_replace(status.clone()) != status {
-            tracing::error!("{}", status.unwrap_or_default());
+        let status = format!("the cluster has refused this node: {why}. {status}");
+        if waiting.send_replace(Some(status.clone())).as_ref() != Some(&status) {
+            tracing::error!("{status}");
         }
     };
     let standing_by = "This node returns by itself once the other process is gone, if no write can be lost";
