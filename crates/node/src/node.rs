@@ -273,6 +273,12 @@ impl Node {
         self.driver.look(|host, _| host.standing(shard))
     }
 
+    /// Whether any seat is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.
+    pub fn is_in_good_standing_anywhere(&self) -> bool {
+        let mut shards = self.map().shards();
+        self.driver.look(|host, _| shards.any(|shard| host.standing(shard) == Some(Standing::Good)))
+    }
+
     /// An operator's word that this node's disk is intact. Returns how many seats that concerned,
     /// or the evidence that the operator is mistaken.
     pub fn vouch(&self) -> Result<usize, String> {

@@ -4,6 +4,9 @@
 //! nodes that hold one shard, one in each region. Answers from a majority of them *confirm* the book
 //! for [`LEASE`]. Without that lease a node serves only what is meant to work without a majority, so a
 //! revocation that has waited one lease is in force also at the nodes that never heard it.
+//!
+//! A node with an empty or an old disk may have forgotten a revocation that it acknowledged. So the rule
+//! is the one by which seats recover: the majority must be in good standing, or else all must answer.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -16,7 +19,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::RwLock;
 use quorate_node::{ClusterMap, Member, Node, Role, Service, on_control_thread, uptime};
-use quorate_protocol::{self as protocol, MAJORITY, NodeId, SEATS, Shard, Standing};
+use quorate_protocol::{self as protocol, MAJORITY, NodeId, SEATS, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
@@ -39,8 +42,12 @@ struct Question {
     digest: Hash,
 }
 
-/// The answering node's whole book, or `None` if that is the same as the asker's.
-type Answer = Option<Vec<Token>>;
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    /// The answering node's whole book, or `None` if that is the same as the asker's.
+    tokens: Option<Vec<Token>>,
+    is_in_good_standing: bool,
+}
 
 fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a vector grows").into()
@@ -93,6 +100,8 @@ struct State {
     confirmed_at: Option<protocol::Instant>,
     /// When the latest comparison ended that did not.
     failed_at: Option<protocol::Instant>,
+    /// When the latest comparison began that a majority answered, in good standing or not.
+    compared_at: Option<protocol::Instant>,
 }
 
 fn is_recent(moment: Option<protocol::Instant>) -> bool {
@@ -111,8 +120,10 @@ impl Keeper {
                     .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
             );
         }
-        let state = RwLock::new(State { digest: book.digest(), book, confirmed_at: None, failed_at: None });
-        let has_own_disk = node.report().seats.iter().any(|seat| seat.standing == Standing::Good);
+        let digest = book.digest();
+        let state =
+            RwLock::new(State { digest, book, confirmed_at: None, failed_at: None, compared_at: None });
+        let has_own_disk = node.is_in_good_standing_anywhere();
         let keeper = Arc::new(Keeper { node, configured, has_own_disk, state, partners: 0.into() });
         if let Some(configured) = configured {
             tokio::spawn(follow(keeper.clone(), configured.root));
@@ -135,9 +146,14 @@ impl Keeper {
         is_recent(self.state.read().confirmed_at)
     }
 
-    /// Whether the book is known to hold every revocation that this node has ever acknowledged.
-    pub fn has_forgotten_nothing(&self) -> bool {
-        self.has_own_disk || self.state.read().confirmed_at.is_some()
+    /// Whether a majority of the regions has answered within the last [`LEASE`], even if they are recovering.
+    pub fn is_compared(&self) -> bool {
+        is_recent(self.state.read().compared_at)
+    }
+
+    /// Whether the book is the one that this node last had, or has been compared with a majority since.
+    pub fn is_usable(&self) -> bool {
+        self.has_own_disk || self.state.read().compared_at.is_some()
     }
 
     /// Whether the node has just tried to have its book confirmed, and could not.
@@ -190,7 +206,7 @@ impl Keeper {
 
     /// Compares the book with the partners' now, and returns whether a majority of them confirmed it.
     pub async fn compare(self: &Arc<Self>) -> bool {
-        self.ask_partners().await.with_tokens >= MAJORITY
+        self.ask_partners().await.confirms()
     }
 
     async fn ask_partners(self: &Arc<Self>) -> Census {
@@ -198,77 +214,112 @@ impl Keeper {
         let partners = self.node.map().holders(Shard(self.partners.load(Relaxed)));
         let mut answers: FuturesUnordered<_> =
             partners.into_iter().map(|node| self.ask(node, question)).collect();
-        let mut census = Census { with_tokens: 0, without: 0 };
+        let mut census = Census::default();
         while let Some(answer) = answers.next().await {
+            let before = census;
             match answer {
-                Some(Holding::Tokens) => census.with_tokens += 1,
                 Some(Holding::Nothing) => census.without += 1,
+                Some(Holding::Doubtful) => census.doubtful += 1,
+                Some(Holding::Reliable) => census.reliable += 1,
                 None => {}
             }
             // The lease must not wait for a region that is dark.
-            if answer == Some(Holding::Tokens) && census.with_tokens == MAJORITY {
+            if census.is_majority() && !before.is_majority() {
+                self.note_majority(began).await;
+            }
+            if census.confirms() && !before.confirms() {
                 self.confirm(began).await;
             }
         }
-        if census.with_tokens < MAJORITY {
+        if !census.confirms() {
             self.state.write().failed_at = Some(uptime());
         }
         census
     }
 
+    /// A majority has answered. That is enough for the recovery token, which an operator may need in order to vouch.
+    async fn note_majority(self: &Arc<Self>, began: protocol::Instant) {
+        let recovery = self.configured.and_then(|configured| configured.recovery);
+        let new = recovery.filter(|&hash| self.read(|book| book.get(hash).is_none()));
+        self.store(Vec::from_iter(new.map(|hash| Token::new(hash, "recovery", Grant::EVERYTHING, None))))
+            .await;
+        self.state.write().compared_at = Some(began);
+    }
+
     /// The book now holds every revocation that a majority had stored when the comparison `began`. So the
     /// suspensions that are left were asked for by good tokens, and become revocations.
     async fn confirm(self: &Arc<Self>, began: protocol::Instant) {
-        let recovery = self.configured.and_then(|configured| configured.recovery);
         let due = self.read(|book| {
-            let recovery = recovery.filter(|&hash| book.get(hash).is_none());
-            let revoked = book.tokens().filter(|token| book.is_suspended(token)).map(Token::to_revoked);
-            revoked
-                .chain(recovery.map(|hash| Token::new(hash, "recovery", Grant::EVERYTHING, None)))
-                .collect()
+            book.tokens().filter(|token| book.is_suspended(token)).map(Token::to_revoked).collect()
         });
         self.store(due).await;
         self.state.write().confirmed_at = Some(began);
     }
 
-    fn question(&self, tokens: Vec<Token>) -> (Bytes, Holding) {
+    /// Returns the encoded question, and whether the book that it describes is empty.
+    fn question(&self, tokens: Vec<Token>) -> (Bytes, bool) {
         let state = self.state.read();
-        (encode(&Question { tokens, digest: state.digest }), Holding::of(state.book.is_empty()))
+        (encode(&Question { tokens, digest: state.digest }), state.book.is_empty())
     }
 
     /// Returns what the node's book holds, once all of that is in our own.
-    async fn ask(self: &Arc<Self>, node: NodeId, (question, ours): &(Bytes, Holding)) -> Option<Holding> {
+    async fn ask(
+        self: &Arc<Self>,
+        node: NodeId,
+        (question, we_have_none): &(Bytes, bool),
+    ) -> Option<Holding> {
         let answer = self.node.call(node, Service::Tokens, question.clone(), Instant::now() + PATIENCE).await;
-        let Some(tokens) = postcard::from_bytes::<Answer>(&answer.ok()?).ok()? else { return Some(*ours) };
-        let theirs = Holding::of(tokens.is_empty());
-        self.store(tokens).await.map(|()| theirs)
+        let Answer { tokens, is_in_good_standing } = postcard::from_bytes(&answer.ok()?).ok()?;
+        let has_none = tokens.as_ref().map_or(*we_have_none, Vec::is_empty);
+        if let Some(tokens) = tokens {
+            self.store(tokens).await?;
+        }
+        Some(match (has_none, is_in_good_standing) {
+            (true, _) => Holding::Nothing,
+            (false, false) => Holding::Doubtful,
+            (false, true) => Holding::Reliable,
+        })
     }
 
     async fn answer(self: &Arc<Self>, question: &[u8]) -> Option<Answer> {
         let Question { tokens, digest } = postcard::from_bytes(question).ok()?;
         self.store(tokens).await?;
+        let is_in_good_standing = self.node.is_in_good_standing_anywhere();
         let state = self.state.read();
-        Some((digest != state.digest).then(|| state.book.tokens().cloned().collect()))
+        let tokens = (digest != state.digest).then(|| state.book.tokens().cloned().collect());
+        Some(Answer { tokens, is_in_good_standing })
     }
 }
 
-/// What a node's book holds. An empty one confirms nothing, because its disk may have been lost.
-#[derive(Clone, Copy, PartialEq)]
+/// What a node's book holds.
+#[derive(Clone, Copy)]
 enum Holding {
-    Tokens,
+    /// An empty book confirms nothing, because its disk may have been lost.
     Nothing,
-}
-
-impl Holding {
-    fn of(is_empty: bool) -> Holding {
-        if is_empty { Holding::Nothing } else { Holding::Tokens }
-    }
+    /// The node is recovering, so its tokens may come from an old disk, or from a peer that is out of date.
+    Doubtful,
+    /// The node is in good standing: it has its own disk, or has been in touch with enough peers to recover.
+    Reliable,
 }
 
 /// How many of the partners answered, by what their books hold.
+#[derive(Clone, Copy, Default)]
 struct Census {
-    with_tokens: usize,
     without: usize,
+    doubtful: usize,
+    reliable: usize,
+}
+
+impl Census {
+    fn is_majority(self) -> bool {
+        self.doubtful + self.reliable >= MAJORITY
+    }
+
+    /// Whether one of those that answered must know of any revocation that a majority has ever stored.
+    fn confirms(self) -> bool {
+        self.reliable >= MAJORITY
+            || (self.is_majority() && self.without + self.doubtful + self.reliable == SEATS)
+    }
 }
 
 async fn follow(keeper: Arc<Keeper>, root: Hash) {
@@ -286,7 +337,7 @@ async fn follow(keeper: Arc<Keeper>, root: Hash) {
                 keeper.spread(first).await;
             }
         }
-        let is_confirmed = census.with_tokens >= MAJORITY;
+        let is_confirmed = census.confirms();
         // While no majority answers, other partners are tried much sooner.
         keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
         tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;

@@ -63,18 +63,27 @@ impl Pass {
         confirmed.ok_or_else(unconfirmed)
     }
 
+    /// Checks the token against the books of a majority that may itself be recovering. Only vouching does
+    /// this, because it is how such a majority gets back into good standing.
+    pub async fn confirm_for_vouching(&self, deadline: Instant) -> Result<(), Status> {
+        let look = || self.keeper.is_compared().then_some(());
+        let compared = self.keeper.node.wait_briefly_for(look, deadline).await;
+        self.recheck()?;
+        compared.ok_or_else(unconfirmed)
+    }
+
     /// Checks the token for a request that must also work without a majority. A node that has just
     /// started or been paused first gets a chance to bring its book up to date. One whose disk may be
     /// an older copy must do so.
     pub async fn confirm_if_possible(&self, deadline: Instant) -> Result<(), Status> {
         let keeper = &self.keeper;
-        let is_cut_off = || keeper.has_failed_to_confirm() && keeper.has_forgotten_nothing();
+        let is_cut_off = || keeper.has_failed_to_confirm() && keeper.is_usable();
         keeper
             .node
             .wait_briefly_for(|| (keeper.is_confirmed() || is_cut_off()).then_some(()), deadline)
             .await;
         self.recheck()?;
-        keeper.has_forgotten_nothing().then_some(()).ok_or_else(unconfirmed)
+        keeper.is_usable().then_some(()).ok_or_else(unconfirmed)
     }
 
     /// Ends when the token is revoked, or when the node can no longer tell.

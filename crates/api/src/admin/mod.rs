@@ -30,6 +30,9 @@ pub(crate) use tokens::REVOKE;
 pub use tokens::{ChangedToken, ListedToken, NewToken};
 pub use verify::{Finding, Verdict};
 
+/// The path at which an operator vouches for a node's disk.
+pub(crate) const VOUCH: &str = "/admin/vouch";
+
 /// A question that the disk need not work hard for.
 const QUICK: Duration = Duration::from_secs(5);
 /// Leaves a survey its share of the asker's patience.
@@ -66,7 +69,7 @@ pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/admin/status", get(status::of_cluster))
         .route("/admin/cluster", get(cluster::progress).post(cluster::order))
         .route("/admin/salvage", get(cluster::damage).post(cluster::salvage))
-        .route("/admin/vouch", post(status::vouch))
+        .route(VOUCH, post(status::vouch))
         .route("/admin/verify/{shard}", post(verify::shard))
         .route("/admin/diverged/{group}/keep", post(diverged::keep))
         .route("/admin/log/{group}", get(group::log))

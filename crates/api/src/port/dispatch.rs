@@ -22,6 +22,7 @@ use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::{Message, body, grpc, health, rest};
 use crate::access::{Access, Grant, Guard, Pass};
+use crate::admin::{REVOKE, VOUCH};
 use crate::datastore::{Datastore, Method, PROJECT_FIELD};
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -156,11 +157,14 @@ impl Dispatcher {
             body::collect(incoming, most, Tenant::default(), &mut charge, &self.services.node).await?,
         );
         // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
-        let needs_majority = !head.method.is_safe() && head.uri.path() != crate::admin::REVOKE;
+        let needs_majority = !head.method.is_safe() && ![REVOKE, VOUCH].contains(&head.uri.path());
         if let Some(pass) = &pass {
             // The body may have taken minutes to arrive.
             match needs_majority {
                 true => pass.confirm(Instant::now() + PATIENCE).await?,
+                false if head.uri.path() == VOUCH => {
+                    pass.confirm_for_vouching(Instant::now() + PATIENCE).await?
+                }
                 false => pass.confirm_if_possible(Instant::now() + PATIENCE).await?,
             }
             head.extensions.insert(pass.clone());

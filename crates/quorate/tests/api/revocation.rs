@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prost::Message;
 use quorate_api::Hash;
@@ -14,12 +14,14 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tonic::Code;
+use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::calls::{add, code};
 use crate::security::Secure;
 
 const ADMIN: &str = "--access admin --all-projects";
 const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
+const REVOKE: &str = "/admin/tokens/revoke";
 const PATIENCE: Duration = Duration::from_secs(60);
 
 /// A POST whose head has been sent, and whose body has not.
@@ -64,6 +66,29 @@ impl Held {
 
 fn post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> u16 {
     Held::open(secure, node, token, path, body).finish()
+}
+
+/// The same, at a node that may not be listening yet, or may not speak TLS yet.
+fn try_post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Option<u16> {
+    let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&secure.ca).unwrap()]);
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    let agent: ureq::Agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
+    let request = agent.post(format!("https://{}{path}", secure.running.nodes[node].endpoint));
+    let request = request.header("authorization", format!("Bearer {token}")).content_type("application/json");
+    Some(request.send(body).ok()?.status().as_u16())
+}
+
+/// The body of a request to revoke the token.
+fn id_of(token: &str) -> Vec<u8> {
+    format!("{:?}", Hash::of(token.as_bytes()).id()).into()
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE, "the condition never came to hold");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 async fn inject(secure: &Secure, fault: Fault) {
@@ -210,4 +235,34 @@ async fn a_disk_that_lacks_only_a_revocation_is_known_to_be_old() {
         assert_eq!(secure.status("GET", "/admin/tokens", Some(leaked), None), 503);
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_token() {
+    let secure = &Secure::start().await;
+    let (leaked, bystander, nodes) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes);
+    for node in &nodes[3..] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    secure.running.command(&format!("token revoke {leaked}"));
+    for node in &nodes[..2] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    inject(secure, Fault::Wipe { node: nodes[2].name.clone() }).await;
+    for node in &nodes[2..] {
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+    }
+    // The wiped node gets as far as the empty body once it has compared its book with the other two.
+    until(|| try_post(secure, 2, bystander, "/admin/vouch", b"") == Some(400)).await;
+    assert_eq!(post(secure, 2, leaked, "/admin/tokens", NEW_ADMIN), 503);
+    assert_eq!(post(secure, 2, leaked, REVOKE, &id_of(bystander)), 200);
+
+    for node in &nodes[..2] {
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+    }
+    heal(secure).await;
+    assert_eq!(
+        [leaked, bystander].map(|token| post(secure, 2, token, "/admin/tokens", NEW_ADMIN)),
+        [401, 200]
+    );
 }
