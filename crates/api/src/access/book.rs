@@ -62,6 +62,17 @@ impl Book {
         changed
     }
 
+    /// The records that would change a book that holds `theirs`.
+    pub fn news_for(&self, theirs: &[Token]) -> Vec<Token> {
+        let theirs: BTreeMap<Hash, &Token> = theirs.iter().map(|token| (token.hash, token)).collect();
+        let is_new = |ours: &&Token| {
+            theirs.get(&ours.hash).is_none_or(|known| {
+                !known.revoked && (ours.revoked || !ours.suspended_by.is_subset(&known.suspended_by))
+            })
+        };
+        self.tokens().filter(is_new).cloned().collect()
+    }
+
     /// The record of a token, also if it is revoked.
     pub fn get(&self, hash: Hash) -> Option<&Token> {
         self.0.get(&hash)

@@ -272,13 +272,26 @@ impl Keeper {
         let Answer { tokens, is_in_good_standing } = postcard::from_bytes(&answer.ok()?).ok()?;
         let has_none = tokens.as_ref().map_or(*we_have_none, Vec::is_empty);
         if let Some(tokens) = tokens {
+            let news = self.read(|book| book.news_for(&tokens));
             self.store(tokens).await?;
+            self.tell(node, news);
         }
         Some(match (has_none, is_in_good_standing) {
             (true, _) => Holding::Nothing,
             (false, false) => Holding::Doubtful,
             (false, true) => Holding::Reliable,
         })
+    }
+
+    /// Sends a node what it lacks, without waiting. Nobody asks a node that holds no shard, so what only
+    /// such a node knows would otherwise stay there. After a failure, the next comparison sends it again.
+    fn tell(&self, to: NodeId, news: Vec<Token>) {
+        if !news.is_empty() {
+            let (node, (question, _)) = (self.node.clone(), self.question(news));
+            tokio::spawn(
+                async move { node.call(to, Service::Tokens, question, Instant::now() + PATIENCE).await },
+            );
+        }
     }
 
     async fn answer(self: &Arc<Self>, question: &[u8]) -> Option<Answer> {

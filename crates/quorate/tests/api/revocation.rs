@@ -266,3 +266,22 @@ async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_t
         [401, 200]
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_provisional_revocation_at_a_node_without_shards_reaches_the_others() {
+    let secure = &mut Secure::start().await;
+    let (leaked, operator) = (&secure.token(ADMIN), &secure.token(ADMIN));
+    let neighbour = secure.running.nodes[4].clone();
+    let spare = secure.running.demo.add_node(neighbour.region).await.unwrap();
+    secure.running.nodes.push(spare);
+    heal(secure).await;
+    inject(secure, Fault::Kill { node: neighbour.name }).await;
+    inject(secure, Fault::Dark { region: neighbour.region }).await;
+    assert_eq!(post(secure, 5, operator, REVOKE, &id_of(leaked)), 200);
+    // The calls that were sent into the dark are lost with the process.
+    let spare = || secure.running.nodes[5].name.clone();
+    inject(secure, Fault::Kill { node: spare() }).await;
+    inject(secure, Fault::Heal).await;
+    inject(secure, Fault::Start { node: spare() }).await;
+    until(|| secure.status("GET", "/admin/cluster", Some(leaked), None) == 401).await;
+}
