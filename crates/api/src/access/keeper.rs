@@ -66,10 +66,18 @@ pub struct Spread {
 impl Spread {
     /// Whether a majority of every shard's nodes has the change, so that no later comparison can miss it.
     pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
+        self.shards_reached(map) == map.shards().count()
+    }
+
+    /// In how many shards a majority of the nodes has the change.
+    pub(crate) fn shards_reached(&self, map: &ClusterMap) -> usize {
         let silent = self.unconfirmed.iter().chain(&self.retired);
         let silent: BTreeSet<NodeId> = silent.filter_map(|name| Some(map.named(name)?.id)).collect();
         map.shards()
-            .all(|shard| map.holders(shard).iter().filter(|node| !silent.contains(node)).count() >= MAJORITY)
+            .filter(|&shard| {
+                map.holders(shard).iter().filter(|node| !silent.contains(node)).count() >= MAJORITY
+            })
+            .count()
     }
 }
 

@@ -73,7 +73,7 @@ fn required(caller: Caller) -> Result<Pass, Refusal> {
 async fn list(caller: Caller) -> Reply<Vec<ListedToken>> {
     let Pass { keeper, .. } = required(caller)?;
     // Whoever has just revoked a token elsewhere must see all that were made with it.
-    keeper.compare().await;
+    keeper.spread(Vec::new()).await;
     Ok(Json(keeper.read(|book| {
         let list = |token: &Token| ListedToken {
             id: token.hash.id(),
@@ -106,7 +106,17 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
         }
         Ok(token)
     });
-    Ok(Json(ChangedToken { id: hash.id(), token: Some(secret), provisional: false, spread: spread.await? }))
+    let spread = spread.await?;
+    // Whoever revokes the maker must be able to find this token, so one that no majority knows is never usable.
+    if spread.shards_reached(&pass.keeper.node.map()) == 0 {
+        let why = format!(
+            "the majority went out of reach while token {} was being made, so its secret was discarded. It may \
+             be listed, but nobody can use it. Make another when a majority is in reach",
+            hash.id()
+        );
+        return Err((StatusCode::SERVICE_UNAVAILABLE, why));
+    }
+    Ok(Json(ChangedToken { id: hash.id(), token: Some(secret), provisional: false, spread }))
 }
 
 async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {

@@ -4,6 +4,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -284,4 +285,27 @@ async fn a_provisional_revocation_at_a_node_without_shards_reaches_the_others() 
     inject(secure, Fault::Heal).await;
     inject(secure, Fault::Start { node: spare() }).await;
     until(|| secure.status("GET", "/admin/cluster", Some(leaked), None) == 401).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_token_that_was_handed_out_is_listed_although_its_node_was_cut_off_meanwhile() {
+    let secure = &Secure::start().await;
+    let (leaked, region, made) = (&secure.token(ADMIN), secure.running.nodes[4].region, AtomicUsize::new(0));
+    let listed = || secure.running.command("token list --json").matches("\"heir\"").count();
+    // The makers are out of step, so that the darkness finds some between the comparison and the spreading.
+    let make = |turn: u32| {
+        std::thread::sleep(Duration::from_millis(23) * turn);
+        while post(secure, 4, leaked, "/admin/tokens", NEW_ADMIN) == 200 {
+            made.fetch_add(1, Relaxed);
+        }
+    };
+    let runtime = tokio::runtime::Handle::current();
+    std::thread::scope(|scope| {
+        (0..16).for_each(|turn| drop(scope.spawn(move || make(turn))));
+        scope.spawn(|| {
+            runtime.block_on(until(|| made.load(Relaxed) > 32));
+            runtime.block_on(inject(secure, Fault::Dark { region }));
+        });
+    });
+    assert!(listed() >= made.load(Relaxed));
 }
