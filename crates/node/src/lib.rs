@@ -49,7 +49,7 @@ pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion,
 pub use control::on_control_thread;
 pub use crew::Crew;
 pub use disk::{outwait_full_disk, restore_store};
-pub use net::cert::{create_authority, issue_certificate};
+pub use net::cert::{create_authority, issue_certificate, issue_certificate_for_clients};
 pub use net::tls::check_certificate;
 pub use node::Node;
 pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use quorate_node::{issue_certificate, issue_certificate_for_clients};
 
 use crate::output::say;
 
@@ -29,6 +30,10 @@ pub struct Args {
     /// A name or an address that clients dial, if the certificate is to serve them too. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
+    /// Make a certificate that only proves its hosts to clients, as for a load balancer. Without this
+    /// flag, whoever holds the certificate can join the cluster as a node
+    #[arg(long, requires = "hosts")]
+    clients_only: bool,
     /// How long they are valid
     #[arg(long, default_value_t = DEFAULT_DAYS, value_parser = clap::value_parser!(u16).range(1..))]
     days: u16,
@@ -40,8 +45,9 @@ pub fn run(args: &Args) -> Result<()> {
     if args.new_authority {
         quorate_node::create_authority(&dir, &args.cluster).context("cannot make an authority")?;
     }
+    let issue = if args.clients_only { issue_certificate_for_clients } else { issue_certificate };
     for node in &args.nodes {
-        let files = quorate_node::issue_certificate(&dir, &args.cluster, node, &args.hosts, args.days)
+        let files = issue(&dir, &args.cluster, node, &args.hosts, args.days)
             .with_context(|| format!("cannot make a certificate for {node}"))?;
         say!("{node}: ca = {:?}, cert = {:?}, key = {:?}", files.ca, files.cert, files.key)?;
     }

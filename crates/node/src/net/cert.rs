@@ -10,8 +10,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
-use super::tls::check_issuer;
+use super::tls::{check_issuer, check_owner};
 use crate::TlsFiles;
 use crate::config::check_name;
 
@@ -33,6 +35,36 @@ pub fn issue_certificate(
     node: &str,
     hosts: &[String],
     days: u16,
+) -> io::Result<TlsFiles> {
+    issue(dir, cluster, node, hosts, days, Bearer::Node)
+}
+
+/// The same for a certificate that only proves the `hosts` to clients, such as a load balancer's. It names
+/// no node and cannot be shown by a caller, so its holder cannot join the cluster. `name` names its files.
+pub fn issue_certificate_for_clients(
+    dir: &Path,
+    cluster: &str,
+    name: &str,
+    hosts: &[String],
+    days: u16,
+) -> io::Result<TlsFiles> {
+    issue(dir, cluster, name, hosts, days, Bearer::Endpoint)
+}
+
+/// What a certificate lets its holder be.
+#[derive(Clone, Copy, PartialEq)]
+enum Bearer {
+    Node,
+    Endpoint,
+}
+
+fn issue(
+    dir: &Path,
+    cluster: &str,
+    node: &str,
+    hosts: &[String],
+    days: u16,
+    bearer: Bearer,
 ) -> io::Result<TlsFiles> {
     check_name("the cluster's id", cluster)
         .and(check_name("a node's name", node))
@@ -66,7 +98,8 @@ pub fn issue_certificate(
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.not_after = (SystemTime::now() + DAY * days.into()).into();
     let key = new_key()?;
-    let certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
+    // A node's certificate is made in either case, since it is what the check of the authority understands.
+    let mut certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
     check_issuer(authority.as_bytes(), &[certificate.der().clone()]).map_err(|_| {
         io::Error::other(format!(
             "ca.key and ca.pem in {} are not one authority of cluster {cluster}, so no node would accept the \
@@ -77,6 +110,19 @@ pub fn issue_certificate(
 
     let file = |kind| dir.join(format!("{node}.{kind}"));
     let files = TlsFiles { ca: dir.join("ca.pem"), cert: file("pem"), key: file("key") };
+    if bearer == Bearer::Endpoint {
+        let earlier = CertificateDer::from_pem_file(&files.cert);
+        if earlier.is_ok_and(|earlier| check_owner(&earlier, cluster, node).is_ok()) {
+            return Err(io::Error::other(format!(
+                "{} is a node's certificate, which one for clients cannot replace. Nothing was written. Choose \
+                 another name",
+                files.cert.display()
+            )));
+        }
+        params.subject_alt_names.drain(..subjects.len());
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+        certificate = params.signed_by(&key, &issuer).map_err(io::Error::other)?;
+    }
     replace(&files.key, &key.serialize_pem(), 0o600)?;
     replace(&files.cert, &certificate.pem(), 0o644)?;
     Ok(files)

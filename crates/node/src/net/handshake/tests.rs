@@ -91,6 +91,24 @@ async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
     assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
 }
 
+#[test]
+fn a_certificate_for_clients_proves_no_node_and_replaces_none() {
+    use rustls::pki_types::pem::PemObject;
+
+    use crate::net::tls::check_issuer;
+
+    let dir = tempfile::tempdir().unwrap();
+    certify(dir.path(), CLUSTER, "a");
+    let issue =
+        |name| crate::issue_certificate_for_clients(dir.path(), CLUSTER, name, &["db.example".into()], 1);
+    assert!(issue("a").is_err() && issue("balancer").is_ok());
+    let files = issue("balancer").unwrap();
+    let certificate = CertificateDer::from_pem_file(&files.cert).unwrap();
+    // These are the two checks that the peer port makes, and either would be enough.
+    assert!(check_owner(&certificate, CLUSTER, "balancer").is_err());
+    assert!(check_issuer(&std::fs::read(&files.ca).unwrap(), &[certificate]).is_err());
+}
+
 #[tokio::test]
 async fn tls_without_a_certificate_is_refused() {
     use rustls::pki_types::pem::PemObject;
