@@ -157,6 +157,14 @@ impl WallClock {
         self.confirmed().is_some()
     }
 
+    /// Whether too few regions have been heard lately to keep the confirmation going.
+    pub fn lacks_readings(&self) -> bool {
+        let (state, now) = (self.state.lock(), now());
+        let fresh =
+            state.samples.iter().flatten().filter(|sample| is_within(VALID_FOR_US / 3, sample.taken, now));
+        fresh.count() + 1 < MAJORITY
+    }
+
     /// Takes note of another region's reading, which was requested at the start of `exchange` and
     /// received at its end.
     pub fn observe(&self, region: Seat, theirs: Reading, exchange: RangeInclusive<Instant>) {

@@ -208,6 +208,7 @@ impl Node {
         tokio::spawn(self.links.clone().maintain());
         tokio::spawn(self.clone().remember_time());
         tokio::spawn(self.clone().gossip());
+        tokio::spawn(self.clone().seek_readings());
         tokio::spawn(self.clone().delete_kept_stores_when_recovered());
         tokio::spawn(self.clone().keep_addresses());
         tokio::spawn(self.clone().settle_in());

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_protocol::{NodeId, SEATS, Seat};
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::commands::{Command, Progress};
@@ -66,6 +67,22 @@ impl Node {
             }
             let pause = if self.clock.is_settled() { EVERY } else { EVERY / 10 };
             let _ = tokio::time::timeout(pause, changes.changed()).await;
+        }
+    }
+
+    /// While its neighbours abroad are silent, a node asks other nodes of their regions for the time. It
+    /// could otherwise stamp no write, not even for the shards whose majorities it can reach.
+    pub(crate) async fn seek_readings(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EVERY).await;
+            if self.clock.lacks_readings() {
+                let map = self.map();
+                for seat in self.id.seat.others() {
+                    let (node, peer) =
+                        (self.clone(), active(&map, seat).into_iter().choose(&mut rand::rng()));
+                    tokio::spawn(async move { node.exchange_news(peer?).await });
+                }
+            }
         }
     }
 

@@ -139,6 +139,19 @@ async fn a_node_whose_clock_no_majority_has_confirmed_stamps_nothing() {
     assert!((version - now).abs() < 600_000_000);
 }
 
+/// The second node of us-east shares its shards only with second nodes, and just one of those is left.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_whose_own_peers_are_down_has_its_clock_confirmed_by_others() {
+    let rig = Rig::start_with(|options| options.nodes_per_region = Some(2)).await;
+    for node in ["eu-west-2", "eu-east-2", "us-west-2", "us-east-2"] {
+        rig.inject(Fault::Kill { node: node.into() }).await;
+    }
+    rig.inject(Fault::Start { node: "us-east-2".into() }).await;
+    let node = rig.nodes.iter().find(|node| node.name == "us-east-2").unwrap();
+    let client = crate::client::Client::new(&node.endpoint);
+    eventually("the node begins a transaction", async || client.begin().await.is_ok()).await;
+}
+
 /// When us-east acknowledges, us-west has voted, and needs 27 ms more to learn of it. A single read of
 /// another key may skip that write, but not a read that fixes a transaction's snapshot.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
