@@ -1,6 +1,6 @@
 # A list of tokens is trusted only while a majority confirms it
 
-2027-01-01. This partly replaces [tokens](tokens.md).
+2027-01-01. This partly replaces [tokens](tokens.md). [A review](the-review-of-the-fixes.md) later made the rule for a majority stricter.
 
 ## The problem
 
