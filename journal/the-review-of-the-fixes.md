@@ -73,3 +73,26 @@ starvation, seven rounds took 0.6 to 1.2 s.
 **What is left.** The fifth store lacked a table. As we read RocksDB, after a failed sync of the folder it protects the new tables, but our next change of its
 options ends that protection. Three nodes that each lose their last synced frame lose that write silently, as three old disks may, although their
 counters prove that they are old. A restore takes each shard from one store, and does not look in the other for a group that it cannot read.
+
+## The holder of a revoked credential (2027-01-01)
+
+An independent review attacked a cluster that had TLS and tokens, and reproduced each of these against the real program.
+
+- **A wiped node made a majority for a revoked token.** Three nodes stored a revocation. One was wiped, and copied its list from the two
+  that had missed it. Those three confirmed each other, and the token made a new admin token and revoked another for good. An old disk did the same.
+  Ignoring *empty* lists had helped for only one comparison. A list now counts only if its node is in good standing, or if all five answer,
+  which is how seats recover. We did not keep a separate flag for "has been confirmed once": it could stay unset at a node whose seats had
+  recovered, and so stop three healthy regions. Our tests had cut off one node at a time, and never combined that with a lost disk.
+- **What only a spare knew never spread.** Nodes only fetched lists, and only from the holders of shards. A provisional revocation at a spare
+  became final there, while every other node honoured the token. A comparison now also sends the partner what it lacks.
+- **A token could be missing from the list.** A leaked admin token made tokens in a loop while its node was cut off. One of 66 was handed out
+  although only that node had stored it, so the operator did not see it. The secret is now withheld without a majority, and listing asks every node.
+- **Every certificate was a node's.** One that was made for a load balancer, as the guide said, joined as a spare and brought its own admin token.
+  `quorate cert --clients-only` makes one without a node's name or the usage for callers. We did not stop trusting spares, because they serve clients.
+- **A node whose own peers were down stamped no write**, even for shards whose majorities it could reach, since it asked only those peers
+  for the time. It now asks other nodes of their regions as well.
+
+Two faults are open, and [security.md](../docs/security.md) describes both. A retired node's files give a lasting admin token through any node that
+missed the retirement, and that takes no modified program: the holder adds a recovery token in a private cluster without TLS. Closing it needs maps and
+grants that one peer cannot forge. And a revoked token can vouch for an old disk among nodes that all missed the revocation, because they look just like
+three rebooted nodes that an operator must be able to vouch for. Vouching on the machine itself, and not by a token, would close that.
