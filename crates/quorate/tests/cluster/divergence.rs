@@ -21,7 +21,10 @@ fn group() -> GroupId {
 
 /// A cluster in which all five replicas have counted one mark.
 async fn with_one_mark() -> Rig {
-    let rig = Rig::with_few_shards().await;
+    mark_once(Rig::with_few_shards().await).await
+}
+
+async fn mark_once(rig: Rig) -> Rig {
     // Applied entries become durable with the next vote, which the second group is for.
     for tally in [TALLY, TALLY + 2] {
         assert_eq!(rig.client(UsEast).mark(tally, 1).await.unwrap(), 1);
@@ -140,11 +143,9 @@ async fn postponed_transactions_are_proposed_again_and_apply_once() {
     all_count(&rig, marked).await;
 }
 
-/// The group is written all the time and takes many pages. The wrong replica takes half of the writes, and it is
-/// killed as soon as it has stopped serving.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_large_busy_group_is_repaired_through_a_restart() {
-    let rig = with_one_mark().await;
+/// The group is written all the time and takes many pages. The wrong replica takes half of the writes.
+/// `interrupt` is called as soon as that replica has stopped serving.
+async fn repair_a_large_busy_group(rig: Rig, interrupt: impl AsyncFnOnce(&Rig)) {
     plant(&rig, EuWest, 41).await;
     for part in 0..30 {
         let mut ballast = put_noise(0, 1, 1_000_000);
@@ -170,8 +171,7 @@ async fn a_large_busy_group_is_repaired_through_a_restart() {
     }
     let began = Instant::now();
     eventually("it stops", async || metric(rig.node(EuWest), "quorate_groups_stopped").await == 1).await;
-    rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
-    rig.mend().await;
+    interrupt(&rig).await;
     eventually("it is repaired", async || metric(rig.node(EuWest), "quorate_groups_stopped").await == 0)
         .await;
     println!("repaired after {:?}", began.elapsed());
@@ -183,4 +183,33 @@ async fn a_large_busy_group_is_repaired_through_a_restart() {
     assert!(acknowledged.iter().flatten().all(|mark| marks.contains(mark)), "an acknowledged mark is lost");
     all_count(&rig, count).await;
     assert!(!kept_copies(&rig, EuWest).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_busy_group_is_repaired_through_a_restart() {
+    repair_a_large_busy_group(with_one_mark().await, async |rig| {
+        rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+        rig.mend().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_busy_group_is_repaired_although_a_witness_loses_its_disk() {
+    repair_a_large_busy_group(with_one_mark().await, async |rig| {
+        rig.inject(Fault::Wipe { node: rig.name(EuEast) }).await;
+        rig.mend().await;
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_copy_is_kept_aside_although_its_seat_moves_during_the_repair() {
+    let rig = Rig::with_two_nodes_a_region(&[]).await;
+    rig.cluster("drain eu-west-2");
+    repair_a_large_busy_group(mark_once(rig).await, async |rig| {
+        rig.cluster("add eu-west-2 --no-wait");
+        rig.cluster("drain eu-west-1");
+    })
+    .await;
 }
