@@ -96,3 +96,27 @@ Two faults are open, and [security.md](../docs/security.md) describes both. A re
 missed the retirement, and that takes no modified program: the holder adds a recovery token in a private cluster without TLS. Closing it needs maps and
 grants that one peer cannot forge. And a revoked token can vouch for an old disk among nodes that all missed the revocation, because they look just like
 three rebooted nodes that an operator must be able to vouch for. Vouching on the machine itself, and not by a token, would close that.
+
+## New requests (2027-01-01)
+
+An independent review sent requests that the audit's scripts do not. It found no way to split the replicas or to commit on a stale read.
+It found four ways to cause work that no budget counted. Times are from single runs, with five nodes on six busy cores.
+
+| Request | Before | Cause and fix | After |
+|---|---|---|---|
+| A transaction whose queries name 3,000 properties, after 2,000 deletions | 1 GiB at every replica and 6 s. The limit allowed ten times that | The window charged a range by its entity's bytes and values, and a deleted entity has neither. Each range now has a price | `ABORTED` in 0.8 s, 154 MiB |
+| 96 callers roll back transactions that had committed 475,000 transforms each | Each call made every replica read an outcome of 7 MB in a quick apply. Another project's reads took up to 1.2 s, and memory grew by 0.5 to 0.9 GiB | Recalling was free. It now counts towards a quick apply and the entry. A node passes on only the results that the request has a use for, and charges the project for the rest. Large outcomes leave the lane of votes | With 800 callers, memory grows by about 50 MiB |
+| 120 callers transform entities of 120 kB that are nested 19 deep | Another project's median write went from 69 to 1,091 ms | The work was estimated from bytes, so these applies were quick, and projects share only long ones fairly. Values now count by their nesting, and a transaction that loads or edits much is never quick | 75 ms |
+| One small commit rewrites 64 MiB of such an entity | About 25 s of one thread at every replica | The same estimate. A commit now rewrites at most 16 million values, each counted once for each level | `INVALID_ARGUMENT` |
+
+Our first fix for the third counted only the stored entity, and the same values in the request still made the median 220 ms. Our first fix
+for the second charged the project after the outcome had been copied for each caller, which bounds no burst.
+
+Our checks missed these because they looked for the most expensive request. The harmful ones here are cheap by every count that we had, or
+just below a threshold, or use what an earlier request left behind. The first was in code that was minutes old.
+
+What held: random histories of transactions, with cursors, paused batches and bounded counts, on replicas with and without a window
+(`histories.rs`); floods of `AllocateIds`; and the repair of a busy group of 30 MB through a restart, a witness's lost disk and a move.
+
+Still open, by reading only: checking a transaction's queries may take about 4 ms in a quick apply, and no project is charged for that.
+A node that gives up a seat saves its stopped groups aside on the thread that writes votes, which a very large group would hold up.
