@@ -119,6 +119,11 @@ impl Learner {
         self.ready_bytes >= MAX_READY_BYTES || self.ready.len() >= 4 * MOST_SLOTS
     }
 
+    /// Whether released entries are with the disk, or wait for a thread there.
+    pub fn is_applying(&self) -> bool {
+        self.is_writing && !self.ready.is_empty()
+    }
+
     pub fn count(&mut self, now: Instant, voter: Seat, slot: Slot, ballot: Ballot, grants: Grants) {
         if let Some(instance) = self.instance(slot) {
             instance.tally(ballot).votes[voter.index()].get_or_insert_with(|| grants.expiries(now));
@@ -253,8 +258,10 @@ impl Group {
             let is_long = |since| cx.now().since(since) >= cx.env.settings.lease / 2;
             if tally.waiting_since.is_some_and(is_long) && absent.clone().next().is_some() {
                 cx.env.count(Event::WaitOut);
-                // Only the leader's wait is a client's wait.
-                while let Some(reader) = absent.next().filter(|_| tally.ballot.seat == cx.seat()) {
+                // Only the leader's wait is a client's wait. Once it has been outbid, a healthy reader must refuse it.
+                // Script: placement/a_reader_that_outbids_a_long_apply_keeps_its_lease
+                let is_leader = tally.ballot.seat == cx.seat() && tally.ballot >= self.state.leader;
+                while let Some(reader) = absent.next().filter(|_| is_leader) {
                     cx.replica.holder(reader).into_iter().for_each(|node| cx.env.shun(node));
                 }
             }

@@ -246,8 +246,9 @@ impl Group {
         }
         let is_hot = self.state.usage.is_hot(cx.now());
         let successor = if is_hot { self.leader_for_crowd(cx) } else { self.leader_for_user(cx) };
-        if let Some(peer) =
-            successor.and_then(|seat| cx.healthy_peer(seat)).filter(|_| cx.env.changes_left > 0)
+        if let Some(peer) = successor
+            .and_then(|seat| cx.healthy_peer(seat))
+            .filter(|_| cx.env.changes_left > 0 && self.is_cheap_to_move(cx))
         {
             cx.env.changes_left -= 1;
             cx.env.count(Event::Invited);

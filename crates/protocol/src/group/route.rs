@@ -8,6 +8,8 @@ use crate::context::Cx;
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
+/// How much a promise may have to carry for a change of leader that is only an optimisation. It is 1 MiB by default.
+const LARGE_ENTRIES_TO_PROMISE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
@@ -21,7 +23,9 @@ pub(super) enum Route {
 impl Group {
     pub(super) fn route(&mut self, cx: &Cx) -> Route {
         let has_majority = cx.has_majority();
-        if !has_majority {
+        // A new leader would not shorten a long apply, and each promise to it would carry every unapplied entry.
+        // Script: placement/a_long_apply_is_no_reason_to_take_over
+        if !has_majority || self.learner.is_applying() {
             self.progressed = cx.now();
         }
         let is_well = cx.env.is_well();
@@ -68,7 +72,14 @@ impl Group {
     }
 
     pub(super) fn is_fit_to_lead(&self, cx: &Cx) -> bool {
-        cx.env.is_well() && cx.has_majority() && !self.catch_up.is_transferring()
+        cx.env.is_well() && cx.has_majority() && !self.catch_up.is_transferring() && self.is_cheap_to_move(cx)
+    }
+
+    /// Each promise carries the entries that are not yet applied, in front of every other group's votes. So a
+    /// leader that has not failed is replaced only while those are small.
+    /// Script: placement/a_reader_does_not_take_a_group_back_while_large_entries_wait
+    pub(super) fn is_cheap_to_move(&self, cx: &Cx) -> bool {
+        self.learner.own_bytes() <= LARGE_ENTRIES_TO_PROMISE * cx.env.settings.large_entry
     }
 
     /// `None` if a majority finds the leader unhealthy, or nobody can reach it.

@@ -33,6 +33,8 @@ pub enum Command {
     Write(Node, Vec<(Keys, u32)>),
     /// The same, without waiting.
     Send(Node, Vec<(Keys, u32)>),
+    /// The same, for a transaction that needs a long apply.
+    SendExpensive(Node, Vec<(Keys, u32)>),
     /// A current read, which waits for the answer.
     Read(Node, Keys),
     /// The same, without waiting.
@@ -182,6 +184,11 @@ impl Stage {
                         Ask::Commit(Write { keys, value }, 0),
                         matches!(command, Command::Write(..)),
                     )?;
+                }
+            }
+            Command::SendExpensive(node, ref writes) => {
+                for &(keys, value) in writes {
+                    self.request(node, Ask::Commit(Write { keys, value }, 1), false)?;
                 }
             }
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,

@@ -33,7 +33,9 @@ pub enum Fault {
     Stall(Nodes),
     /// Jobs do not run.
     Congest(Nodes),
-    /// Ends both. From now on syncs take this many more milliseconds.
+    /// Long jobs do not run, but all others do.
+    Pace(Nodes),
+    /// Ends all three. From now on syncs take this many more milliseconds.
     DiskDelay(Nodes, u64),
     /// Keeps only so many entries of each log.
     Trim(Nodes, usize),
@@ -132,6 +134,7 @@ impl World {
             }
             Fault::Stall(nodes) => nodes.iter().for_each(|node| self.machine(node).stalled = true),
             Fault::Congest(nodes) => nodes.iter().for_each(|node| self.machine(node).congested = true),
+            Fault::Pace(nodes) => nodes.iter().for_each(|node| self.machine(node).paced = true),
             Fault::DiskDelay(nodes, millis) => nodes.iter().for_each(|node| self.delay_disk(node, millis)),
             Fault::Trim(nodes, keep) => nodes.iter().for_each(|node| self.machine(node).drive.trim(keep)),
             Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
@@ -184,7 +187,8 @@ impl World {
     fn delay_disk(&mut self, node: Node, millis: u64) {
         let machine = self.machine(node);
         machine.disk_delay = millis * MILLIS;
-        if std::mem::take(&mut machine.stalled) | std::mem::take(&mut machine.congested) {
+        let holds = [&mut machine.stalled, &mut machine.congested, &mut machine.paced];
+        if holds.map(std::mem::take).contains(&true) {
             self.wake(node);
         }
     }

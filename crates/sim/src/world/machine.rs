@@ -27,6 +27,8 @@ pub struct Machine {
     /// Whether syncs, and jobs, are held up altogether.
     pub stalled: bool,
     pub congested: bool,
+    /// Whether long jobs wait, as they do while their project is in debt.
+    pub paced: bool,
     /// How many processes have been started here.
     pub lives: u32,
     pub process: Option<Process>,
@@ -62,6 +64,7 @@ impl Machine {
             disk_delay: 0,
             stalled: false,
             congested: false,
+            paced: false,
             lives: 0,
             process: None,
         }
@@ -216,7 +219,7 @@ impl World {
         };
         let is_held_up = match local {
             Local::Writer(Stage::Sync(_)) => machine.stalled,
-            Local::Run(..) => machine.congested,
+            Local::Run(ref job, _) => machine.congested || (machine.paced && job.long_for().is_some()),
             _ => false,
         };
         if process.paused || is_held_up {
