@@ -148,12 +148,15 @@ pub struct Grants(pub [u8; SEATS]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
+    /// The sender has released the slots up to `released`, so it needs no votes on them.
     Prepare {
         ballot: Ballot,
+        released: Slot,
     },
-    /// `votes` are all of the sender's after `applied`.
+    /// `votes` are all of the sender's after both `applied` and `released`, which is copied from the Prepare.
     Promise {
         ballot: Ballot,
+        released: Slot,
         applied: Slot,
         votes: Vec<Vote>,
     },

@@ -98,6 +98,7 @@ events! {
     Resent "transaction_resent",
     Campaign "prepare",
     Takeover "takeover",
+    VoteLeftOut "vote_left_out_of_promise",
     Outbid "outbid",
     Finished "slot_finished_for_another_leader",
     NoOp "no_op",

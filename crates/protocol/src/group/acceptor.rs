@@ -13,7 +13,7 @@ use crate::{Ballot, Entry, GroupMessage, Lane, Message, NodeId, Record, Seats, S
 const STALLED_DISK: Duration = Duration::from_secs(2);
 
 impl Group {
-    pub(super) fn on_prepare(&mut self, cx: &mut Cx, peer: NodeId, ballot: Ballot) {
+    pub(super) fn on_prepare(&mut self, cx: &mut Cx, peer: NodeId, ballot: Ballot, released: Slot) {
         self.hear_ballot(cx, ballot);
         if ballot < self.state.pledge.promise {
             return self.refuse(cx, peer);
@@ -21,8 +21,11 @@ impl Group {
         self.promise(ballot);
         // Written even if it has not changed: the reply speaks of applied slots, and only a sync saves those.
         self.save_pledge(cx);
-        let reply =
-            GroupMessage::Promise { ballot, applied: self.applied(), votes: self.learner.own_votes() };
+        // Entries that wait for a long apply may be megabytes, and would hold up every other group's votes.
+        // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
+        let mut votes = self.learner.own_votes();
+        votes.extract_if(.., |vote| vote.slot <= released).for_each(|_| cx.env.count(Event::VoteLeftOut));
+        let reply = GroupMessage::Promise { ballot, released, applied: self.applied(), votes };
         cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
     }
 

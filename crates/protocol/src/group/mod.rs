@@ -193,8 +193,10 @@ impl Group {
 
     fn on_message(&mut self, cx: &mut Cx, peer: NodeId, message: GroupMessage) {
         match message {
-            GroupMessage::Prepare { ballot } => self.on_prepare(cx, peer, ballot),
-            GroupMessage::Promise { ballot, applied, votes } => self.on_promise(peer, ballot, applied, votes),
+            GroupMessage::Prepare { ballot, released } => self.on_prepare(cx, peer, ballot, released),
+            GroupMessage::Promise { ballot, released, applied, votes } => {
+                self.on_promise(peer, ballot, released, applied, votes)
+            }
             GroupMessage::Vote { slot, ballot, grants, entry } => {
                 self.hear_ballot(cx, ballot);
                 self.learner.count(cx.now(), peer.seat, slot, ballot, grants);

@@ -158,7 +158,18 @@ impl Group {
         self.advance_campaign(cx, true);
     }
 
-    pub(super) fn on_promise(&mut self, peer: NodeId, ballot: Ballot, applied: Slot, votes: Vec<Vote>) {
+    pub(super) fn on_promise(
+        &mut self,
+        peer: NodeId,
+        ballot: Ballot,
+        released: Slot,
+        applied: Slot,
+        votes: Vec<Vote>,
+    ) {
+        // After a crash a seat may use a ballot again, and may have released less than it had told its peers.
+        if released > self.learner.released.applied {
+            return;
+        }
         if let Some(campaign) = self.proposer.campaign.as_mut().filter(|campaign| campaign.ballot == ballot) {
             campaign.promises[peer.seat.index()] = Some(Promised { from: peer, applied, votes });
         }
@@ -174,7 +185,8 @@ impl Group {
             campaign.sent = Sent::now(cx);
             for seat in due.iter().filter(|seat| campaign.promises[seat.index()].is_none()) {
                 if let Some(peer) = cx.replica.peer(seat) {
-                    cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot });
+                    let released = self.learner.released.applied;
+                    cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot, released });
                 }
             }
         }

@@ -102,7 +102,7 @@ impl World {
             |group, votes: &[Vote]| votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot));
         let is_saved = match message {
             Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
-            Message::Group(group, GroupMessage::Promise { ballot, applied, votes }) => {
+            Message::Group(group, GroupMessage::Promise { ballot, applied, votes, .. }) => {
                 let promise = durable.groups.get(group).map(|group| group.pledge.promise);
                 promise >= Some(*ballot) && durable.applied(*group) >= *applied && has_votes(group, votes)
             }
