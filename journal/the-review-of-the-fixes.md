@@ -91,11 +91,15 @@ An independent review attacked a cluster that had TLS and tokens, and reproduced
   `quorate cert --clients-only` makes one without a node's name or the usage for callers. We did not stop trusting spares, because they serve clients.
 - **A node whose own peers were down stamped no write**, even for shards whose majorities it could reach, since it asked only those peers
   for the time. It now asks other nodes of their regions as well.
+- **A revoked token could vouch for an old disk** among nodes that had all missed the revocation, and so get a majority again. Those nodes look
+  just like three rebooted ones that an operator must be able to vouch for, so no rule about tokens can tell them apart. A node without a
+  confirmed list now also asks for a code that it writes to its log. We considered accepting only the recovery token of the node's own
+  configuration file, but that costs a restart in an emergency, and that token may be the revoked one.
 
-Two faults are open, and [security.md](../docs/security.md) describes both. A retired node's files give a lasting admin token through any node that
-missed the retirement, and that takes no modified program: the holder adds a recovery token in a private cluster without TLS. Closing it needs maps and
-grants that one peer cannot forge. And a revoked token can vouch for an old disk among nodes that all missed the revocation, because they look just like
-three rebooted nodes that an operator must be able to vouch for. Vouching on the machine itself, and not by a token, would close that.
+One fault is open, and [security.md](../docs/security.md) describes it. A retired node's files give a lasting admin token through any node that
+missed the retirement, and that takes no modified program: the holder adds a recovery token in a private cluster without TLS. We could have that
+node refuse new tokens until a majority has confirmed its map, but the same key could still send it a forged map or forged votes. Closing it needs
+certificates that can be revoked, or maps and grants that one peer cannot forge. Until then a stolen node key means a change of authority.
 
 ## New requests (2027-01-01)
 

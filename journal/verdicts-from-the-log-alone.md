@@ -42,19 +42,45 @@ numbered rows in two generations. Trimming deletes a whole generation by number,
 
 ## What it costs
 
-`cargo run --release --example big_group`, one run each on a busy machine, in µs of one thread's CPU:
+`cargo run --release -p quorate-storage --example big_group DIR`, one run each on a busy machine, in µs of one thread's CPU:
 
-| | Running the query again (`ccf67b4`) | The record |
+| | Running the query again (`ccf67b4`) | The record | The record and its window |
+|---|---|---|---|
+| Flagging a message, in a mailbox of 100 and of a million | 27, 24 | 23, 17 | 25, 22 |
+| A booking that is alone in its slot | 26 | 18 | 25 |
+| A booking, 16 to a slot | 22 | 48 | 26 |
+| A booking, 256 to a slot | 18 | **465** | 29 |
+| A busy group of 100,000 with no index: time until checks are fast | 2.8 s | at once | at once |
+
+Transactions that run no query pay nothing for the check.
+
+**A wrong guess.** We first accepted the 465 µs, because the brief's hot calendar has only 80 bookings a second.
+But `bench hot` also runs 5,000, and there the store did not slow down: it collapsed, and refused about 240,000 calls
+where `ccf67b4` refused none. The cost feeds on itself. A slow apply makes every waiting query older, and an older
+query has more changes to be tried on. We had read a microbenchmark where we should have run the benchmark.
+
+**The window** (`entity/write/window.rs`) is a cache of the record for the eight hottest groups. For each changed
+entity it keeps the least and the greatest value under each property that a query has asked about, so most changes
+are ruled out by two comparisons and no entity is loaded. A cache must not decide a verdict, so a range is charged at
+its first use in each entry whether or not it had to be worked out. A test runs one replica with a window and one
+that loses it before every slot, and compares their outcomes and digests.
+
+The first version of the window still collapsed on a busy machine (11,397 of 39,814 transactions failed), and the
+profile showed two causes. Each pair of a query and a change compared the kind's name and the ancestor's path. And a
+full entry of 256 ordinary transactions was too much for a quick apply, which was then thrown away with its window and
+done again from cold. Kinds are now numbers, and each transaction adds a little to the allowance of a quick apply.
+We considered an interval tree over the ranges, but the scan is by now a small part of a transaction's cost.
+
+`quorate bench hot --scenario busy --seconds 10`, three alternating runs on an idle machine of 32 cores:
+
+| 5,000 bookings a second | `ccf67b4` | `4d40a8e` |
 |---|---|---|
-| Flagging a message, in a mailbox of 100 and of a million | 27, 24 | 23, 17 |
-| A booking that is alone in its slot | 26 | 18 |
-| A booking, 16 to a slot | 22 | 48 |
-| A booking, 256 to a slot | 18 | **465** |
-| A busy group of 100,000 with no index: time until checks are fast | 2.8 s | at once |
+| Failed | 0, 0, 0 | 0, 0, 0 |
+| Median, ms | 178, 178, 178 | 180, 179, 179 |
+| 99th percentile, ms | 233, 233, 234 | 235, 283, 234 |
+| Cores, all five nodes | 3.7, 3.8, 3.6 | 4.5, 4.3, 4.3 |
 
-The loss is real. With 256 bookings to a slot, each is tried against about 400 changes, so one group takes
-about 2,000 such transactions a second where it took 50,000. The brief's hot calendar has 80. We accept
-that for a verdict that cannot differ. Transactions that run no query pay nothing for the check.
+That is 16% more CPU in this one scenario, which is the price of a verdict that cannot differ.
 
 ## Budgets
 

@@ -99,6 +99,8 @@ pub struct Keeper {
     state: RwLock<State>,
     /// The shard whose nodes this one compares its book with.
     partners: AtomicU16,
+    /// A secret that the node writes only to its log, so that whoever knows it has access to the machine.
+    pub(super) machine_code: String,
 }
 
 struct State {
@@ -132,7 +134,9 @@ impl Keeper {
         let state =
             RwLock::new(State { digest, book, confirmed_at: None, failed_at: None, compared_at: None });
         let has_own_disk = node.is_in_good_standing_anywhere();
-        let keeper = Arc::new(Keeper { node, configured, has_own_disk, state, partners: 0.into() });
+        let machine_code = format!("{:032x}", rand::random::<u128>());
+        let keeper =
+            Arc::new(Keeper { node, configured, has_own_disk, state, partners: 0.into(), machine_code });
         if let Some(configured) = configured {
             tokio::spawn(follow(keeper.clone(), configured.root));
         }

@@ -72,6 +72,18 @@ impl Pass {
         compared.ok_or_else(unconfirmed)
     }
 
+    /// Whether the caller may vouch for this node's disk. Nodes that all missed a revocation look just like nodes
+    /// that have rebooted, so without a confirmed book the caller must also show a code from the node's log.
+    pub fn may_vouch(&self, code: Option<&str>) -> bool {
+        let expected = &self.keeper.machine_code;
+        let has_code = code.is_some_and(|code| Hash::of(code.as_bytes()) == Hash::of(expected.as_bytes()));
+        if has_code || (self.keeper.is_confirmed() && self.recheck().is_ok()) {
+            return true;
+        }
+        tracing::warn!("somebody has asked to vouch for this disk. If that was you, add --code {expected}");
+        false
+    }
+
     /// Checks the token for a request that must also work without a majority. A node that has just
     /// started or been paused first gets a chance to bring its book up to date. One whose disk may be
     /// an older copy must do so.

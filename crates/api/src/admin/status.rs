@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
-use axum::extract::State;
+use axum::extract::{Query, State};
+use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
 use http::StatusCode;
 use quorate_node::{Node, Role};
@@ -14,6 +14,7 @@ use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::{QUICK, Question, Refusal, ask, bad_request, region_of};
+use crate::access::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
 /// How long a node that has stale groups watches them, to tell how fast they go.
@@ -215,9 +216,20 @@ fn link(node: &Node, report: &Report, seat: Seat) -> Link {
     }
 }
 
+#[derive(Deserialize)]
+pub struct Proof {
+    /// What [`Pass::may_vouch`] asks for.
+    code: Option<String>,
+}
+
 /// The body names the node, so that a wrong address cannot vouch for the wrong disk.
 /// Returns how many seats that put in good standing.
-pub async fn vouch(State(node): State<Arc<Node>>, Json(name): Json<String>) -> Result<Json<usize>, Refusal> {
+pub async fn vouch(
+    State(node): State<Arc<Node>>,
+    caller: Option<Extension<Pass>>,
+    Query(Proof { code }): Query<Proof>,
+    Json(name): Json<String>,
+) -> Result<Json<usize>, Refusal> {
     if name != node.config().name {
         let why =
             format!("this is {}, not {name}. Nothing changed. Ask that node itself", node.config().name);
@@ -228,6 +240,13 @@ pub async fn vouch(State(node): State<Arc<Node>>, Json(name): Json<String>) -> R
             "{name} runs on a damaged store that was put back, so its disk is known to be incomplete. \
              Nothing changed. Bring its peers back, and it will recover from them"
         )));
+    }
+    if caller.is_some_and(|Extension(pass)| !pass.may_vouch(code.as_deref())) {
+        let why = format!(
+            "{name} cannot tell whether your token has been revoked, because it reaches no majority in good \
+             standing. Nothing changed. It has just written a code to its log: repeat the command with --code"
+        );
+        return Err((StatusCode::PRECONDITION_REQUIRED, why));
     }
     node.vouch().map(Json).map_err(|why| (StatusCode::CONFLICT, why))
 }

@@ -14,12 +14,16 @@ use crate::output::say;
 pub struct Args {
     /// The node's name. With --endpoint, give that node's own address
     node: String,
+    /// The code from the node's log, which a node that takes tokens asks for when it has no majority
+    #[arg(long)]
+    code: Option<String>,
     #[command(flatten)]
     target: Target,
 }
 
-pub fn run(Args { node, target }: Args) -> Result<()> {
-    match target.via(&node).connect()?.post("/admin/vouch", &node)? {
+pub fn run(Args { node, code, target }: Args) -> Result<()> {
+    let query = code.map(|code| format!("?code={code}")).unwrap_or_default();
+    match target.via(&node).connect()?.post(&format!("/admin/vouch{query}"), &node)? {
         0_usize => say!("nothing changed: {node} has no recovering seat that its disk holds data for")?,
         seats => say!("{node} is back in good standing in {seats} seats")?,
     }

@@ -269,6 +269,36 @@ async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn vouching_among_nodes_that_missed_a_revocation_takes_a_code_from_the_log() {
+    let secure = &Secure::start().await;
+    let (leaked, operator, nodes) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes);
+    for node in &nodes[3..] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    secure.running.command(&format!("token revoke {leaked}"));
+    for node in &nodes[..2] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    inject(secure, Fault::Wipe { node: nodes[2].name.clone() }).await;
+    for node in &nodes[2..] {
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+    }
+    let name = format!("{:?}", nodes[2].name);
+    let vouch =
+        |token, query: &str| try_post(secure, 2, token, &format!("/admin/vouch{query}"), name.as_bytes());
+    until(|| ![None, Some(503)].contains(&vouch(leaked, ""))).await;
+    assert_eq!(["", "?code=", "?code=0"].map(|query| vouch(leaked, query)), [Some(428); 3]);
+
+    let code = || {
+        let log = std::fs::read_to_string(&nodes[2].log).unwrap();
+        log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
+    };
+    until(|| code().is_some()).await;
+    // With the code, the request gets as far as the node's own evidence that this disk is not the one it had.
+    assert_eq!(vouch(operator, &format!("?code={}", code().unwrap())), Some(409));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_provisional_revocation_at_a_node_without_shards_reaches_the_others() {
     let secure = &mut Secure::start().await;
     let (leaked, operator) = (&secure.token(ADMIN), &secure.token(ADMIN));
