@@ -11,7 +11,9 @@ import (
 
 // homeNode is the node that began a transaction.
 type homeNode struct {
-	name             string
+	name string
+	// calm means that no fault has been active since before the transaction began.
+	calm             bool
 	mayHaveRestarted func() bool
 }
 
@@ -23,9 +25,9 @@ type sentCommit struct {
 
 // mayAbortSecond reports whether a second commit may be aborted by the node and at the time of this answer,
 // although the first commit applies. firstSent is when the first was sent, or zero if it never was.
-// The check cannot tell whether other nodes could reach the home, but the home can always reach itself.
+// During faults the check cannot tell whether other nodes could reach the home, but the home can always reach itself.
 func (h homeNode) mayAbortSecond(firstSent int64, second history.Answer) bool {
-	return firstSent != 0 && firstSent < second.At && (second.Node != h.name || h.mayHaveRestarted())
+	return !h.calm && firstSent != 0 && firstSent < second.At && (second.Node != h.name || h.mayHaveRestarted())
 }
 
 // repeatsAbort reports whether answer is a successful Rollback or an aborted read that only repeats what
@@ -45,4 +47,20 @@ func (h homeNode) repeatsAbort(answer history.Answer, firstSent int64, seconds [
 		return mayBeAborted && second.sent < answer.At && h.mayAbortSecond(firstSent, decided) &&
 			(answer.Node == decided.Node || h.mayHaveRestarted())
 	})
+}
+
+// falselyDenies reports whether answer says that the transaction never commits, although a commit that was first sent at
+// firstSent has applied, and the exception does not allow that. A read is taken to be of another group than that commit.
+func (h homeNode) falselyDenies(answer history.Answer, firstSent int64, seconds []sentCommit) bool {
+	switch {
+	case h.repeatsAbort(answer, firstSent, seconds):
+		return false
+	case answer.Rollback:
+		return answer.Code == history.OK
+	case answer.Code != history.Aborted:
+		return false
+	case answer.Read:
+		return firstSent >= answer.At || !h.mayHaveRestarted()
+	}
+	return !h.mayAbortSecond(firstSent, answer)
 }

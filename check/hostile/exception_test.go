@@ -12,6 +12,7 @@ func TestOnlyTheDocumentedRollbackIsExcused(t *testing.T) {
 		second    sentCommit
 		last      history.Answer
 		restarted bool
+		calm      bool
 	}
 	for _, c := range []struct {
 		name    string
@@ -22,6 +23,7 @@ func TestOnlyTheDocumentedRollbackIsExcused(t *testing.T) {
 		{"a read that is aborted there", func(s *story) { s.last.Rollback, s.last.Read, s.last.Code = false, true, history.Aborted }, true},
 		{"the client did not wait for ABORTED", func(s *story) { s.second.answer.Code = history.DeadlineExceeded }, true},
 		{"anywhere after the home has restarted", func(s *story) { s.last.Node, s.restarted = "third", true }, true},
+		{"while no fault is active", func(s *story) { s.calm = true }, false},
 		{"at a third node", func(s *story) { s.last.Node = "third" }, false},
 		{"at a home that has not restarted", func(s *story) { s.last.Node, s.second.answer.Node = "home", "home" }, false},
 		{"the first commit is aborted there", func(s *story) { s.last.Rollback, s.last.Code = false, history.Aborted }, false},
@@ -37,12 +39,36 @@ func TestOnlyTheDocumentedRollbackIsExcused(t *testing.T) {
 			last:      history.Answer{At: 40, Node: "away", Rollback: true, Code: history.OK},
 		}
 		c.change(&s)
-		home := homeNode{name: "home", mayHaveRestarted: func() bool { return s.restarted }}
+		home := homeNode{name: "home", calm: s.calm, mayHaveRestarted: func() bool { return s.restarted }}
 		if got := home.repeatsAbort(s.last, s.firstSent, []sentCommit{s.second}); got != c.excused {
 			t.Errorf("%s: excused is %t", c.name, got)
 		}
 		if home.repeatsAbort(s.last, s.firstSent, nil) {
 			t.Errorf("%s: excused without a second commit", c.name)
+		}
+	}
+}
+
+func TestAbortedInOneGroupBindsACommitToAnother(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		node            string
+		read, restarted bool
+		firstSent       int64
+		isFalse         bool
+	}{
+		{"a second commit, away from the home", "away", false, false, 10, false},
+		{"a second commit, at the restarted home", "home", false, true, 10, false},
+		{"a second commit, at a home that has not restarted", "home", false, false, 10, true},
+		{"a commit, before the one that applied was sent", "away", false, true, 40, true},
+		{"a read, after the home has restarted", "away", true, true, 10, false},
+		{"a read, while the home has not restarted", "away", true, false, 10, true},
+		{"a read, before the commit that applied was sent", "away", true, true, 40, true},
+	} {
+		home := homeNode{name: "home", mayHaveRestarted: func() bool { return c.restarted }}
+		aborted := history.Answer{At: 30, Node: c.node, Read: c.read, Code: history.Aborted}
+		if got := home.falselyDenies(aborted, c.firstSent, nil); got != c.isFalse {
+			t.Errorf("%s: the judgement that ABORTED is false is %t", c.name, got)
 		}
 	}
 }

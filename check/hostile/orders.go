@@ -3,6 +3,7 @@ package hostile
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -172,8 +173,11 @@ func (m *misuse) commitSentBy(at int64) bool {
 	return m.firstCommit != 0 && m.firstCommit < at
 }
 
-// homeMayHaveRestarted is false if the connection that began the transaction still works.
+// homeMayHaveRestarted is false if no fault has been active, or if the connection that began the transaction still works.
 func (m *misuse) homeMayHaveRestarted() bool {
+	if m.calm() {
+		return false
+	}
 	op, _ := m.lookup(caller{node: m.home, eventual: true}, nil, m.key)
 	return !succeeded(op) || m.home.Dials() != m.dials
 }
@@ -193,7 +197,7 @@ func (m *misuse) judge(mode client.Mode) {
 	if committed && mode == client.ReadOnly {
 		m.object(judge.Serializable, "A read-only transaction wrote.", m.write)
 	}
-	m.judgeTwoCommits(committed)
+	m.judgeTwoCommits(mode, committed)
 	for _, read := range m.otherReads {
 		if counts(read) {
 			m.object(judge.Serializable, "A transaction read one group and committed to another, so nothing checked its read.", read, m.write)
@@ -213,26 +217,38 @@ func (m *misuse) judge(mode client.Mode) {
 
 // judgeTwoCommits judges a transaction that was also asked to commit to another group. It takes out of the
 // write's record the answers that the exception to promises 8 and 10 allows.
-func (m *misuse) judgeTwoCommits(committed bool) {
-	home := homeNode{name: m.home.Name, mayHaveRestarted: sync.OnceValue(m.homeMayHaveRestarted)}
+func (m *misuse) judgeTwoCommits(mode client.Mode, committed bool) {
+	home := homeNode{name: m.home.Name, calm: m.calm(), mayHaveRestarted: sync.OnceValue(m.homeMayHaveRestarted)}
 	var ownCommits, otherCommits []sentCommit
 	for _, answer := range m.write.Answers {
 		if answer.OfCommit() {
 			ownCommits = append(ownCommits, sentCommit{m.firstCommit, answer})
 		}
 	}
+	// Every commit to the other group is a copy of the first, which may be the one that applied.
+	firstOther := int64(math.MaxInt64)
+	for _, other := range m.otherCommits {
+		otherCommits = append(otherCommits, sentCommit{other.Call, other.Answers[0]})
+		firstOther = min(firstOther, other.Call)
+	}
+	isFalse := func(a history.Answer) bool { return home.falselyDenies(a, firstOther, ownCommits) }
 	for _, other := range m.otherCommits {
 		answer := other.Answers[0]
-		otherCommits = append(otherCommits, sentCommit{other.Call, answer})
-		isFalseRollback := func(a history.Answer) bool {
-			return a.Rollback && a.Code == history.OK && !home.repeatsAbort(a, other.Call, ownCommits)
-		}
+		isAborted := func(copy *history.Op) bool { return copy.Answers[0].Code == history.Aborted }
+		lie, aborted := slices.IndexFunc(m.write.Answers, isFalse), slices.IndexFunc(m.otherCommits, isAborted)
 		switch {
-		case answer.Code == history.OK && committed:
-			m.object(judge.AtMostOnce, "One transaction committed to two groups.", other, m.write)
-		case answer.Code == history.OK && slices.ContainsFunc(m.write.Answers, isFalseRollback):
-			m.object(judge.HonestRollback, "A transaction was rolled back, and committed to another group.", other, m.write)
 		case answer.Code == history.Aborted && committed && !home.mayAbortSecond(m.firstCommit, answer):
+			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed to another group.", other, m.write)
+		case answer.Code != history.OK:
+		case committed:
+			m.object(judge.AtMostOnce, "One transaction committed to two groups.", other, m.write)
+		case mode == client.ReadOnly:
+			m.object(judge.Serializable, "A read-only transaction wrote.", other, m.write)
+		case aborted >= 0:
+			m.object(judge.AbortedIsFinal, "One copy of a commit was told ABORTED, and another was acknowledged.", other, m.otherCommits[aborted])
+		case lie >= 0 && m.write.Answers[lie].Rollback:
+			m.object(judge.HonestRollback, "A transaction was rolled back, and committed to another group.", other, m.write)
+		case lie >= 0:
 			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed to another group.", other, m.write)
 		}
 	}
