@@ -84,6 +84,12 @@ fn id_of(token: &str) -> Vec<u8> {
     format!("{:?}", Hash::of(token.as_bytes()).id()).into()
 }
 
+/// The code that a node has asked for, before it lets anybody vouch for its disk.
+fn code_in_log(secure: &Secure, node: usize) -> Option<String> {
+    let log = std::fs::read_to_string(&secure.running.nodes[node].log).unwrap();
+    log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
+}
+
 async fn until(holds: impl Fn() -> bool) {
     let began = Instant::now();
     while !holds() {
@@ -289,13 +295,39 @@ async fn vouching_among_nodes_that_missed_a_revocation_takes_a_code_from_the_log
     until(|| ![None, Some(503)].contains(&vouch(leaked, ""))).await;
     assert_eq!(["", "?code=", "?code=0"].map(|query| vouch(leaked, query)), [Some(428); 3]);
 
-    let code = || {
-        let log = std::fs::read_to_string(&nodes[2].log).unwrap();
-        log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
-    };
+    let code = || code_in_log(secure, 2);
     until(|| code().is_some()).await;
     // With the code, the request gets as far as the node's own evidence that this disk is not the one it had.
     assert_eq!(vouch(operator, &format!("?code={}", code().unwrap())), Some(409));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_with_the_code_from_the_log_can_vouch_for_a_rebooted_node() {
+    let secure = &Secure::start().await;
+    let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    for node in &nodes[2..] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    // To a node, a reboot is the loss of its freshness counter.
+    let config = quorate_node::Config::load(&nodes[2].config).unwrap();
+    for file in std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains(&config.name) {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
+    inject(secure, Fault::Start { node: config.name.clone() }).await;
+
+    let vouch = format!("vouch {}", config.name);
+    until(|| {
+        let refusal = secure.running.try_command(&vouch);
+        assert!(!refusal.status.success(), "the node took a token alone");
+        String::from_utf8_lossy(&refusal.stderr).contains("--code")
+    })
+    .await;
+    until(|| code_in_log(secure, 2).is_some()).await;
+    let code = code_in_log(secure, 2).unwrap();
+    assert!(secure.running.command(&format!("{vouch} --code {code}")).contains("back in good standing"));
+    until(|| try_post(secure, 2, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
