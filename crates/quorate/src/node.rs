@@ -1,7 +1,10 @@
 //! `quorate node`
 
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ffi::{CString, OsStr, OsString};
 use std::io::IsTerminal;
-use std::os::unix::process::CommandExt;
+use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -127,9 +130,26 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
 fn restart(refused: Option<Refused>) -> anyhow::Error {
     let program =
         std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
-    let mut command = std::process::Command::new(program);
-    let reason =
-        refused.map(|Refused { why, may_return }| (if may_return { DISPLACED } else { REFUSED }, why));
-    command.args(std::env::args_os().skip(1)).env_remove(DISPLACED).envs(reason);
-    anyhow!(command.exec()).context("cannot restart")
+    let arguments = std::iter::once(program.clone().into()).chain(std::env::args_os().skip(1));
+    let mut variables: BTreeMap<OsString, OsString> = std::env::vars_os().collect();
+    variables.remove(OsStr::new(DISPLACED));
+    if let Some(Refused { why, may_return }) = refused {
+        variables.insert(if may_return { DISPLACED } else { REFUSED }.into(), why.into());
+    }
+    let Err(error) = execute(program, arguments, variables);
+    error.context("cannot restart")
+}
+
+/// Runs `program` in place of this process. `Command::exec` would first stop ignoring SIGPIPE, and any
+/// thread that wrote to a closed connection in that moment would end the process.
+fn execute(
+    program: PathBuf,
+    arguments: impl Iterator<Item = OsString>,
+    variables: BTreeMap<OsString, OsString>,
+) -> Result<Infallible> {
+    let to_c = |text: OsString| CString::new(text.into_vec());
+    let arguments: Vec<_> = arguments.map(to_c).collect::<Result<_, _>>()?;
+    let assignments = variables.into_iter().map(|(name, value)| [name, value].join(OsStr::new("=")));
+    let environment: Vec<_> = assignments.map(to_c).collect::<Result<_, _>>()?;
+    Ok(nix::unistd::execve(&to_c(program.into())?, &arguments, &environment)?)
 }

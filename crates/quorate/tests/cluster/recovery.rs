@@ -4,16 +4,17 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use quorate_api::admin::NodeStatus;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::put_noise;
 use crate::load::Load;
-use crate::rig::{Rig, eventually};
+use crate::rig::{PATIENCE, Rig, eventually};
 
 const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
 const EUROPE: [Region; 2] = [EuWest, EuEast];
@@ -214,6 +215,29 @@ async fn no_file_can_grow() {
     let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).map(drop).unwrap();
     limit(Some(0));
     outlasts_a_full_disk(&rig, load, || limit(None)).await;
+}
+
+/// A write to a connection that its client has closed raises SIGPIPE, and may come at any moment.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_broken_pipe_does_not_end_a_node_that_restarts_itself() {
+    let (rig, _load) = under_load().await;
+    let node = rig.node(UsEast);
+    let pid = Pid::from_raw(node.pid.unwrap() as i32);
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(0));
+    eventually("it has stopped voting", async || quorate_lab::get(&node.endpoint, "/readyz").await.is_err())
+        .await;
+
+    let starts = || fs::read_to_string(&node.log).unwrap().matches(" serving ").count();
+    let (before, deadline) = (starts(), Instant::now() + PATIENCE);
+    limit(None);
+    block_in_place(|| {
+        while starts() == before {
+            assert!(Instant::now() < deadline, "the node has not restarted itself");
+            kill_process(pid.unwrap(), Signal::PIPE).expect("the node has ended");
+            std::thread::sleep(Duration::from_micros(100));
+        }
+    });
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
