@@ -64,12 +64,16 @@ func (t *Trial) store(how string, entities []*pb.Entity) bool {
 }
 
 // discard deletes entities, which is a small request for much work, and keeps the nodes' disks small.
-func (t *Trial) discard(entities []*pb.Entity) {
+// It returns those that are left, because every commit that deleted them was told that it had no effect.
+func (t *Trial) discard(entities []*pb.Entity) (left []*pb.Entity) {
 	last := entities[len(entities)-1]
-	if !t.attempt(fmt.Sprintf("deletes %d entities", len(entities)), each(keysOf(entities), remove), last.Key, last, nil) && len(entities) > 1 {
-		t.discard(entities[:len(entities)/2])
-		t.discard(entities[len(entities)/2:])
+	if t.attempt(fmt.Sprintf("deletes %d entities", len(entities)), each(keysOf(entities), remove), last.Key, last, nil) {
+		return nil
 	}
+	if len(entities) == 1 {
+		return entities
+	}
+	return slices.Concat(t.discard(entities[:len(entities)/2]), t.discard(entities[len(entities)/2:]))
 }
 
 // impatience returns how soon a caller hangs up, which is mostly never.
@@ -218,10 +222,10 @@ func indexRows(t *Trial) {
 	query := t.query("Item", where("colour", pb.PropertyFilter_EQUAL, integer(int64(side-1))))
 	query.Order = []*pb.PropertyOrder{orderBy("value", true)}
 	t.crowd(5, func(c caller) { t.expectIDs(c, "a query of the composite index", query, each(keysOf(items), idOf)...) })
-	t.discard(items)
+	left := t.discard(items)
 	t.crowd(5, func(c caller) {
 		c.eventual = false
-		t.expectIDs(c, "a query of the composite index, after the delete", query)
+		t.expectIDs(c, "a query of the composite index, after the delete", query, each(keysOf(left), idOf)...)
 	})
 }
 
