@@ -196,7 +196,10 @@ impl Node {
         tokio::select! {
             biased;
             room = timeout_at(deadline.into(), self.routing_large.admit(tenant, bytes)) => {
-                room.ok().flatten().ok_or_else(|| self.over_share(self.id, false))
+                room.ok().flatten().ok_or_else(|| match self.pools.neighbours.has_others(tenant) {
+                    true => self.over_share(self.id, false),
+                    false => self.overloaded(self.id, false),
+                })
             }
             () = self.cut_off() => Err(Error::Unavailable { why: NO_MAJORITY.into(), sent: false }),
         }
