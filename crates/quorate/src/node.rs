@@ -7,10 +7,12 @@ use std::io::IsTerminal;
 use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
 use quorate_node::{Config, Crew, Node, Refused, Waiting};
+use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
 
 /// Holds the reason, in a process that has replaced one which the cluster refused.
@@ -53,7 +55,7 @@ pub fn run(args: &Args) -> Result<()> {
         std::process::abort();
     }));
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
-    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default())?;
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
     let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
     runtime.block_on(serve(config, crew, security))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
@@ -107,6 +109,13 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
         Err(error) => anyhow!(error),
     })?;
     let stop = crate::stop_signal()?;
+    // A new process knows nothing of a signal that this one has caught. So a signal that comes before a
+    // restart cancels it, and one that comes during it ends the process at once.
+    let (must_stop, is_restarting) = (Arc::<AtomicBool>::default(), Arc::<AtomicBool>::default());
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, must_stop.clone())?;
+        signal_hook::flag::register_conditional_shutdown(signal, 0, is_restarting.clone())?;
+    }
     let Config { name, region, client_listen, peer_listen, .. } = node.config();
     tracing::info!(name, region, %client_listen, %peer_listen, "serving");
 
@@ -115,14 +124,19 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
         tracing::info!("stopping");
         node.stop().await;
     };
-    tokio::select! {
-        served = quorate_api::serve(node.clone(), listener, security, stopped) => Ok(served?),
-        refused = node.refused() => Err(restart(Some(refused))),
-        () = node.needs_restart() => {
-            tracing::warn!("restarting, to open the store again");
-            Err(restart(None))
-        }
+    let refused = tokio::select! {
+        served = quorate_api::serve(node.clone(), listener, security, stopped) => return Ok(served?),
+        refused = node.refused() => Some(refused),
+        () = node.needs_restart() => None,
+    };
+    is_restarting.store(true, SeqCst);
+    if must_stop.load(SeqCst) {
+        return Ok(());
     }
+    if refused.is_none() {
+        tracing::warn!("restarting, to open the store again");
+    }
+    Err(restart(refused))
 }
 
 /// Replaces this process with a fresh one of the same id, so no supervisor is needed. After a

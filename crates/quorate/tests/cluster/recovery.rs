@@ -217,6 +217,24 @@ async fn no_file_can_grow() {
     outlasts_a_full_disk(&rig, load, || limit(None)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_told_to_stop_does_not_restart_itself() {
+    let (rig, _load) = under_load().await;
+    let node = rig.node(UsEast);
+    let pid = Pid::from_raw(node.pid.unwrap() as i32);
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(0));
+    eventually("it has stopped voting", async || quorate_lab::get(&node.endpoint, "/readyz").await.is_err())
+        .await;
+
+    // The node wakes to find both the signal and room on its disk, for which it is then due to look.
+    kill_process(pid.unwrap(), Signal::STOP).unwrap();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    limit(None);
+    [Signal::TERM, Signal::CONT].into_iter().for_each(|signal| kill_process(pid.unwrap(), signal).unwrap());
+    eventually("it has ended", async || rig.demo.nodes().await.unwrap()[UsEast.index()].pid.is_none()).await;
+}
+
 /// A write to a connection that its client has closed raises SIGPIPE, and may come at any moment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_broken_pipe_does_not_end_a_node_that_restarts_itself() {
