@@ -64,3 +64,14 @@ they stopped, and replaced nothing. The simulated operator did not know that it 
 With real processes, a difference planted in one replica was noticed and repaired 1.9 s after the write was acknowledged
 (`cargo test --release -p quorate --test cluster divergence -- --nocapture`). About a second of that is deliberate: an outvoted replica waits one
 round, so that peers which have copied its state can still see where it went wrong.
+
+## A report that was lost
+
+Seed 894567, one of 900,000, ended with a wrong replica that went on serving. That replica had a round of questions open
+about an earlier slot, and one peer was slow to answer. Meanwhile it executed a later slot wrongly. Its peers told it so, but
+a report about a group that was already in dispute did nothing. The round then ended on its old answers, which all agreed. The peers
+had outvoted the replica among themselves, and had no reason to speak again before the next write.
+
+A report that arrives during a round now causes another round. The script `divergence/a_difference_is_not_lost_in_an_older_round`
+fails without that. Our first thousand attempts at the script passed either way, because they crashed the slow peer, and a round
+does not wait for a peer that is known to be gone.

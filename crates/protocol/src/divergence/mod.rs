@@ -54,6 +54,8 @@ struct Dispute {
     round: Option<Round>,
     /// When the last round began.
     asked: Instant,
+    /// A difference has been reported since then, which that round's answers may be too old to show.
+    has_news: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -112,12 +114,16 @@ impl Disputes {
 }
 
 impl Env {
-    /// Has the group's replicas compared, unless that is under way.
+    /// Has the group's replicas compared, or compared again if that is under way.
+    /// Script: divergence/a_difference_is_not_lost_in_an_older_round
     pub fn dispute(&mut self, replica: &Replica, group: GroupId) {
-        if let Entry::Vacant(vacant) = self.disputes.open.entry(group) {
-            vacant.insert(Dispute::default());
-            if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
-                self.next_round(replica, group);
+        match self.disputes.open.entry(group) {
+            Entry::Occupied(open) => open.into_mut().has_news = true,
+            Entry::Vacant(vacant) => {
+                vacant.insert(Dispute::default());
+                if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
+                    self.next_round(replica, group);
+                }
             }
         }
     }
@@ -126,7 +132,7 @@ impl Env {
     pub fn next_round(&mut self, replica: &Replica, group: GroupId) {
         self.rule(replica, group, true);
         let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
-        dispute.asked = self.now;
+        (dispute.asked, dispute.has_news) = (self.now, false);
         dispute.round = None;
         if !replica.is_good() {
             // A recovery waits until the group has caught up, which it does not during a repair.
@@ -199,7 +205,11 @@ impl Env {
             }
             (_, None) => accounts.open_fork(own).map(Stop::Undecided),
         };
+        let goes_on = stop.is_none() && dispute.has_news;
         self.set_stop(group, stop);
+        if goes_on {
+            self.disputes.open.insert(group, Dispute::default());
+        }
     }
 
     /// Stops the group at this replica, or with `None` serves it again and closes its dispute.

@@ -61,6 +61,8 @@ pub enum Fault {
     Misapply(Nodes),
     /// An operator chooses this node's copy of the group with that number.
     Overrule(Node, u8),
+    /// An operator has this node compare its copy of that group with the others.
+    Compare(Node, u8),
     /// The map gives all of the first node's seats to the second, because it is silent. Nothing is written off.
     Rebuild(Node, Node),
     /// Wipes disks however many are lost already. The checks still fail if a seat then recovers without a write.
@@ -94,7 +96,7 @@ impl World {
             Fault::Rebuild(old, new) => old.seat() == new.seat() && self.may_rebuild(old),
             Fault::Salvage(_) => self.has_a_copy_of_everything(),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
-            Fault::Overrule(node, _) => self.is_awake(node),
+            Fault::Overrule(node, _) | Fault::Compare(node, _) => self.is_awake(node),
             _ => true,
         }
     }
@@ -163,6 +165,9 @@ impl World {
             }
             Fault::Overrule(node, group) => {
                 self.call(node, |host, now| host.overrule(now, names::group(group)));
+            }
+            Fault::Compare(node, group) => {
+                self.call(node, |host, now| host.compare(now, names::group(group)))
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
         }
