@@ -124,3 +124,29 @@ What held: random histories of transactions, with cursors, paused batches and bo
 
 Still open, by reading only: checking a transaction's queries may take about 4 ms in a quick apply, and no project is charged for that.
 A node that gives up a seat saves its stopped groups aside on the thread that writes votes, which a very large group would hold up.
+
+## The closing check (2027-01-01)
+
+An independent check ran `quorate-check` with every fault and every hostile client after the other reviews had ended.
+[The guarantees](../docs/guarantees.md#results) have its figures. It found two faults in the way that a node restarts itself after a full disk.
+
+- **The node could die of `SIGPIPE`.** Rust's `Command::exec` stops ignoring that signal just before it replaces the process, while other
+  threads still write to clients that may have hung up. `strace` shows the order. The node now calls `execve` itself. Ignoring the signal again in
+  `pre_exec` would only have shortened the gap. A supervisor would have started the node again, so nothing could be lost.
+- **The node could forget a `SIGTERM`.** A graceful stop takes a second, and a restart in that second began a process that knew nothing of
+  the signal. A signal now cancels the restart, or ends the process if the restart has begun.
+
+Our tests missed both because each sent one fault at a time. The first needs a write within microseconds, so its test sends the signal itself.
+
+A third failure was the check's own. The client `index-rows` expected an empty result after a delete that had been told `ABORTED`. It now expects
+exactly the entities whose delete was refused.
+
+The same check read the judges that the review of the tests had changed.
+
+- `call-orders` did not hold `ABORTED`, or a read-only transaction, against a commit that was acknowledged for the *other* group. It also allowed the
+  exception to promises 8 and 10 while no fault was active. Both are now judged. It would have objected wrongly to a second copy of that commit after
+  an excused `Rollback`, and now counts from the first copy.
+- In 4,000 seeds the simulated operator came 140 times, and never while three replicas were right and had executed the whole log themselves. In ten
+  of those cases three right replicas may have executed the disputed slot, but trimmed logs or installed states kept them from proving it. The guarantees now say that this can happen.
+- The exception for retired nodes that were never told is as documented. The check takes the node's own log as the evidence, so it would not notice if
+  nobody ever told them. A cluster test covers that.
