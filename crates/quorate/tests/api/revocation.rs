@@ -244,10 +244,9 @@ async fn a_disk_that_lacks_only_a_revocation_is_known_to_be_old() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_token() {
-    let secure = &Secure::start().await;
-    let (leaked, bystander, nodes) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes);
+/// Revokes the token at the first three nodes. Then only the last three run, and the third has been wiped.
+async fn leave_three_that_missed_the_revocation(secure: &Secure, leaked: &str) {
+    let nodes = &secure.running.nodes;
     for node in &nodes[3..] {
         inject(secure, Fault::Kill { node: node.name.clone() }).await;
     }
@@ -259,6 +258,13 @@ async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_t
     for node in &nodes[2..] {
         inject(secure, Fault::Start { node: node.name.clone() }).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_token() {
+    let secure = &Secure::start().await;
+    let (leaked, bystander, nodes) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes);
+    leave_three_that_missed_the_revocation(secure, leaked).await;
     // The wiped node gets as far as the empty body once it has compared its book with the other two.
     until(|| try_post(secure, 2, bystander, "/admin/vouch", b"") == Some(400)).await;
     assert_eq!(post(secure, 2, leaked, "/admin/tokens", NEW_ADMIN), 503);
@@ -278,17 +284,7 @@ async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_t
 async fn vouching_among_nodes_that_missed_a_revocation_takes_a_code_from_the_log() {
     let secure = &Secure::start().await;
     let (leaked, operator, nodes) = (&secure.token(ADMIN), &secure.token(ADMIN), &secure.running.nodes);
-    for node in &nodes[3..] {
-        inject(secure, Fault::Kill { node: node.name.clone() }).await;
-    }
-    secure.running.command(&format!("token revoke {leaked}"));
-    for node in &nodes[..2] {
-        inject(secure, Fault::Kill { node: node.name.clone() }).await;
-    }
-    inject(secure, Fault::Wipe { node: nodes[2].name.clone() }).await;
-    for node in &nodes[2..] {
-        inject(secure, Fault::Start { node: node.name.clone() }).await;
-    }
+    leave_three_that_missed_the_revocation(secure, leaked).await;
     let name = format!("{:?}", nodes[2].name);
     let vouch =
         |token, query: &str| try_post(secure, 2, token, &format!("/admin/vouch{query}"), name.as_bytes());
