@@ -27,7 +27,7 @@ use layout::State;
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use log::Log;
 use page::Content;
-use quorate_entity::Observed;
+use quorate_entity::ReadSet;
 use quorate_fuzz::replica;
 use quorate_protocol::{Digest, Entry, GroupId, Slot};
 
@@ -83,7 +83,7 @@ fn install(packed: &[u8]) {
 fn read_damaged_log(damage: &[u8]) {
     let folder = tempfile::tempdir().unwrap();
     let entry = |group: GroupId, slot: Slot| {
-        let mut txn = replica::txn(group.0[0].into(), Observed::default(), Vec::new());
+        let mut txn = replica::txn(group.0[0].into(), ReadSet::default(), Vec::new());
         txn.body = layout::encode(&slot).into();
         Entry { txns: [txn].into(), readers: None }
     };

@@ -10,9 +10,10 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use quorate_protocol::{
-    Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId, GroupMessage, Head,
-    History, Host, Instant, Items, Message, NodeId, Page, Pledge, Record, Saved, Seat, SeatRecord, Settings,
-    Shard, ShardMessage, Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId, Vote,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId,
+    GroupMessage, Head, History, Host, Instant, Items, Message, NodeId, Page, Record, RegionId,
+    ReplicaRecord, Saved, Settings, Shard, ShardMessage, Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId,
+    Vote,
 };
 
 fuzz_target!(|data: &[u8]| {
@@ -32,13 +33,13 @@ struct Cluster {
 }
 
 fn node(place: usize) -> NodeId {
-    NodeId { seat: Seat::ALL[place], number: 1 }
+    NodeId { region: RegionId::ALL[place], number: 1 }
 }
 
 impl Cluster {
     fn new() -> Cluster {
         let host = |place: usize| {
-            let seats = vec![(Shard(0), SeatRecord::founding([0, 1, 2, 3, 4].map(node)))];
+            let seats = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node)))];
             // The last has no proof that its disk is fresh, and so recovers.
             let saved = Saved { seats, counter: (place < 4).then(Stamp::default), ..Saved::default() };
             let settings = Settings { shards: 1, large_entry: 200, page: 1, ..Settings::default() };
@@ -129,7 +130,8 @@ impl Cluster {
         }
         let messages = std::mem::take(host.output()).messages.into_iter();
         self.wire.extend(
-            messages.map(|(to, _, message)| (place, to.seat.index(), postcard::to_stdvec(&message).unwrap())),
+            messages
+                .map(|(to, _, message)| (place, to.region.index(), postcard::to_stdvec(&message).unwrap())),
         );
     }
 }
@@ -157,13 +159,13 @@ impl Heads {
     fn write(&mut self, record: Record) {
         let groups = self.0.get_mut();
         match record {
-            Record::Pledge(group, pledge) => groups.entry(group).or_default().pledge = pledge,
+            Record::AcceptorState(group, pledge) => groups.entry(group).or_default().pledge = pledge,
             Record::Vote(group, vote) => {
                 let votes = &mut groups.entry(group).or_default().votes;
                 votes.retain(|old| old.slot != vote.slot);
                 votes.insert(votes.partition_point(|old| old.slot < vote.slot), vote);
             }
-            Record::Unvote(..) | Record::Seat(..) | Record::Forget(_) | Record::Stop(..) => {}
+            Record::Unvote(..) | Record::Replica(..) | Record::Forget(_) | Record::Stop(..) => {}
         }
     }
 
@@ -185,7 +187,7 @@ impl Disk for Heads {
         &self,
         first: GroupId,
         last: GroupId,
-        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<(), Infallible> {
         let groups = self.0.borrow();
         let mut groups = groups.range(first..).take_while(|(group, _)| **group <= last);

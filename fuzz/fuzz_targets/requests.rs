@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
 use prost::Message;
-use quorate_entity::{Catalog, Commit, Meter, Mutation, Observed, Read, pb};
+use quorate_entity::{Catalog, Commit, Meter, Mutation, Read, ReadSet, pb};
 use quorate_fuzz::build::{self, Op, scope};
 use quorate_fuzz::generate;
 use quorate_fuzz::replica::{Replica, START, id};
@@ -40,7 +40,7 @@ struct Input {
 }
 
 /// Enough for any read of the small entities. The fuzzer's own time-out catches work that is not counted.
-const MOST_WORK: u64 = 32 << 20;
+const MAX_WORK: u64 = 32 << 20;
 
 static REPLICAS: LazyLock<std::sync::Mutex<[Replica; 2]>> = LazyLock::new(|| quorate_fuzz::replicas().into());
 
@@ -75,7 +75,7 @@ fn run(mut input: Input) {
 
     let observed = read_all(&replicas, &reads);
     for (number, observed, mutations) in
-        [(100, Observed::default(), input.theirs), (101, observed, input.ours)]
+        [(100, ReadSet::default(), input.theirs), (101, observed, input.ours)]
     {
         let _ = Mutation::of_commit(scope(), mutations.clone(), true, |_| 7);
         let mutations = mutations.into_iter().flat_map(|one| Mutation::new(scope(), one, || 7)).collect();
@@ -91,17 +91,17 @@ fn run(mut input: Input) {
 fn forge_cursor(replica: &Replica, query: &mut pb::Query, cut: usize, tail: &[u8]) {
     let first = pb::Query { offset: 0, limit: Some(2), ..query.clone() };
     let Ok((_, read)) = Read::query(scope(), None, first, None) else { return };
-    let Ok(reply) = replica.metered(&read, &Meter::allowing(MOST_WORK)) else { return };
+    let Ok(reply) = replica.metered(&read, &Meter::allowing(MAX_WORK)) else { return };
     let cursor = pb::RunQueryResponse::decode(reply.body).unwrap().batch.unwrap().end_cursor;
     let forged = [&cursor[..cursor.len().saturating_sub(cut / 2)], tail].concat().into();
     *if cut.is_multiple_of(2) { &mut query.start_cursor } else { &mut query.end_cursor } = forged;
 }
 
-fn read_all(replicas: &[Replica; 2], [lookup, query, aggregation]: &[Option<Read>; 3]) -> Observed {
-    let mut observed = Observed::default();
+fn read_all(replicas: &[Replica; 2], [lookup, query, aggregation]: &[Option<Read>; 3]) -> ReadSet {
+    let mut observed = ReadSet::default();
     // A read may run out of work with one plan and not with the other, but never answer differently.
     let mut agreed = |read: &Option<Read>| {
-        let answer = |replica: &Replica| replica.metered(read.as_ref()?, &Meter::allowing(MOST_WORK)).ok();
+        let answer = |replica: &Replica| replica.metered(read.as_ref()?, &Meter::allowing(MAX_WORK)).ok();
         let (plain, indexed) = answer(&replicas[0]).zip(answer(&replicas[1]))?;
         assert_eq!(plain.body, indexed.body);
         let _ = observed.merge(indexed.observed);

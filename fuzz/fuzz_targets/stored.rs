@@ -7,7 +7,7 @@ use std::sync::{LazyLock, Mutex};
 
 use bytes::Bytes;
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
-use quorate_entity::{Catalog, Meter, Observed, Outcome, Read, Reply};
+use quorate_entity::{Catalog, Meter, Outcome, Read, ReadSet, Reply};
 use quorate_fuzz::build::{self, scope};
 use quorate_fuzz::generate;
 use quorate_fuzz::replica::{self, Replica, SECOND, START};
@@ -31,7 +31,7 @@ fn run((key, value, read, body): Input) {
     if let Ok(Outcome::Committed(committed)) = Outcome::decode(value) {
         committed.results();
     }
-    let _ = postcard::from_bytes::<Reply>(value).map(|reply| Observed::default().merge(reply.observed));
+    let _ = postcard::from_bytes::<Reply>(value).map(|reply| ReadSet::default().merge(reply.observed));
     quorate_entity::replicated_part(key, value);
     let _ = quorate_entity::vet_row(key, value);
 
@@ -45,8 +45,7 @@ fn run((key, value, read, body): Input) {
             quorate_entity::read_metered(&rows, applied, &read, &Meter::allowing(32 << 20)),
         );
     }
-    let txn =
-        Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, Observed::default(), Vec::new()) };
+    let txn = Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, ReadSet::default(), Vec::new()) };
     if let Ok(applied) = quorate_entity::apply(
         &rows,
         &catalog,

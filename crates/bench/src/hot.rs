@@ -27,7 +27,7 @@ pub enum Style {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Fate {
+enum TxnStatus {
     Unknown,
     Committed,
     Aborted,
@@ -36,7 +36,7 @@ enum Fate {
 #[derive(Default)]
 struct Knowledge {
     /// Of each write, numbered from 1.
-    fates: Vec<Fate>,
+    fates: Vec<TxnStatus>,
     committed: i64,
     aborted: i64,
     /// The highest count that any answer has shown, or the last event that was acknowledged.
@@ -105,7 +105,7 @@ impl Calendar {
     }
 
     async fn write(&self, session: &mut Session<'_>) -> Result<(), Status> {
-        self.known.borrow_mut().fates.push(Fate::Unknown);
+        self.known.borrow_mut().fates.push(TxnStatus::Unknown);
         let (number, least) = (self.known.borrow().fates.len(), self.least());
         let outcome = match self.style {
             Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
@@ -120,11 +120,12 @@ impl Calendar {
         let known = &mut *self.known.borrow_mut();
         match &outcome {
             Ok(reached) => {
-                (known.fates[number - 1], known.highest) = (Fate::Committed, known.highest.max(*reached));
+                (known.fates[number - 1], known.highest) =
+                    (TxnStatus::Committed, known.highest.max(*reached));
                 known.committed += 1;
             }
             Err(status) if status.code() == Code::Aborted => {
-                known.fates[number - 1] = Fate::Aborted;
+                known.fates[number - 1] = TxnStatus::Aborted;
                 known.aborted += 1;
             }
             Err(_) => {}
@@ -201,10 +202,10 @@ impl Calendar {
         session.scan(all, Reading::Current, |event| _ = present.insert(event.id)).await?;
         for (number, fate) in (1..).zip(&self.known.borrow().fates) {
             match (fate, present.contains(&number)) {
-                (Fate::Committed, false) => {
+                (TxnStatus::Committed, false) => {
                     self.wrong(format!("event {number} was acknowledged, and is lost"))
                 }
-                (Fate::Aborted, true) => self.wrong(format!("event {number} was aborted, and is there")),
+                (TxnStatus::Aborted, true) => self.wrong(format!("event {number} was aborted, and is there")),
                 _ => self.worker.record.borrow_mut().audited += 1,
             }
         }

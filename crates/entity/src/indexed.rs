@@ -19,7 +19,7 @@ pub const EXCLUDED: u32 = 19;
 const ITEMS: u32 = 1;
 
 /// No entity that protobuf can decode is nested more deeply.
-const MOST_NESTING: usize = 100;
+const MAX_NESTING: usize = 100;
 
 /// Is shown the place of a name among those that were asked for, and one of its values.
 pub type Found<'a> = dyn FnMut(usize, &pb::Value) + 'a;
@@ -45,7 +45,7 @@ fn levels_within(entity: &[u8], level: usize) -> usize {
 /// The same for one encoded `Value` that lies at `level`, where an entity's own properties are at 1.
 pub fn levels_of_value(value: &[u8], level: usize) -> usize {
     let inner = match Outline::of(value) {
-        _ if level > MOST_NESTING => 0,
+        _ if level > MAX_NESTING => 0,
         Outline { array: Some(array), .. } => {
             wire::delimited(array, ITEMS).map(|item| levels_of_value(item, level + 1)).sum()
         }
@@ -132,7 +132,7 @@ impl Walk<'_> {
 
     /// `exact` is the place of the name that leads to this value, and `inner` are those that lead into it.
     fn value(&mut self, value: &[u8], exact: Option<usize>, inner: Option<Names>, depth: usize) -> Flow {
-        if depth > MOST_NESTING {
+        if depth > MAX_NESTING {
             return Flow::Break(Some(DAMAGED));
         }
         match (Outline::of(value), exact, inner) {

@@ -9,9 +9,9 @@ use crate::error::{refuse, require};
 use crate::pb::key::path_element::IdType;
 use crate::{Invalid, ordered, pb};
 
-const MOST_KEY_BYTES: usize = 6 * 1024;
-const MOST_ELEMENTS: usize = 100;
-const MOST_NAME_BYTES: usize = 1500;
+const MAX_KEY_BYTES: usize = 6 * 1024;
+const MAX_ELEMENTS: usize = 100;
+const MAX_NAME_BYTES: usize = 1500;
 
 /// The project and database that a request names. Its keys must agree, or leave them out.
 #[derive(Clone, Copy, Debug)]
@@ -82,7 +82,7 @@ impl<'a> Scope<'a> {
         check_dimension("namespace", &partition.namespace_id, "")?;
         check_path(&key.path)?;
         let size = key.encoded_len();
-        require!(size <= MOST_KEY_BYTES, "a key has {size} bytes, and the most is {MOST_KEY_BYTES}");
+        require!(size <= MAX_KEY_BYTES, "a key has {size} bytes, and the most is {MAX_KEY_BYTES}");
         Ok(())
     }
 
@@ -118,8 +118,8 @@ fn check_dimension(what: &str, id: &str, also: &str) -> Result<(), Invalid> {
 
 fn check_path(path: &[pb::key::PathElement]) -> Result<(), Invalid> {
     require!(
-        (1..=MOST_ELEMENTS).contains(&path.len()),
-        "a key's path has {} elements, and must have 1 to {MOST_ELEMENTS}",
+        (1..=MAX_ELEMENTS).contains(&path.len()),
+        "a key's path has {} elements, and must have 1 to {MAX_ELEMENTS}",
         path.len()
     );
     for (place, element) in path.iter().enumerate() {
@@ -137,8 +137,8 @@ fn check_path(path: &[pb::key::PathElement]) -> Result<(), Invalid> {
 /// The rule for kinds, and for the names of keys and properties.
 pub(crate) fn check_name(what: &str, name: &str) -> Result<(), Invalid> {
     require!(
-        (1..=MOST_NAME_BYTES).contains(&name.len()),
-        "{what} has {} bytes, and must have 1 to {MOST_NAME_BYTES}",
+        (1..=MAX_NAME_BYTES).contains(&name.len()),
+        "{what} has {} bytes, and must have 1 to {MAX_NAME_BYTES}",
         name.len()
     );
     Ok(())

@@ -31,7 +31,7 @@ pub use index::{Catalog, Index, Wish, make_room, upkeep};
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{is_busy, is_entity};
 pub use meter::{Meter, Signal, Stopped};
-pub use observed::Observed;
+pub use observed::ReadSet;
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
 pub use stored::root_of;

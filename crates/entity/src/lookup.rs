@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::head::{Head, UNWRITTEN};
 use crate::mask::{Mask, masked};
 use crate::meter::{Meter, cost};
-use crate::observed::Observed;
+use crate::observed::ReadSet;
 use crate::read::FULL_REPLY;
 use crate::stored::{self, Stored};
 use crate::{Rows, layout, pb, wire};
@@ -46,7 +46,7 @@ pub fn lookup<R: Rows>(
     mask: Option<&Mask>,
     room: usize,
     meter: &Meter,
-    mut observed: Option<&mut Observed>,
+    mut observed: Option<&mut ReadSet>,
 ) -> Result<Result<Vec<u8>, usize>, R::Error> {
     let mut response = Vec::new();
     let mut snapshot = None;

@@ -13,7 +13,7 @@ use crate::meter::{Meter, cost};
 use crate::pb::value::ValueType;
 use crate::query::KEY_PROPERTY;
 use crate::stored::{self, Stored};
-use crate::value::{MOST_DEPTH, check_property_name, plain};
+use crate::value::{MAX_DEPTH, check_property_name, plain};
 use crate::{Corrupt, Invalid, pb, wire};
 
 type Properties = BTreeMap<String, pb::Value>;
@@ -39,7 +39,7 @@ impl PropertyPath {
                 },
                 _ => path.name.push(character),
             }
-            require!(path.parents.len() <= MOST_DEPTH, "a property path is more than {MOST_DEPTH} deep");
+            require!(path.parents.len() <= MAX_DEPTH, "a property path is more than {MAX_DEPTH} deep");
         }
         path.names().try_for_each(|name| check_property_name(name))?;
         Ok(path)
@@ -128,17 +128,17 @@ fn make_entity(value: &mut pb::Value) -> &mut Properties {
 pub struct Mask(Arc<[PropertyPath]>);
 
 impl Mask {
-    const MOST_PATHS: usize = 1000;
+    const MAX_PATHS: usize = 1000;
     /// A lookup sends its mask to the node of each of its groups.
-    const MOST_BYTES: usize = 64 << 10;
+    const MAX_BYTES: usize = 64 << 10;
 
     pub fn parse(mask: Option<pb::PropertyMask>) -> Result<Option<Mask>, Invalid> {
         let Some(pb::PropertyMask { paths }) = mask else { return Ok(None) };
-        require!(paths.len() <= Self::MOST_PATHS, "a property mask has more than {} paths", Self::MOST_PATHS);
+        require!(paths.len() <= Self::MAX_PATHS, "a property mask has more than {} paths", Self::MAX_PATHS);
         require!(
-            paths.iter().map(String::len).sum::<usize>() <= Self::MOST_BYTES,
+            paths.iter().map(String::len).sum::<usize>() <= Self::MAX_BYTES,
             "the paths of a property mask have more than {} KiB: use fewer or shorter ones",
-            Self::MOST_BYTES >> 10
+            Self::MAX_BYTES >> 10
         );
         let paths = paths.iter().filter(|path| *path != KEY_PROPERTY).map(|path| PropertyPath::parse(path));
         let mut paths = paths.collect::<Result<Vec<_>, _>>()?;

@@ -64,7 +64,7 @@ pub struct Meter<'a> {
 
 impl<'a> Meter<'a> {
     /// The most work that any read may do: about two seconds of one core.
-    pub const MOST_WORK: u64 = 2 << 30;
+    pub const MAX_WORK: u64 = 2 << 30;
     /// A query or lookup that has done this much work returns what it has, if the client can ask for the rest.
     pub const BATCH_WORK: u64 = 256 << 20;
 

@@ -32,7 +32,7 @@ const CHANGED: u64 = 1;
 
 /// The read set of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Observed {
+pub struct ReadSet {
     /// The earliest snapshot that was read.
     since: Option<Slot>,
     /// Versions, by row.
@@ -78,9 +78,9 @@ fn key_of(entity: Stored) -> Result<pb::Key, Corrupt> {
     pb::Key::decode(entity.key()?).map_err(|_| Corrupt("a key"))
 }
 
-impl Observed {
-    pub(crate) fn at(applied: Slot) -> Observed {
-        Observed { since: Some(applied), ..Observed::default() }
+impl ReadSet {
+    pub(crate) fn at(applied: Slot) -> ReadSet {
+        ReadSet { since: Some(applied), ..ReadSet::default() }
     }
 
     pub(crate) fn saw_entity(&mut self, row: &[u8], entity: Option<Stored>) {
@@ -115,7 +115,7 @@ impl Observed {
     }
 
     /// Adds a later read of the same transaction. Fails if it has read too much.
-    pub fn merge(&mut self, later: Observed) -> Result<(), Invalid> {
+    pub fn merge(&mut self, later: ReadSet) -> Result<(), Invalid> {
         let size = self.size() + later.size();
         require!(
             size <= MAX_BYTES,

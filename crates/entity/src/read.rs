@@ -14,13 +14,13 @@ use crate::mask::Mask;
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Listing, Query, Searcher};
-use crate::{Index, Invalid, Observed, Rows, Scope, Wish, group_of, layout, pb};
+use crate::{Index, Invalid, ReadSet, Rows, Scope, Wish, group_of, layout, pb};
 
 /// A reply takes no more entities once it is this long. One more can add 1 MiB, and some clients
 /// refuse 4 MiB.
 pub(crate) const FULL_REPLY: usize = 2 << 20;
 
-const MOST_KEYS: usize = 1000;
+const MAX_KEYS: usize = 1000;
 
 /// A validated lookup, query or aggregation within one group.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ impl Read {
         keys: Vec<pb::Key>,
         mask: Option<pb::PropertyMask>,
     ) -> Result<Vec<(GroupId, Read)>, Invalid> {
-        require!(keys.len() <= MOST_KEYS, "a lookup has {} keys, and the most is {MOST_KEYS}", keys.len());
+        require!(keys.len() <= MAX_KEYS, "a lookup has {} keys, and the most is {MAX_KEYS}", keys.len());
         let mask = Mask::parse(mask)?;
         let mut groups: BTreeMap<GroupId, Vec<Sought>> = BTreeMap::new();
         for mut key in keys {
@@ -142,7 +142,7 @@ pub struct Reply {
     /// about 3 MiB, with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
     pub body: Bytes,
     /// Empty unless asked for.
-    pub observed: Observed,
+    pub observed: ReadSet,
     /// The body is empty, because it would have about this many bytes: more than [`Read::within`] allowed.
     pub needs_room: Option<usize>,
     /// The work that the read took, as its [`Meter`] counted it.
@@ -194,7 +194,7 @@ pub fn read_metered<R: Rows>(
 
 /// The reply is incomplete if `meter` has stopped.
 fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Result<Reply, R::Error> {
-    let mut observed = read.observing.then(|| Observed::at(applied));
+    let mut observed = read.observing.then(|| ReadSet::at(applied));
     let reply = match &*read.request {
         Request::Lookup(keys, mask) => {
             let room = read.room.unwrap_or(usize::MAX);
@@ -217,7 +217,7 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
 fn search<R: Rows>(
     rows: &R,
     meter: &Meter,
-    observed: &mut Option<Observed>,
+    observed: &mut Option<ReadSet>,
     listing: &Listing,
     run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Vec<u8>, Option<Edge>), R::Error>,
 ) -> Result<Reply, R::Error> {

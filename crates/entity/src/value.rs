@@ -8,10 +8,10 @@ use crate::key::{check_name, is_complete, is_reserved, shortened};
 use crate::pb::value::ValueType;
 use crate::{Invalid, Scope, describe, pb};
 
-const MOST_ENTITY_BYTES: usize = 1_048_572;
-const MOST_INDEXED_BYTES: usize = 1500;
-const MOST_INDEXED_VALUES: usize = 20_000;
-pub(crate) const MOST_DEPTH: usize = 20;
+const MAX_ENTITY_BYTES: usize = 1_048_572;
+const MAX_INDEXED_BYTES: usize = 1500;
+const MAX_INDEXED_VALUES: usize = 20_000;
+pub(crate) const MAX_DEPTH: usize = 20;
 /// From the year 1 to the year 9999.
 const SECONDS: std::ops::RangeInclusive<i64> = -62_135_596_800..=253_402_300_799;
 /// Marks a value that came out of a projection.
@@ -101,14 +101,14 @@ pub(crate) fn encode_within_limits(entity: &pb::Entity) -> Result<Vec<u8>, Inval
         })?;
     }
     require!(
-        indexed <= MOST_INDEXED_VALUES,
-        "{} has {indexed} indexed values, and the most is {MOST_INDEXED_VALUES}: exclude some from indexes",
+        indexed <= MAX_INDEXED_VALUES,
+        "{} has {indexed} indexed values, and the most is {MAX_INDEXED_VALUES}: exclude some from indexes",
         name()
     );
     let encoded = entity.encode_to_vec();
     require!(
-        encoded.len() <= MOST_ENTITY_BYTES,
-        "{} has {} bytes, and the most is {MOST_ENTITY_BYTES}: split it, or keep large data in a blob store",
+        encoded.len() <= MAX_ENTITY_BYTES,
+        "{} has {} bytes, and the most is {MAX_ENTITY_BYTES}: split it, or keep large data in a blob store",
         name(),
         encoded.len()
     );
@@ -119,8 +119,8 @@ fn count_indexed(value: &pb::Value, indexed: bool, depth: usize) -> Result<usize
     let indexed = indexed && !value.exclude_from_indexes;
     let length = match &value.value_type {
         _ if value.meaning == MEANING_INDEX_VALUE => return Err("came from a projection".into()),
-        Some(ValueType::ArrayValue(_) | ValueType::EntityValue(_)) if depth >= MOST_DEPTH => {
-            return Err(format!("is nested more than {MOST_DEPTH} deep"));
+        Some(ValueType::ArrayValue(_) | ValueType::EntityValue(_)) if depth >= MAX_DEPTH => {
+            return Err(format!("is nested more than {MAX_DEPTH} deep"));
         }
         Some(ValueType::ArrayValue(array)) => {
             return array.values.iter().map(|item| count_indexed(item, indexed, depth + 1)).sum();
@@ -132,8 +132,8 @@ fn count_indexed(value: &pb::Value, indexed: bool, depth: usize) -> Result<usize
         Some(ValueType::BlobValue(blob)) => blob.len(),
         _ => 0,
     };
-    if indexed && length > MOST_INDEXED_BYTES {
-        return Err(format!("is longer than {MOST_INDEXED_BYTES} bytes: exclude it from indexes"));
+    if indexed && length > MAX_INDEXED_BYTES {
+        return Err(format!("is longer than {MAX_INDEXED_BYTES} bytes: exclude it from indexes"));
     }
     Ok(usize::from(indexed))
 }

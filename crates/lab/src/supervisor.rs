@@ -23,8 +23,8 @@ use crate::{DemoOptions, Fault, NodeInfo, Region, probe, sys};
 const FAULT_PATIENCE: Duration = Duration::from_secs(60);
 /// How long nodes get to stop by themselves. Killing one loses nothing.
 const STOP_PATIENCE: Duration = Duration::from_secs(2);
-const MOST_SLOW_MS: u32 = 600_000;
-const LEAST_MBIT: f64 = 0.01;
+const MAX_SLOW_MS: u32 = 600_000;
+const MIN_MBIT: f64 = 0.01;
 
 /// Fields are dropped in order: the nodes end before the folder is unlocked.
 pub struct Supervisor {
@@ -114,7 +114,7 @@ impl Supervisor {
         match fault {
             Fault::Dark { region } => wan.change(|now| now.dark[region.index()] = true),
             Fault::Slow { region, ms } => {
-                ensure!(ms <= MOST_SLOW_MS, "a region can be slower by {MOST_SLOW_MS} ms at most");
+                ensure!(ms <= MAX_SLOW_MS, "a region can be slower by {MAX_SLOW_MS} ms at most");
                 wan.change(|now| now.slow_ms[region.index()] = ms);
             }
             Fault::Cut { a, b, one_way } => {
@@ -129,7 +129,7 @@ impl Supervisor {
                 wan.change(|now| now.loss_percent = percent);
             }
             Fault::Bandwidth { region, mbit } => {
-                ensure!(mbit >= LEAST_MBIT, "a cap is at least {LEAST_MBIT} Mbit/s. `heal` removes it");
+                ensure!(mbit >= MIN_MBIT, "a cap is at least {MIN_MBIT} Mbit/s. `heal` removes it");
                 wan.change(|now| now.cap_mbit[region.index()] = Some(mbit));
             }
             Fault::Heal => wan.change(|now| *now = Conditions::default()),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use quorate_protocol::{Instant, MAJORITY, SEATS, Seat};
+use quorate_protocol::{Instant, MAJORITY, REGIONS, RegionId};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ pub struct WallClock {
 #[derive(Default)]
 struct State {
     /// The latest reading from each other region.
-    samples: [Option<Sample>; SEATS],
+    samples: [Option<Sample>; REGIONS],
     correction: i64,
     confirmed_at: Option<Instant>,
     /// The offset of the time that was last stored before this process started. The truth is not earlier.
@@ -167,7 +167,7 @@ impl WallClock {
 
     /// Takes note of another region's reading, which was requested at the start of `exchange` and
     /// received at its end.
-    pub fn observe(&self, region: Seat, theirs: Reading, exchange: RangeInclusive<Instant>) {
+    pub fn observe(&self, region: RegionId, theirs: Reading, exchange: RangeInclusive<Instant>) {
         let (asked, received) = exchange.into_inner();
         if !is_within(LONGEST_EXCHANGE_US, asked, received) {
             return;
@@ -253,7 +253,7 @@ mod tests {
 
     /// Lets the clock hear the first few other regions, whose clocks are so many hours ahead of it.
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
-        for (seat, hours) in Seat::ALL[1..].iter().zip(others) {
+        for (seat, hours) in RegionId::ALL[1..].iter().zip(others) {
             let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
             clock.observe(*seat, Reading { system, confirmed: None }, at..=at);
         }
@@ -282,16 +282,19 @@ mod tests {
     /// Every region's clock is slow, right or fast, in every combination that leaves a majority right.
     #[test]
     fn a_minority_of_wrong_clocks_never_confirms_a_time_in_the_future() {
-        for combination in 0..3_usize.pow(SEATS as u32) {
+        for combination in 0..3_usize.pow(REGIONS as u32) {
             let error = |region| (combination / 3_usize.pow(region as u32) % 3) as i64 - 1;
-            let errors: Vec<i64> = (0..SEATS).map(error).collect();
+            let errors: Vec<i64> = (0..REGIONS).map(error).collect();
             if errors.iter().filter(|&&error| error == 0).count() < MAJORITY {
                 continue;
             }
-            for heard in MAJORITY..=SEATS {
+            for heard in MAJORITY..=REGIONS {
                 let others: Vec<i64> = errors[1..heard].iter().map(|error| error - errors[0]).collect();
                 let left = errors[0] + after_hearing(&others).expect("a majority was heard");
-                assert!(left == 0 || (left < 0 && heard < SEATS), "{errors:?}, of which {heard} were heard");
+                assert!(
+                    left == 0 || (left < 0 && heard < REGIONS),
+                    "{errors:?}, of which {heard} were heard"
+                );
             }
         }
     }
@@ -310,7 +313,7 @@ mod tests {
     fn a_slow_node_in_a_bare_majority_takes_its_peers_confirmed_time() {
         let clock = WallClock::new();
         let right = clock.at_boot + START.0 + 7 * HOUR as u64;
-        for seat in &Seat::ALL[1..MAJORITY] {
+        for seat in &RegionId::ALL[1..MAJORITY] {
             clock.observe(*seat, Reading { system: right, confirmed: Some(right) }, START..=START);
         }
         assert_eq!(hours_of_correction(&clock, START), Some(7));
@@ -332,7 +335,7 @@ mod tests {
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
             let reading = Reading { system: clock.at_boot + START.0, confirmed: None };
-            Seat::ALL[1..].iter().for_each(|seat| clock.observe(*seat, reading, START..=later(pause)));
+            RegionId::ALL[1..].iter().for_each(|seat| clock.observe(*seat, reading, START..=later(pause)));
             assert_eq!(clock.state.lock().correction, 0);
         }
     }

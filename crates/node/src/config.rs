@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::{ReaderPolicy, SEATS, Seat, Settings};
+use quorate_protocol::{REGIONS, ReaderPolicy, RegionId, Settings};
 use serde::{Deserialize, Serialize};
 
-const MOST_SHARDS: u16 = 16384;
+const MAX_SHARDS: u16 = 16384;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -66,7 +66,7 @@ pub struct Config {
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
     pub id: String,
-    pub regions: [String; SEATS],
+    pub regions: [String; REGIONS],
     #[serde(default = "default_shards")]
     pub shards: u16,
     #[serde(default)]
@@ -190,7 +190,7 @@ impl Config {
 
     /// Where to ask for the cluster: the seeds, and then the other founders, those of this node's
     /// own region first. A founder's address comes with its region.
-    pub(crate) fn contacts(&self) -> Vec<(String, Option<Seat>)> {
+    pub(crate) fn contacts(&self) -> Vec<(String, Option<RegionId>)> {
         let mut founders: Vec<_> = self.cluster.founders.iter().filter(|it| it.name != self.name).collect();
         founders.sort_by_key(|founder| founder.region != self.region);
         let founders = founders.iter().map(|it| (it.address.clone(), self.cluster.seat(&it.region).ok()));
@@ -245,19 +245,19 @@ impl Config {
 
 impl ClusterConfig {
     /// The seat of the region with this name.
-    pub fn seat(&self, region: &str) -> Result<Seat, String> {
-        let seat = Seat::ALL.into_iter().find(|seat| self.regions[seat.index()] == region);
+    pub fn seat(&self, region: &str) -> Result<RegionId, String> {
+        let seat = RegionId::ALL.into_iter().find(|seat| self.regions[seat.index()] == region);
         seat.ok_or_else(|| format!("{region} is not one of the regions ({})", self.regions.join(", ")))
     }
 
     fn check(&self) -> Result<(), String> {
         check_name("the cluster's id", &self.id)?;
         self.regions.iter().try_for_each(|region| check_name("a region's name", region))?;
-        if self.regions.iter().collect::<BTreeSet<_>>().len() < SEATS {
+        if self.regions.iter().collect::<BTreeSet<_>>().len() < REGIONS {
             return Err("the five regions need five different names".into());
         }
-        if !(1..=MOST_SHARDS).contains(&self.shards) {
-            return Err(format!("`shards` must be from 1 to {MOST_SHARDS}"));
+        if !(1..=MAX_SHARDS).contains(&self.shards) {
+            return Err(format!("`shards` must be from 1 to {MAX_SHARDS}"));
         }
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let mut seen = BTreeSet::new();

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_protocol::{Saved, Standing};
+use quorate_protocol::{ReplicaStatus, Saved};
 use quorate_storage::{Error, KeptStore, Options, RESTORED, Restored, Store};
 use tokio::task::{block_in_place, spawn_blocking};
 
@@ -19,12 +19,15 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOOKS_BEFORE_DELETING: u32 = 10;
 
 fn options(config: &Config) -> Options {
-    Options { shards: config.cluster.shards, cache_bytes: config.cache_mib << 20 }
+    Options { shards: config.cluster.shards, partitions: 1, cache_bytes: config.cache_mib << 20 }
 }
 
 /// Opens the store. A damaged one is kept, counts as a lost disk, and is replaced by an empty one.
 pub async fn open(config: &Config) -> Result<(Store, Saved), Error> {
-    let open = || block_in_place(|| Store::open(&config.data, &options(config)));
+    let open = || {
+        block_in_place(|| Store::open(&config.data, &options(config)))
+            .map(|(store, mut saved)| (store, saved.remove(0)))
+    };
     let opened = open();
     let Err(Error::Damaged(why)) = opened else { return opened };
     let kept = quorate_storage::set_aside(&config.data)?;
@@ -106,8 +109,8 @@ impl Node {
         let (map, seats) = (self.map(), self.report().seats);
         let mut held = map.shards().filter(|&shard| map.holders(shard).contains(&self.id));
         !seats.is_empty()
-            && seats.iter().all(|seat| seat.standing == Standing::Good)
-            && held.all(|shard| self.standing(shard) == Some(Standing::Good))
+            && seats.iter().all(|seat| seat.standing == ReplicaStatus::Good)
+            && held.all(|shard| self.standing(shard) == Some(ReplicaStatus::Good))
             && self.readiness().is_ok()
     }
 }

@@ -18,7 +18,7 @@ use quorate_protocol::{GroupId, Tenant};
 use quorate_storage::{Error, Reach, Store, View};
 use tokio::time::timeout_at;
 
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::{Node, SYSTEM_GROUP};
 
 /// The most work on a thread that others are waiting for.
@@ -26,7 +26,7 @@ const SHORT: u64 = 256 << 10;
 /// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
 const ORDINARY: u64 = 96 << 10;
 /// A read may have fetched one large entity before it finds that it is too long.
-const MOST_OVERRUN: u64 = 1 << 20;
+const MAX_OVERRUN: u64 = 1 << 20;
 /// Enough for a full reply.
 const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
@@ -58,13 +58,13 @@ impl Attempt {
 impl Node {
     /// Even a read that is cut short may have fetched a large entity, so a flood of them adds to a project's debt
     /// without ever reaching a pool. While that debt is deep, all of the project's reads wait.
-    pub(crate) async fn wait_out_flood(&self, tenant: Tenant, deadline: Instant) -> Result<(), Miss> {
+    pub(crate) async fn wait_out_flood(&self, tenant: Tenant, deadline: Instant) -> Result<(), AttemptError> {
         let debts = &self.pools.medium_reads.debts;
         if debts.delay(tenant).is_none_or(|delay| delay <= DEEP_DEBT) {
             return Ok(());
         }
         let settled = Box::pin(timeout_at(deadline.into(), debts.settled_but_for(tenant, DEEP_DEBT)));
-        settled.await.map_err(|_| Miss::OverShare)
+        settled.await.map_err(|_| AttemptError::OverShare)
     }
 
     /// Stops at the deadline, or when it is dropped.
@@ -74,7 +74,7 @@ impl Node {
         view: Result<View, Error>,
         read: &Read,
         deadline: Instant,
-    ) -> Result<(Reply, View), Miss> {
+    ) -> Result<(Reply, View), AttemptError> {
         let (tenant, debts) = (read.tenant(), &self.pools.medium_reads.debts);
         let short = if debts.delay(tenant).is_some() { ORDINARY } else { SHORT };
         let inline = match view {
@@ -95,7 +95,7 @@ impl Node {
             }
         };
         let work =
-            result.as_ref().map_or_else(|unanswered| unanswered.work.min(MOST_OVERRUN), |reply| reply.work);
+            result.as_ref().map_or_else(|unanswered| unanswered.work.min(MAX_OVERRUN), |reply| reply.work);
         if work > ORDINARY {
             debts.charge(tenant, Duration::from_nanos(work));
         }
@@ -119,17 +119,17 @@ impl Node {
         view: View,
         read: &Read,
         deadline: Instant,
-    ) -> Result<(Reply, View), Miss> {
+    ) -> Result<(Reply, View), AttemptError> {
         let attempt = || self.attempt(group, Some(view.clone()), read);
         if group == SYSTEM_GROUP {
             // The cluster's map never waits behind clients.
             let attempt = attempt();
-            let done = tokio::task::spawn_blocking(move || attempt.run(&Meter::allowing(Meter::MOST_WORK)));
-            let (result, view) = self.or_halt(done.await.map_err(|_| Miss::Elsewhere)?)?;
-            return Ok((result.map_err(|_| Miss::Elsewhere)?, view));
+            let done = tokio::task::spawn_blocking(move || attempt.run(&Meter::allowing(Meter::MAX_WORK)));
+            let (result, view) = self.or_halt(done.await.map_err(|_| AttemptError::Elsewhere)?)?;
+            return Ok((result.map_err(|_| AttemptError::Elsewhere)?, view));
         }
         let (mut wish, start_by) = (None, deadline.min(Instant::now() + LONGEST_WAIT));
-        for (pool, most) in [(&self.pools.medium_reads, MEDIUM), (&self.pools.long_reads, Meter::MOST_WORK)] {
+        for (pool, most) in [(&self.pools.medium_reads, MEDIUM), (&self.pools.long_reads, Meter::MAX_WORK)] {
             let attempt = attempt();
             let done = pool.run(read.tenant(), read.size(), start_by, move |is_abandoned| {
                 let hurry = Instant::now() + HURRY_AFTER;
@@ -139,26 +139,26 @@ impl Node {
                     false => Signal::Proceed,
                 }))
             });
-            match self.or_halt(done.await.ok_or(Miss::OverShare)?)? {
+            match self.or_halt(done.await.ok_or(AttemptError::OverShare)?)? {
                 (Ok(reply), view) => return Ok((reply, view)),
-                (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => return Err(Miss::OverShare),
+                (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => return Err(AttemptError::OverShare),
                 (Err(unanswered), _) => wish = unanswered.wish,
             }
         }
         if let Some(wish) = wish {
             self.store.grant(group, wish);
         }
-        Err(Miss::TooMuchWork)
+        Err(AttemptError::TooMuchWork)
     }
 
     fn attempt(&self, group: GroupId, view: Option<View>, read: &Read) -> Attempt {
         Attempt { store: self.store.clone(), group, view, read: read.clone() }
     }
 
-    fn or_halt<T>(&self, result: Result<T, Error>) -> Result<T, Miss> {
+    fn or_halt<T>(&self, result: Result<T, Error>) -> Result<T, AttemptError> {
         result.map_err(|error| {
             self.driver.halt(error);
-            Miss::Elsewhere
+            AttemptError::Elsewhere
         })
     }
 }

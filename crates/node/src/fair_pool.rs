@@ -19,8 +19,8 @@ use crate::admission::{Gate, WaitingGate};
 use crate::debts::{Debts, processor_time};
 
 /// Bounds on the work that waits or runs, of all projects together.
-const MOST_WAITING: usize = 8192;
-const MOST_WAITING_BYTES: usize = 64 << 20;
+const MAX_WAITING: usize = 8192;
+const MAX_WAITING_BYTES: usize = 64 << 20;
 /// Its callers' deadlines come sooner.
 const PATIENCE: Duration = Duration::from_secs(3600);
 
@@ -60,7 +60,7 @@ impl FairPool {
             })?;
         }
         Ok(FairPool {
-            waiting: Gate::new(MOST_WAITING, MOST_WAITING_BYTES),
+            waiting: Gate::new(MAX_WAITING, MAX_WAITING_BYTES),
             threads: WaitingGate::new(staff.threads, staff.threads_per_tenant, PATIENCE),
             debts: Arc::new(debts),
             jobs,
@@ -120,9 +120,9 @@ mod tests {
     async fn endless_work_delays_only_its_own_project_and_ends_with_its_caller() {
         let (pool, never) = (pool(), Instant::now() + Duration::from_secs(3600));
         let mut endless: Vec<_> =
-            (0..MOST_WAITING).map(|_| Box::pin(pool.run(Tenant(1), 0, never, until_abandoned))).collect();
+            (0..MAX_WAITING).map(|_| Box::pin(pool.run(Tenant(1), 0, never, until_abandoned))).collect();
         endless.retain_mut(|work| work.now_or_never().is_none());
-        assert!((1..MOST_WAITING).contains(&endless.len()), "some wait, and the others are refused");
+        assert!((1..MAX_WAITING).contains(&endless.len()), "some wait, and the others are refused");
         assert_eq!(pool.run(Tenant(2), 0, never, |_| 7).await, Some(7));
         drop(endless);
         assert_eq!(pool.run(Tenant(1), 0, never, |_| 8).await, Some(8));

@@ -11,7 +11,9 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{GroupId, MAJORITY, NodeId, Report, SEATS, Seat, Shard, Standing, Tenant, Txn};
+use quorate_protocol::{
+    GroupId, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Report, Shard, Tenant, Txn,
+};
 use quorate_storage::Store;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout, timeout_at};
@@ -29,7 +31,7 @@ use crate::pins::Pins;
 use crate::pools::Pools;
 use crate::porters::Porters;
 use crate::questions::Question;
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::spill::{Plea, Spillway};
 use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
 
@@ -73,7 +75,7 @@ pub struct Node {
     pub(crate) forwarded: Arc<Gate>,
     pub(crate) stalled: Arc<Gate>,
     /// The round trip to each region that answered the latest gossip.
-    pub(crate) distances: Mutex<[Option<Duration>; SEATS]>,
+    pub(crate) distances: Mutex<[Option<Duration>; REGIONS]>,
     /// Whether a majority of the regions was out of reach then.
     pub(crate) is_cut_off: watch::Sender<bool>,
     pub(crate) handlers: RwLock<HashMap<Service, Handler>>,
@@ -153,9 +155,9 @@ impl Node {
             return self.route(read.tenant(), self.shard_of(group), false, deadline, attempt).await;
         };
         match timeout_at(deadline.into(), attempt(pin.node, Plea::Plain, deadline)).await {
-            Ok(Err(Miss::Overloaded | Miss::Shed)) => Err(self.overloaded(pin.node, false)),
-            Ok(Err(Miss::OverShare)) => Err(self.over_share(pin.node, false)),
-            Ok(Err(Miss::TooMuchWork)) => Err(Error::too_much_work()),
+            Ok(Err(AttemptError::Overloaded | AttemptError::Shed)) => Err(self.overloaded(pin.node, false)),
+            Ok(Err(AttemptError::OverShare)) => Err(self.over_share(pin.node, false)),
+            Ok(Err(AttemptError::TooMuchWork)) => Err(Error::too_much_work()),
             Ok(result) => result.map_err(|_| Error::PinLost),
             Err(_) => Err(Error::Deadline { sent: false }),
         }
@@ -231,15 +233,15 @@ impl Node {
             match self.directory.member(to) {
                 _ if to == self.id => self.call_here(service, request, deadline).await,
                 Some(_) => self.ask(to, Question::Call(service, request), deadline).await,
-                None => Err(Miss::Unreachable { sent: false }),
+                None => Err(AttemptError::Unreachable { sent: false }),
             }
         };
         match timeout_at(deadline.into(), call).await.map_err(|_| Error::Deadline { sent: true })? {
             Ok(answer) => Ok(answer),
-            Err(Miss::Overloaded) => Err(self.overloaded(to, false)),
+            Err(AttemptError::Overloaded) => Err(self.overloaded(to, false)),
             Err(miss) => Err(Error::Unavailable {
                 why: format!("{} does not answer", self.directory.name(to)),
-                sent: miss == Miss::Unreachable { sent: true },
+                sent: miss == AttemptError::Unreachable { sent: true },
             }),
         }
     }
@@ -259,8 +261,8 @@ impl Node {
         service: Service,
         request: Bytes,
         deadline: Instant,
-    ) -> Result<Bytes, Miss> {
-        let handler = self.handlers.read().get(&service).cloned().ok_or(Miss::Elsewhere)?;
+    ) -> Result<Bytes, AttemptError> {
+        let handler = self.handlers.read().get(&service).cloned().ok_or(AttemptError::Elsewhere)?;
         Ok(handler(request, deadline).await)
     }
 
@@ -272,14 +274,14 @@ impl Node {
     }
 
     /// `None` if this node has no seat in the shard.
-    pub fn standing(&self, shard: Shard) -> Option<Standing> {
+    pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
         self.driver.look(|host, _| host.standing(shard))
     }
 
     /// Whether any seat is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.
     pub fn is_in_good_standing_anywhere(&self) -> bool {
         let mut shards = self.map().shards();
-        self.driver.look(|host, _| shards.any(|shard| host.standing(shard) == Some(Standing::Good)))
+        self.driver.look(|host, _| shards.any(|shard| host.standing(shard) == Some(ReplicaStatus::Good)))
     }
 
     /// An operator's word that this node's disk is intact. Returns how many seats that concerned,
@@ -310,13 +312,13 @@ impl Node {
             self.report().seats.into_iter().map(|seat| (seat.shard, seat)).collect();
         let map = self.map();
         for shard in
-            map.shards().filter(|&shard| map.place(shard, self.id.seat).is_settled_at(self.id.number))
+            map.shards().filter(|&shard| map.place(shard, self.id.region).is_settled_at(self.id.number))
         {
-            let Some(seat) = seats.get(&shard).filter(|seat| seat.standing == Standing::Good) else {
+            let Some(seat) = seats.get(&shard).filter(|seat| seat.standing == ReplicaStatus::Good) else {
                 let why = seats.get(&shard).and_then(|seat| seat.waiting_for.as_deref());
                 return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));
             };
-            if seat.good_peers.without(self.id.seat).count() + 1 < MAJORITY {
+            if seat.good_peers.without(self.id.region).count() + 1 < MAJORITY {
                 return Err(format!("shard {} has no majority in reach", shard.0));
             }
         }
@@ -324,12 +326,12 @@ impl Node {
     }
 
     pub(crate) fn reaches_majority(&self) -> bool {
-        Seat::ALL.into_iter().filter(|&seat| self.distance(seat) < Duration::MAX).count() >= MAJORITY
+        RegionId::ALL.into_iter().filter(|&seat| self.distance(seat) < Duration::MAX).count() >= MAJORITY
     }
 
     /// The round trip to a region, or the longest duration if it is out of reach.
-    pub(crate) fn distance(&self, region: Seat) -> Duration {
-        if region == self.id.seat {
+    pub(crate) fn distance(&self, region: RegionId) -> Duration {
+        if region == self.id.region {
             return Duration::ZERO;
         }
         let linked = self.driver.look(|host, now| host.round_trip(now, region));

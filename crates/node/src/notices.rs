@@ -1,15 +1,15 @@
 //! The protocol's notices in the log: one line for each thing that happened, not for each shard.
 
-use quorate_protocol::{Notice, Shard, Standing};
+use quorate_protocol::{Notice, ReplicaStatus, Shard};
 
 use crate::Node;
 
 impl Node {
     pub(crate) fn log_notices(&self) {
-        let mut standings: Vec<(Standing, Vec<Shard>)> = Vec::new();
+        let mut standings: Vec<(ReplicaStatus, Vec<Shard>)> = Vec::new();
         for notice in self.driver.act(|host, _| std::mem::take(&mut host.output().notices)) {
             match notice {
-                Notice::Standing { shard, standing } => {
+                Notice::ReplicaStatus { shard, standing } => {
                     match standings.iter_mut().find(|(seen, _)| *seen == standing) {
                         Some((_, shards)) => shards.push(shard),
                         None => standings.push((standing, vec![shard])),

@@ -36,12 +36,12 @@ const COST_PER_COMMITTED_GROUP: Duration = Duration::from_millis(2);
 /// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
 const BYTES_EARNED_BY_A_SMALL_COMMIT: u64 = 2 << 10;
 /// Of the large commits that wait for their projects' shares.
-const MOST_WAITING_COMMIT_BYTES: usize = 64 << 20;
+const MAX_WAITING_COMMIT_BYTES: usize = 64 << 20;
 
 /// Smaller replies are bounded by the number of requests in progress.
 const LARGE_REPLY: usize = 16 << 10;
 /// Of the larger replies that wait to be joined with others, or to be sent to another node.
-const MOST_REPLY_BYTES: usize = 128 << 20;
+const MAX_REPLY_BYTES: usize = 128 << 20;
 
 /// A node's pools, and the accounts of the expensive work that runs in none of them.
 pub struct Pools {
@@ -71,8 +71,8 @@ impl Pools {
             long_reads: FairPool::start(&LONG_READS, debts(LONG_READS_BURST))?,
             large_commits: Debts::new(neighbours.clone(), Resource::Store, BURST),
             large_outcomes: Debts::new(neighbours.clone(), Resource::Store, BURST),
-            waiting_commits: Gate::new(usize::MAX, MOST_WAITING_COMMIT_BYTES),
-            replies: Gate::new(usize::MAX, MOST_REPLY_BYTES),
+            waiting_commits: Gate::new(usize::MAX, MAX_WAITING_COMMIT_BYTES),
+            replies: Gate::new(usize::MAX, MAX_REPLY_BYTES),
             neighbours,
         })
     }

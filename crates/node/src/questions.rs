@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::{Command, CreationAnswer};
 use crate::net::handshake::{Accepted, Purpose};
 use crate::net::responder::{Responder, respond};
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::spill::Plea;
 use crate::{Caller, Consistency, Fare, Node, Pinning, Service};
 
@@ -76,7 +76,7 @@ impl Node {
         peer: NodeId,
         question: Question<'_>,
         deadline: Instant,
-    ) -> Result<A, Miss> {
+    ) -> Result<A, AttemptError> {
         self.calls.call(peer, &question, question.size(), deadline).await
     }
 
@@ -86,9 +86,9 @@ impl Node {
         peer: NodeId,
         question: Question<'_>,
         deadline: Instant,
-    ) -> Result<A, Miss> {
+    ) -> Result<A, AttemptError> {
         let answer = tokio::time::timeout_at(deadline.into(), self.ask(peer, question, deadline)).await;
-        answer.unwrap_or(Err(Miss::Unreachable { sent: true }))
+        answer.unwrap_or(Err(AttemptError::Unreachable { sent: true }))
     }
 
     /// Takes over a connection that has passed the handshake.
@@ -128,7 +128,7 @@ impl Node {
             Question::Read { plea: Plea::IfAtEase, .. } | Question::Commit { plea: Plea::IfAtEase, .. }
                 if self.pacer.is_engaged() =>
             {
-                responder.send::<()>(Err(Miss::Overloaded))
+                responder.send::<()>(Err(AttemptError::Overloaded))
             }
             // The map and the tokens must spread however busy clients keep this node.
             Question::Map | Question::AdoptMap(_) | Question::Call(Service::Tokens, _) => {
@@ -141,7 +141,7 @@ impl Node {
             question => {
                 self.pools.neighbours.note(question.tenant());
                 let Some(permit) = self.forwarded.admit(question.tenant(), responder.size) else {
-                    return responder.send::<()>(Err(Miss::Overloaded));
+                    return responder.send::<()>(Err(AttemptError::Overloaded));
                 };
                 let node = self.clone();
                 let answering = async move {
@@ -156,12 +156,12 @@ impl Node {
     async fn answer(self: Arc<Self>, question: Question<'static>, mut responder: Responder) {
         let deadline = responder.deadline;
         if Instant::now() >= deadline {
-            return responder.send::<()>(Err(Miss::Elsewhere));
+            return responder.send::<()>(Err(AttemptError::Elsewhere));
         }
         if matches!(question, Question::Read { .. })
             && !self.pacer.reads.pass(question.tenant(), Caller::Light, deadline).await
         {
-            return responder.send::<()>(Err(Miss::Overloaded));
+            return responder.send::<()>(Err(AttemptError::Overloaded));
         }
         match question {
             Question::Read { group, how, pinning, read, .. } => {
@@ -177,8 +177,9 @@ impl Node {
             Question::Call(Service::Transactions, request) => {
                 let calling = self.call_here(Service::Transactions, request, deadline);
                 if let Some(answer) = responder.unless_abandoned(calling).await {
-                    let count =
-                        |body| self.pools.count_reply(Tenant::default(), body).ok_or(Miss::Overloaded);
+                    let count = |body| {
+                        self.pools.count_reply(Tenant::default(), body).ok_or(AttemptError::Overloaded)
+                    };
                     let answer = answer.and_then(count);
                     responder.send_in_turn(answer.as_ref().map_or(0, Bytes::len), answer).await;
                 }

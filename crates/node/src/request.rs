@@ -1,7 +1,7 @@
 //! The words of a request to a node, and the ways in which one fails.
 
 use quorate_entity::Invalid;
-use quorate_protocol::{Answer, NodeId, Seats};
+use quorate_protocol::{Answer, NodeId, RegionSet};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +94,7 @@ impl Error {
 
 /// Why one node gave no answer. Another may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Miss {
+pub(crate) enum AttemptError {
     /// It cannot serve that shard now, and has done nothing.
     Elsewhere,
     Unreachable {
@@ -102,7 +102,7 @@ pub(crate) enum Miss {
     },
     /// It tried, and heard from too few regions.
     Undecided {
-        silent: Seats,
+        silent: RegionSet,
     },
     /// It has too much to do, and has done nothing.
     Overloaded,
@@ -117,18 +117,18 @@ pub(crate) enum Miss {
     PinLost,
 }
 
-impl Miss {
+impl AttemptError {
     pub fn may_take_effect(self) -> bool {
-        matches!(self, Miss::Unreachable { sent: true } | Miss::Undecided { .. })
+        matches!(self, AttemptError::Unreachable { sent: true } | AttemptError::Undecided { .. })
     }
 }
 
-impl From<Answer> for Miss {
-    fn from(refusal: Answer) -> Miss {
+impl From<Answer> for AttemptError {
+    fn from(refusal: Answer) -> AttemptError {
         match refusal {
-            Answer::Elsewhere => Miss::Elsewhere,
-            Answer::Shed => Miss::Shed,
-            Answer::Unavailable { silent } => Miss::Undecided { silent },
+            Answer::Elsewhere => AttemptError::Elsewhere,
+            Answer::Shed => AttemptError::Shed,
+            Answer::Unavailable { silent } => AttemptError::Undecided { silent },
             Answer::Readable | Answer::Decided(_) => {
                 unreachable!("a read was taken for a commit, or the reverse")
             }

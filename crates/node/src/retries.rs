@@ -23,12 +23,12 @@ use crate::line::Line;
 
 /// A refusal is remembered for one or two of these, and so for longer than clients first back off.
 const MEMORY: Duration = Duration::from_secs(1);
-const MOST_REMEMBERED: usize = 1 << 17;
+const MAX_REMEMBERED: usize = 1 << 17;
 /// Larger ones are never held, since they would take the memory that new requests need.
 const LARGEST: usize = 32 << 10;
 const LONGEST_HOLD: Duration = Duration::from_secs(10);
 /// Requests a second, so that none is shut out by a delay that has another cause.
-const LEAST_RATE: f64 = 50.0;
+const MIN_RATE: f64 = 50.0;
 const FIRST_RATE: f64 = 2000.0;
 /// At each adjustment.
 const GROWTH: f64 = 1.1;
@@ -88,7 +88,7 @@ impl Retries {
     pub fn note_refusal(&self, request: &[u8]) {
         let fingerprint = fingerprint(request);
         let mut state = self.state.lock();
-        if let Some(fingerprint) = fingerprint.filter(|_| state.refused[0].len() < MOST_REMEMBERED) {
+        if let Some(fingerprint) = fingerprint.filter(|_| state.refused[0].len() < MAX_REMEMBERED) {
             *state.refused[0].entry(fingerprint).or_default() += 1;
         }
         self.is_in_use.store(true, Relaxed);
@@ -134,8 +134,8 @@ impl Retries {
         let mut state = self.state.lock();
         state.rate = match has_room {
             true if state.held.is_empty() => state.rate.max(FIRST_RATE),
-            true => state.rate * GROWTH + LEAST_RATE,
-            false => (state.rate * CUT).max(LEAST_RATE),
+            true => state.rate * GROWTH + MIN_RATE,
+            false => (state.rate * CUT).max(MIN_RATE),
         };
         // Going through them all is dear, so it is done only now, for those that cannot wait until next time.
         state.held.expire(Instant::now() + elapsed);

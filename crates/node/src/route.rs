@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat, Seats, Shard, Tenant};
+use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Shard, Tenant};
 use tokio::time::{sleep_until, timeout_at};
 
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::spill::Plea;
 use crate::{Error, Node};
 
@@ -29,10 +29,10 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 
 /// What the attempts at one request have come to.
 struct Search<'a, T> {
-    running: FuturesUnordered<BoxFuture<'a, (NodeId, Result<T, Miss>)>>,
+    running: FuturesUnordered<BoxFuture<'a, (NodeId, Result<T, AttemptError>)>>,
     asked: BTreeSet<NodeId>,
-    silent: Seats,
-    stopped: Seats,
+    silent: RegionSet,
+    stopped: RegionSet,
     /// An attempt that has ended may have had an effect.
     sent: bool,
     /// A node that refused because the project has had its share.
@@ -41,7 +41,7 @@ struct Search<'a, T> {
 
 impl Node {
     /// `attempt` is given a node to ask, and the time after which nobody waits for its answer.
-    pub(crate) async fn route<T: Send, F: Future<Output = Result<T, Miss>> + Send>(
+    pub(crate) async fn route<T: Send, F: Future<Output = Result<T, AttemptError>> + Send>(
         &self,
         tenant: Tenant,
         shard: Shard,
@@ -61,7 +61,7 @@ impl Node {
         let miss = loop {
             match timeout_at(look.min(hedge).into(), &mut opening).await {
                 Ok(Ok(answer)) => return Ok(answer),
-                Ok(Err(Miss::Overloaded)) => {
+                Ok(Err(AttemptError::Overloaded)) => {
                     return Box::pin(self.spill(shard, first, give_up, attempt)).await;
                 }
                 Ok(Err(miss)) => break Some(miss),
@@ -73,8 +73,8 @@ impl Node {
         let mut search = Search {
             running: FuturesUnordered::new(),
             asked: BTreeSet::new(),
-            silent: Seats::NONE,
-            stopped: Seats::NONE,
+            silent: RegionSet::NONE,
+            stopped: RegionSet::NONE,
             sent: false,
             over_share: None,
         };
@@ -116,7 +116,7 @@ impl Node {
     /// The nodes that may hold the shard, with the best last.
     pub(crate) fn candidates(&self, shard: Shard) -> Vec<NodeId> {
         let map = self.directory.map();
-        let mut seats = Seat::ALL;
+        let mut seats = RegionId::ALL;
         seats.sort_by_cached_key(|&seat| self.distance(seat));
         let mut nodes: Vec<NodeId> = seats.into_iter().flat_map(|seat| map.occupants(shard, seat)).collect();
         nodes.reverse();
@@ -124,27 +124,34 @@ impl Node {
     }
 
     /// A refusal ends the search: asking every region in turn would only spread the overload.
-    fn note<T>(&self, search: &mut Search<T>, node: NodeId, miss: Miss) -> Result<(), Error> {
+    fn note<T>(&self, search: &mut Search<T>, node: NodeId, miss: AttemptError) -> Result<(), Error> {
         search.asked.remove(&node);
         search.sent |= miss.may_take_effect();
         match miss {
-            Miss::Overloaded | Miss::Shed if search.running.is_empty() => {
+            AttemptError::Overloaded | AttemptError::Shed if search.running.is_empty() => {
                 return Err(self.overloaded(node, search.sent));
             }
-            Miss::TooMuchWork => return Err(Error::too_much_work()),
-            Miss::OverShare if search.running.is_empty() => return Err(self.over_share(node, search.sent)),
-            Miss::OverShare => search.over_share = Some(node),
-            Miss::Elsewhere | Miss::Overloaded | Miss::Shed | Miss::PinLost => {}
-            Miss::Stopped => {
-                search.stopped = search.stopped.with(node.seat);
+            AttemptError::TooMuchWork => return Err(Error::too_much_work()),
+            AttemptError::OverShare if search.running.is_empty() => {
+                return Err(self.over_share(node, search.sent));
+            }
+            AttemptError::OverShare => search.over_share = Some(node),
+            AttemptError::Elsewhere
+            | AttemptError::Overloaded
+            | AttemptError::Shed
+            | AttemptError::PinLost => {}
+            AttemptError::Stopped => {
+                search.stopped = search.stopped.with(node.region);
                 if search.stopped.count() >= MAJORITY {
                     let why = "this group is stopped, because its replicas differ and no majority of them agrees: \
                                an operator must look at `quorate status`";
                     return Err(Error::Unavailable { why: why.into(), sent: search.may_take_effect() });
                 }
             }
-            Miss::Unreachable { .. } => search.silent = search.silent.with(node.seat),
-            Miss::Undecided { silent } => search.silent = search.silent.iter().chain(silent.iter()).collect(),
+            AttemptError::Unreachable { .. } => search.silent = search.silent.with(node.region),
+            AttemptError::Undecided { silent } => {
+                search.silent = search.silent.iter().chain(silent.iter()).collect()
+            }
         }
         Ok(())
     }
@@ -167,7 +174,7 @@ impl Node {
         if let Some(node) = search.over_share {
             return self.over_share(node, search.may_take_effect());
         }
-        let silent = Seat::ALL
+        let silent = RegionId::ALL
             .into_iter()
             .filter(|&seat| search.silent.contains(seat) || self.distance(seat) == Duration::MAX);
         let silent: Vec<&str> =
@@ -176,7 +183,11 @@ impl Node {
             0 => "no region could serve this group in time: `quorate status` shows what they wait for"
                 .to_owned(),
             count => {
-                format!("only {} of {SEATS} regions answered (silent: {})", SEATS - count, silent.join(", "))
+                format!(
+                    "only {} of {REGIONS} regions answered (silent: {})",
+                    REGIONS - count,
+                    silent.join(", ")
+                )
             }
         };
         Error::Unavailable { why, sent: search.may_take_effect() }
@@ -184,7 +195,7 @@ impl Node {
 }
 
 impl<'a, T> Search<'a, T> {
-    fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, Miss>> + Send + 'a) {
+    fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, AttemptError>> + Send + 'a) {
         self.asked.insert(node);
         self.running.push(attempt.map(move |result| (node, result)).boxed());
     }

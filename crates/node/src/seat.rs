@@ -6,11 +6,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::future::Either::{Left, Right};
 use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, Seats, Shard, Standing, Stop, Tenant, Txn};
+use quorate_protocol::{
+    Answer, Footprint, Freshness, GroupId, RegionSet, ReplicaStatus, Shard, Stop, Tenant, Txn,
+};
 use quorate_storage::Reach;
 
 use crate::pacer::COMMIT_COST;
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::{Consistency, Fare, Node, Pin, Pinning};
 
 /// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
@@ -29,10 +31,10 @@ impl Node {
         pinning: Pinning,
         read: &Read,
         deadline: Instant,
-    ) -> Result<(Reply, Option<Pin>), Miss> {
+    ) -> Result<(Reply, Option<Pin>), AttemptError> {
         self.wait_out_flood(read.tenant(), deadline).await?;
         if let Pinning::Reuse(pin) = pinning {
-            let view = self.pins.view(pin.id, group).ok_or(Miss::PinLost)?;
+            let view = self.pins.view(pin.id, group).ok_or(AttemptError::PinLost)?;
             let (reply, _) = self.evaluate(group, Ok(view), read, deadline).await?;
             return Ok((self.count_reply(read, reply)?, Some(pin)));
         }
@@ -64,7 +66,7 @@ impl Node {
             self.evaluate(group, self.store.view(group, Reach::Memory), read, deadline).await?;
         let reply = self.count_reply(read, reply)?;
         if self.driver.tenure(shard) != tenure {
-            return Err(Miss::Elsewhere);
+            return Err(AttemptError::Elsewhere);
         }
         let optimistic = freshness == Some(Freshness::Optimistic);
         let pin = match pinning {
@@ -77,8 +79,11 @@ impl Node {
     }
 
     /// Counts the reply's memory until its body is dropped.
-    pub(crate) fn count_reply(&self, read: &Read, reply: Reply) -> Result<Reply, Miss> {
-        Ok(Reply { body: self.pools.count_reply(read.tenant(), reply.body).ok_or(Miss::OverShare)?, ..reply })
+    pub(crate) fn count_reply(&self, read: &Read, reply: Reply) -> Result<Reply, AttemptError> {
+        Ok(Reply {
+            body: self.pools.count_reply(read.tenant(), reply.body).ok_or(AttemptError::OverShare)?,
+            ..reply
+        })
     }
 
     pub(crate) async fn commit_here(
@@ -87,20 +92,22 @@ impl Node {
         txn: Txn,
         fare: Fare,
         results: usize,
-    ) -> Result<Bytes, Miss> {
+    ) -> Result<Bytes, AttemptError> {
         let is_over_share =
             self.driver.long_jobs.is_behind(txn.tenant, Instant::now()) || self.owes_for_outcomes(txn.tenant);
         if group != crate::SYSTEM_GROUP && is_over_share {
             // An instant refusal would only bring the commit back sooner.
             tokio::time::sleep(REFUSE_AFTER).await;
-            return Err(Miss::OverShare);
+            return Err(AttemptError::OverShare);
         }
         let tenant = txn.tenant;
         let room = match txn.body.len() {
             bytes if bytes > self.large_entry => {
-                Left(self.committing_large.admit(tenant, bytes).await.ok_or(Miss::Shed)?)
+                Left(self.committing_large.admit(tenant, bytes).await.ok_or(AttemptError::Shed)?)
             }
-            bytes => Right(self.committing.admit(tenant, COMMIT_BYTES + bytes).ok_or(Miss::Overloaded)?),
+            bytes => {
+                Right(self.committing.admit(tenant, COMMIT_BYTES + bytes).ok_or(AttemptError::Overloaded)?)
+            }
         };
         // Large requests were paced as they came in. Their full cost would keep hundreds of small ones out.
         let bytes = txn.body.len().min(self.large_entry);
@@ -151,26 +158,26 @@ impl Node {
     }
 
     /// See [`Host::overrule`](quorate_protocol::Host::overrule).
-    pub fn overrule(&self, group: GroupId) -> Option<Seats> {
+    pub fn overrule(&self, group: GroupId) -> Option<RegionSet> {
         self.driver.act(|host, now| host.overrule(now, group))
     }
 
-    fn miss(&self, group: GroupId, refusal: Answer) -> Miss {
+    fn miss(&self, group: GroupId, refusal: Answer) -> AttemptError {
         let is_stopped = || matches!(self.driver.look(|host, _| host.stop(group)), Some(Stop::Undecided(_)));
-        if refusal == Answer::Elsewhere && is_stopped() { Miss::Stopped } else { refusal.into() }
+        if refusal == Answer::Elsewhere && is_stopped() { AttemptError::Stopped } else { refusal.into() }
     }
 
-    fn check_in_service(&self) -> Result<(), Miss> {
-        if self.stopping.load(Relaxed) { Err(Miss::Elsewhere) } else { Ok(()) }
+    fn check_in_service(&self) -> Result<(), AttemptError> {
+        if self.stopping.load(Relaxed) { Err(AttemptError::Elsewhere) } else { Ok(()) }
     }
 
-    async fn wait_to_commit(&self, tenant: Tenant, bytes: usize) -> Result<(), Miss> {
+    async fn wait_to_commit(&self, tenant: Tenant, bytes: usize) -> Result<(), AttemptError> {
         self.pacer
             .commits
             .pass(tenant, COMMIT_COST + bytes as u64)
             .await
             .then_some(())
-            .ok_or(Miss::Overloaded)
+            .ok_or(AttemptError::Overloaded)
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank seat expects.
@@ -179,6 +186,6 @@ impl Node {
         let (standing, stop) = self.driver.look(|host, _| (host.standing(shard), host.stop(group)));
         !self.driver.is_halted()
             && stop.is_none()
-            && matches!(standing, Some(Standing::Good | Standing::Recovering { blank: false }))
+            && matches!(standing, Some(ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false }))
     }
 }

@@ -11,7 +11,7 @@ use quorate_protocol::{NodeId, Shard};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout_at;
 
-use crate::request::Miss;
+use crate::request::AttemptError;
 use crate::{Error, Node};
 
 /// When all regions are overloaded, a second refusal must not add much to the cost of the first.
@@ -48,14 +48,14 @@ impl Spillway {
 
 impl Node {
     /// `busy` has refused the request, and done nothing. One other node is asked, once.
-    pub(crate) async fn spill<T, F: Future<Output = Result<T, Miss>>>(
+    pub(crate) async fn spill<T, F: Future<Output = Result<T, AttemptError>>>(
         &self,
         shard: Shard,
         busy: NodeId,
         give_up: Instant,
         attempt: impl Fn(NodeId, Plea, Instant) -> F,
     ) -> Result<T, Error> {
-        let nearest = || self.candidates(shard).into_iter().rfind(|node| node.seat != busy.seat);
+        let nearest = || self.candidates(shard).into_iter().rfind(|node| node.region != busy.region);
         let Some(neighbour) = self.spillway.is_open(Instant::now()).then(nearest).flatten() else {
             return Err(self.overloaded(busy, false));
         };

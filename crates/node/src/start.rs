@@ -30,10 +30,10 @@ const OWNER: &str = "owner";
 /// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
 const RETIRED: &str = "retired";
 /// Half of what a link may queue.
-const MOST_BYTES_COMMITTING: usize = 64 << 20;
+const MAX_BYTES_COMMITTING: usize = 64 << 20;
 /// What a link's bulk connections carry in a round trip. The protocol's time-outs do not see a queue
 /// there, so it would take a long one for a loss, and send everything again.
-const MOST_BYTES_IN_BULK: u32 = 12 << 20;
+const MAX_BYTES_IN_BULK: u32 = 12 << 20;
 /// One project may use all of that, so this much more is kept for the others.
 const BULK_FOR_OTHERS: u32 = 4 << 20;
 /// Large commits wait where they came in, and at their seat only for less than would make routing try another.
@@ -163,7 +163,7 @@ impl Node {
         home: Home,
     ) -> io::Result<Arc<Node>> {
         let large =
-            |patience| WaitingGate::new(MOST_BYTES_IN_BULK + BULK_FOR_OTHERS, MOST_BYTES_IN_BULK, patience);
+            |patience| WaitingGate::new(MAX_BYTES_IN_BULK + BULK_FOR_OTHERS, MAX_BYTES_IN_BULK, patience);
         let gate = |requests| Gate::for_each_project(requests, config.max_request_mib << 20);
         Ok(Arc::new(Node {
             id,
@@ -173,7 +173,7 @@ impl Node {
             clients: gate(config.max_requests),
             forwarded: gate(config.max_requests),
             stalled: gate(config.max_requests.div_ceil(4)),
-            committing: Gate::new(usize::MAX, MOST_BYTES_COMMITTING),
+            committing: Gate::new(usize::MAX, MAX_BYTES_COMMITTING),
             committing_large: large(LONGEST_WAIT_FOR_BULK),
             routing_large: large(LONGEST_WAIT_TO_ROUTE),
             large_entry: config.settings().large_entry,

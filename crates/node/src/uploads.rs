@@ -15,7 +15,7 @@ use crate::line::{Line, Turn};
 
 /// Bytes a second: so many always pass, and so many after a calm. Much of their cost comes seconds
 /// later, with flushes and compactions, so a flood must not start quickly.
-const LEAST_RATE: f64 = 2e6;
+const MIN_RATE: f64 = 2e6;
 const CALM_RATE: f64 = 8e6;
 /// Beyond the least, so that a busy node still takes the few large writes that come with many small ones.
 const SHARE_OF_COMMITS: f64 = 0.25;
@@ -29,7 +29,7 @@ const BURST: f64 = 0.25;
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Projects beyond this many share one account, since a client without a token can make up their names.
-const MOST_ACCOUNTS: usize = 16;
+const MAX_ACCOUNTS: usize = 16;
 
 pub struct Uploads(Mutex<State>);
 
@@ -61,7 +61,7 @@ impl Uploads {
     /// `None` if the request may go ahead.
     pub fn queue(&self, tenant: Tenant, bytes: usize) -> Option<Turn> {
         let State { rate, most_waiting, accounts } = &mut *self.0.lock();
-        let has_place = accounts.len() < MOST_ACCOUNTS || accounts.contains_key(&tenant);
+        let has_place = accounts.len() < MAX_ACCOUNTS || accounts.contains_key(&tenant);
         let account = accounts
             .entry(if has_place { tenant } else { Tenant::default() })
             .or_insert_with(|| Account { allowance: *rate * BURST, waiting: Line::new(*most_waiting) });
@@ -93,7 +93,7 @@ impl Uploads {
             _ => -DECAY,
         };
         let changed = state.rate * (change * elapsed.as_secs_f64()).exp();
-        state.rate = changed.max(LEAST_RATE + SHARE_OF_COMMITS * commits);
+        state.rate = changed.max(MIN_RATE + SHARE_OF_COMMITS * commits);
     }
 }
 

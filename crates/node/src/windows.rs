@@ -15,7 +15,7 @@ const NARROW: usize = 128;
 /// Queues stand only once the cores are full, and votes are late well before that. So a window that is wider than
 /// this also gives way, gently, while the cores are short. They may be short for other reasons, and for long.
 const MODEST: usize = 512;
-const LEAST_DEMAND: usize = 16;
+const MIN_DEMAND: usize = 16;
 /// What each gains in a second.
 const GROWTH: f64 = 2560.0;
 const DEMAND_GROWTH: f64 = 320.0;
@@ -44,7 +44,7 @@ impl Windows {
             if grows { window + (growth * elapsed.as_secs_f64()) as usize } else { window * 3 / 4 }
         };
         let demand = next(self.demand, load.pressure <= CROWDED, DEMAND_GROWTH);
-        let demand = demand.max(LEAST_DEMAND).min(widest.demand_window);
+        let demand = demand.max(MIN_DEMAND).min(widest.demand_window);
         let mut catch_up = next(self.catch_up, load.may_widen && load.pressure <= STRAINED, GROWTH);
         if load.is_short_of_cores {
             catch_up = catch_up.min(MODEST.max(self.catch_up * 19 / 20));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::context::Env;
 use crate::job::REPLY_BYTES;
-use crate::{GroupId, Instant, Lane, Message, NodeId, Slot, Want};
+use crate::{FetchItem, GroupId, Instant, Lane, Message, NodeId, Slot};
 
 const WANTS_PER_FETCH: usize = 256;
 const FETCHES_PER_PEER: usize = 16;
@@ -31,7 +31,7 @@ pub(crate) struct Backlog {
 
 #[derive(Clone, Debug, Default)]
 struct Source {
-    wants: VecDeque<Want>,
+    wants: VecDeque<FetchItem>,
     in_flight: usize,
     /// When it last replied, or had nothing to reply to.
     replied: Instant,
@@ -61,7 +61,7 @@ impl Backlog {
         self.demanded.retain(|&group| !is_gone(group));
     }
 
-    pub fn want(&mut self, peer: NodeId, want: Want) {
+    pub fn want(&mut self, peer: NodeId, want: FetchItem) {
         self.sources.entry(peer).or_default().wants.push_back(want);
     }
 

@@ -10,8 +10,8 @@ use crate::replica::Replica;
 use crate::report::{Counts, Event};
 use crate::writer::Writer;
 use crate::{
-    Answer, GroupId, GroupMessage, Instant, Lane, MAJORITY, Message, NodeId, Output, Seat, Seats, Settings,
-    Ticket,
+    Answer, GroupId, GroupMessage, Instant, Lane, MAJORITY, Message, NodeId, Output, RegionId, RegionSet,
+    Settings, Ticket,
 };
 
 /// The node-wide state, and the time of the call that is being handled.
@@ -86,8 +86,8 @@ impl Cx<'_> {
         self.env.now
     }
 
-    pub fn seat(&self) -> Seat {
-        self.env.me.seat
+    pub fn seat(&self) -> RegionId {
+        self.env.me.region
     }
 
     pub fn tell(&mut self, peer: NodeId, group: GroupId, message: GroupMessage) {
@@ -95,14 +95,14 @@ impl Cx<'_> {
     }
 
     /// The node in that seat, if it is in good standing and healthy.
-    pub fn healthy_peer(&self, seat: Seat) -> Option<NodeId> {
+    pub fn healthy_peer(&self, seat: RegionId) -> Option<NodeId> {
         self.replica.peer(seat).filter(|&peer| self.env.is_healthy(peer))
     }
 
     /// The seats in good standing that can be heard, however slowly. This one is among them.
-    pub fn reachable(&self) -> Seats {
+    pub fn reachable(&self) -> RegionSet {
         let peers = self.replica.peers().filter(|&peer| self.env.is_reachable(peer));
-        peers.map(|peer| peer.seat).collect::<Seats>().with(self.seat())
+        peers.map(|peer| peer.region).collect::<RegionSet>().with(self.seat())
     }
 
     pub fn has_majority(&self) -> bool {
@@ -123,6 +123,8 @@ impl Cx<'_> {
 
     pub fn unavailable(&self) -> Answer {
         let reachable = self.reachable();
-        Answer::Unavailable { silent: Seats::ALL.iter().filter(|&seat| !reachable.contains(seat)).collect() }
+        Answer::Unavailable {
+            silent: RegionSet::ALL.iter().filter(|&seat| !reachable.contains(seat)).collect(),
+        }
     }
 }

@@ -9,11 +9,13 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Entry, GroupId, History, Incarnation, NodeId, SEATS, Seats, Seq, Shard, Slot, Stop};
+use crate::{
+    Ballot, Entry, GroupId, History, Incarnation, NodeId, REGIONS, RegionSet, Seq, Shard, Slot, Stop,
+};
 
 /// What a seat has bound itself to in one group.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Pledge {
+pub struct AcceptorState {
     /// Covers all undecided slots.
     pub promise: Ballot,
     /// The promise is this seat's own ballot, and its Prepare has finished.
@@ -28,7 +30,7 @@ pub struct Pledge {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Head {
     pub applied: Slot,
-    pub readers: Seats,
+    pub readers: RegionSet,
 }
 
 impl Head {
@@ -54,7 +56,7 @@ pub struct Vote {
 /// All that a seat holds of one group, but for its rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
-    pub pledge: Pledge,
+    pub pledge: AcceptorState,
     pub head: Head,
     /// Those after `head.applied`, in order.
     pub votes: Vec<Vote>,
@@ -68,11 +70,11 @@ pub struct Holder {
 }
 
 /// The newest known holder of each of a shard's seats. Tables merge by maximum.
-pub type Table = [Option<Holder>; SEATS];
+pub type Table = [Option<Holder>; REGIONS];
 
 /// Whether a node may act in a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Standing {
+pub enum ReplicaStatus {
     /// Its disk holds every vote that the seat ever sent.
     Good,
     /// It cannot prove that. `blank`: it began with nothing of the shard.
@@ -125,32 +127,38 @@ pub struct Cursor {
 
 /// What a node keeps about one of its seats.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SeatRecord {
-    pub standing: Standing,
+pub struct ReplicaRecord {
+    pub standing: ReplicaStatus,
     pub handover: Option<Handover>,
     pub table: Table,
     /// The last salvage that this copy of the shard was part of, or has been made since.
     pub salvage: Option<Salvage>,
     /// These never pass a slot that has not been applied here.
-    pub cursors: [Option<Cursor>; SEATS],
+    pub cursors: [Option<Cursor>; REGIONS],
 }
 
-impl SeatRecord {
+impl ReplicaRecord {
     /// A seat of a cluster that is being created, which is an explicit act.
-    pub fn founding(nodes: [NodeId; SEATS]) -> SeatRecord {
+    pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        SeatRecord { standing: Standing::Good, handover: None, table, salvage: None, cursors: [None; SEATS] }
+        ReplicaRecord {
+            standing: ReplicaStatus::Good,
+            handover: None,
+            table,
+            salvage: None,
+            cursors: [None; REGIONS],
+        }
     }
 }
 
 /// One change to the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Record {
-    Pledge(GroupId, Pledge),
+    AcceptorState(GroupId, AcceptorState),
     Vote(GroupId, Vote),
     /// Deletes a vote whose slot has been applied.
     Unvote(GroupId, Slot),
-    Seat(Shard, SeatRecord),
+    Replica(Shard, ReplicaRecord),
     /// Says why this replica does not serve the group, or with `None` that it does again.
     Stop(GroupId, Option<Stop>),
     /// Deletes the seat's record and all of the shard's groups. Those that are stopped are kept aside first.
@@ -181,7 +189,7 @@ pub struct Saved {
     /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
     /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
-    pub seats: Vec<(Shard, SeatRecord)>,
+    pub seats: Vec<(Shard, ReplicaRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.
     pub unsettled: Vec<(GroupId, Slot)>,
     pub stopped: Vec<(GroupId, Stop)>,
@@ -238,7 +246,7 @@ pub trait Disk {
         &self,
         first: GroupId,
         last: GroupId,
-        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<(), Self::Error>;
 
     /// Applies as many of the entries as the effort allows, and logs them.

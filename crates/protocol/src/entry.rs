@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Seats;
+use crate::RegionSet;
 
 /// Stands for a project wherever a node shares its time or memory among projects. The default is the cluster itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub struct Txn {
 pub struct Entry {
     pub txns: Arc<[Txn]>,
     /// The group's readers from the next slot on, if they change.
-    pub readers: Option<Seats>,
+    pub readers: Option<RegionSet>,
 }
 
 impl Entry {

@@ -7,9 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 /// Seats in every shard, one for each region.
-pub const SEATS: usize = 5;
+pub const REGIONS: usize = 5;
 /// Seats that make a majority.
-pub const MAJORITY: usize = SEATS / 2 + 1;
+pub const MAJORITY: usize = REGIONS / 2 + 1;
 
 /// An entity group, named by a collision-resistant hash of its root key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,7 +39,31 @@ impl fmt::Debug for GroupId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard(pub u16);
 
+/// One of the parts into which every node divides its shards. Each partition has a [`Host`](crate::Host) of its
+/// own, and talks only to the partitions of the same number on other nodes. Their number is fixed when the
+/// cluster is created, because a peer's [`Cursor`](crate::Cursor) counts the writes of one host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Partition(pub u16);
+
+impl Partition {
+    /// Every partition of a cluster that has so many.
+    pub fn all(partitions: u16) -> impl Iterator<Item = Partition> + Clone {
+        (0..partitions).map(Partition)
+    }
+
+    /// The partition's place in a list that has an item for each.
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
 impl Shard {
+    /// The partition that holds this shard on every node. A node usually holds a range of shards, so
+    /// neighbours go to different partitions.
+    pub fn partition(self, partitions: u16) -> Partition {
+        Partition(self.0 % partitions)
+    }
+
     /// The first and the last id of this shard, in a cluster of `shards` shards.
     pub fn bounds(self, shards: u16) -> (GroupId, GroupId) {
         let prefix = |shard: u32| u128::from((shard << 16).div_ceil(u32::from(shards)));
@@ -52,52 +76,52 @@ impl Shard {
 /// One region's place in a shard's Paxos. It is also the region's number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u8")]
-pub struct Seat(u8);
+pub struct RegionId(u8);
 
-impl Seat {
-    pub const ALL: [Seat; SEATS] = [Seat(0), Seat(1), Seat(2), Seat(3), Seat(4)];
+impl RegionId {
+    pub const ALL: [RegionId; REGIONS] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
 
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 
-    pub fn others(self) -> impl Iterator<Item = Seat> + Clone {
-        Seat::ALL.into_iter().filter(move |&seat| seat != self)
+    pub fn others(self) -> impl Iterator<Item = RegionId> + Clone {
+        RegionId::ALL.into_iter().filter(move |&seat| seat != self)
     }
 }
 
-impl TryFrom<u8> for Seat {
+impl TryFrom<u8> for RegionId {
     type Error = &'static str;
 
-    fn try_from(index: u8) -> Result<Seat, Self::Error> {
-        Seat::ALL.get(usize::from(index)).copied().ok_or("there are only five seats")
+    fn try_from(index: u8) -> Result<RegionId, Self::Error> {
+        RegionId::ALL.get(usize::from(index)).copied().ok_or("there are only five seats")
     }
 }
 
 /// A set of seats.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seats(u8);
+pub struct RegionSet(u8);
 
-impl Seats {
-    pub const NONE: Seats = Seats(0);
-    pub const ALL: Seats = Seats((1 << SEATS) - 1);
+impl RegionSet {
+    pub const NONE: RegionSet = RegionSet(0);
+    pub const ALL: RegionSet = RegionSet((1 << REGIONS) - 1);
 
-    pub fn contains(self, seat: Seat) -> bool {
+    pub fn contains(self, seat: RegionId) -> bool {
         self.0 & (1 << seat.0) != 0
     }
 
     #[must_use]
-    pub fn with(self, seat: Seat) -> Seats {
-        Seats(self.0 | (1 << seat.0))
+    pub fn with(self, seat: RegionId) -> RegionSet {
+        RegionSet(self.0 | (1 << seat.0))
     }
 
     #[must_use]
-    pub fn without(self, seat: Seat) -> Seats {
-        Seats(self.0 & !(1 << seat.0))
+    pub fn without(self, seat: RegionId) -> RegionSet {
+        RegionSet(self.0 & !(1 << seat.0))
     }
 
-    pub fn iter(self) -> impl Iterator<Item = Seat> + Clone {
-        Seat::ALL.into_iter().filter(move |&seat| self.contains(seat))
+    pub fn iter(self) -> impl Iterator<Item = RegionId> + Clone {
+        RegionId::ALL.into_iter().filter(move |&seat| self.contains(seat))
     }
 
     pub fn count(self) -> usize {
@@ -105,16 +129,16 @@ impl Seats {
     }
 }
 
-impl FromIterator<Seat> for Seats {
-    fn from_iter<I: IntoIterator<Item = Seat>>(seats: I) -> Seats {
-        seats.into_iter().fold(Seats::NONE, Seats::with)
+impl FromIterator<RegionId> for RegionSet {
+    fn from_iter<I: IntoIterator<Item = RegionId>>(seats: I) -> RegionSet {
+        seats.into_iter().fold(RegionSet::NONE, RegionSet::with)
     }
 }
 
 /// A node. It occupies only seats of its own region, and its number is never used again there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
-    pub seat: Seat,
+    pub region: RegionId,
     pub number: u16,
 }
 
@@ -146,7 +170,7 @@ impl Slot {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     pub round: u32,
-    pub seat: Seat,
+    pub region: RegionId,
     pub incarnation: Incarnation,
 }
 

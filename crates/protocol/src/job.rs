@@ -8,17 +8,18 @@ use crate::context::Env;
 use crate::divergence::Purpose;
 use crate::rules::Rule;
 use crate::{
-    Advance, Advanced, Digest, Disk, Effort, Entry, Goods, GroupId, Head, History, Instant, Items, Need,
-    NodeId, Page, Pledge, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored, Survey, Tenant, TxnId, Want,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
+    History, Instant, Items, Need, NodeId, Page, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored,
+    Survey, Tenant, TxnId,
 };
 
 /// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
 /// A page of a survey ends after this many groups, even if few of them were wanted.
-const MOST_SCANNED: usize = 1 << 17;
-const MOST_ENTRIES: usize = 1024;
+const MAX_SCANNED: usize = 1 << 17;
+const MAX_ENTRIES: usize = 1024;
 /// Groups that catch up in one write. A client of any of them waits for all.
-const MOST_IN_BULK: usize = 16;
+const MAX_IN_BULK: usize = 16;
 const SMALL_WRITE: usize = 16 << 10;
 
 /// Jobs may run on any thread, in any order, and side by side.
@@ -64,7 +65,7 @@ pub(crate) enum Work {
     },
     Supply {
         peer: NodeId,
-        wants: Vec<Want>,
+        wants: Vec<FetchItem>,
         background: bool,
     },
     Survey {
@@ -99,7 +100,7 @@ pub(crate) enum Finished {
     },
     Supplied {
         peer: NodeId,
-        goods: Vec<(GroupId, Goods)>,
+        goods: Vec<(GroupId, Fetched)>,
         needs: Vec<Need>,
         background: bool,
     },
@@ -185,7 +186,7 @@ impl Env {
             |advances: &[Advance]| advances.iter().flat_map(|it| &it.entries).map(Entry::size).sum::<usize>();
         match self.out.jobs.last_mut() {
             Some(Job(Work::ApplyInBulk(advances)))
-                if advances.len() < MOST_IN_BULK && bytes(advances) < self.settings.large_entry =>
+                if advances.len() < MAX_IN_BULK && bytes(advances) < self.settings.large_entry =>
             {
                 advances.push(advance)
             }
@@ -322,10 +323,10 @@ fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, 
     Ok(different)
 }
 
-fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, D::Error> {
+fn supply<D: Disk>(disk: &D, wants: Vec<FetchItem>) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
-    let answer = |want: Want| {
-        let goods = if bytes < REPLY_BYTES { goods_for(disk, &want)? } else { Goods::Later };
+    let answer = |want: FetchItem| {
+        let goods = if bytes < REPLY_BYTES { goods_for(disk, &want)? } else { Fetched::Later };
         bytes += goods.size();
         Ok((want.group, goods))
     };
@@ -334,24 +335,25 @@ fn supply<D: Disk>(disk: &D, wants: Vec<Want>) -> Result<Vec<(GroupId, Goods)>, 
 
 /// Entries if the log still has them, and otherwise the state. A seat that has nothing of the group
 /// gets the state, which is smaller than its history.
-fn goods_for<D: Disk>(disk: &D, want: &Want) -> Result<Goods, D::Error> {
-    let Stored { pledge: Pledge { promise, .. }, head: Head { applied, .. }, .. } = disk.load(want.group)?;
+fn goods_for<D: Disk>(disk: &D, want: &FetchItem) -> Result<Fetched, D::Error> {
+    let Stored { pledge: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
+        disk.load(want.group)?;
     if want.page.is_none() && want.need != Need::Repair {
         if applied <= want.after {
-            return Ok(Goods::Nothing);
+            return Ok(Fetched::Nothing);
         }
         let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, want.after);
-        while want.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MOST_ENTRIES {
+        while want.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
             slot = slot.next();
             let Some(entry) = disk.entry(want.group, slot)? else { break };
             bytes += entry.size();
             entries.push(entry);
         }
         if !entries.is_empty() {
-            return Ok(Goods::Entries { promise, after: want.after, entries });
+            return Ok(Fetched::Entries { promise, after: want.after, entries });
         }
     }
-    Ok(disk.export(want.group, want.page.as_ref())?.map_or(Goods::Nothing, |page| Goods::Page {
+    Ok(disk.export(want.group, want.page.as_ref())?.map_or(Fetched::Nothing, |page| Fetched::Page {
         promise,
         page: Box::new(page),
         disputed: None,
@@ -362,7 +364,7 @@ fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage
     let since = if let Scope::Summary { since } = survey.scope { since } else { None };
     let (mut found, mut scanned, mut next) = (Vec::new(), 0, None);
     disk.scan(survey.from, last, &mut |group, pledge, head| {
-        if found.len() >= survey.limit.max(1) as usize || scanned >= MOST_SCANNED {
+        if found.len() >= survey.limit.max(1) as usize || scanned >= MAX_SCANNED {
             next = Some(group);
             return ControlFlow::Break(());
         }
@@ -379,7 +381,7 @@ fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage
     Ok(ShardMessage::Listing { token: survey.token, items, next })
 }
 
-fn summarize((group, pledge, head): (GroupId, Pledge, Head)) -> Option<(GroupId, Slot)> {
+fn summarize((group, pledge, head): (GroupId, AcceptorState, Head)) -> Option<(GroupId, Slot)> {
     let slot =
         if Rule::SummaryCoversApplied.is_off() { pledge.highest } else { pledge.highest.max(head.applied) };
     (slot > Slot(0)).then_some((group, slot))
@@ -388,7 +390,7 @@ fn summarize((group, pledge, head): (GroupId, Pledge, Head)) -> Option<(GroupId,
 /// Loads again each group that has undecided votes, so that they and its head show one moment.
 fn with_votes<D: Disk>(
     disk: &D,
-    found: Vec<(GroupId, Pledge, Head)>,
+    found: Vec<(GroupId, AcceptorState, Head)>,
     next: &mut Option<GroupId>,
 ) -> Result<Vec<(GroupId, Stored)>, D::Error> {
     let (mut items, mut bytes) = (Vec::with_capacity(found.len()), 0);
@@ -425,7 +427,7 @@ fn sift<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
 fn keep_news<D: Disk, T>(
     disk: &D,
     items: Vec<(GroupId, T)>,
-    is_news: impl Fn(&T, Pledge, Head) -> bool,
+    is_news: impl Fn(&T, AcceptorState, Head) -> bool,
 ) -> Result<Vec<(GroupId, T)>, D::Error> {
     let (Some(&(first, _)), Some(&(last, _))) = (items.first(), items.last()) else { return Ok(items) };
     let (mut items, mut news) = (items.into_iter().peekable(), Vec::new());

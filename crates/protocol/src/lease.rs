@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Grants, Instant, SEATS, Seat};
+use crate::{Grants, Instant, REGIONS, RegionId};
 
 /// No node grants for longer, so this is what a node assumes of grants that it cannot remember.
 pub const LONGEST_LEASE: Duration = Duration::from_secs(1);
@@ -97,15 +97,15 @@ impl Lease {
 impl Grants {
     pub const UNIT_MS: u64 = 5;
 
-    pub(crate) fn new(now: Instant, until: impl Fn(Seat) -> Instant) -> Grants {
-        Grants(Seat::ALL.map(|seat| {
+    pub(crate) fn new(now: Instant, until: impl Fn(RegionId) -> Instant) -> Grants {
+        Grants(RegionId::ALL.map(|seat| {
             let units = (until(seat).since(now).as_micros() as u64).div_ceil(Self::UNIT_MS * 1000);
             u8::try_from(units).expect("no grant outlasts the longest lease")
         }))
     }
 
     /// When each has run out, on the clock of a learner that heard of them at `now`.
-    pub(crate) fn expiries(self, now: Instant) -> [Instant; SEATS] {
+    pub(crate) fn expiries(self, now: Instant) -> [Instant; REGIONS] {
         self.0.map(|units| now + with_margin(Duration::from_millis(u64::from(units) * Self::UNIT_MS)))
     }
 }

@@ -39,5 +39,5 @@ pub use lease::LONGEST_LEASE;
 pub use message::*;
 pub use output::*;
 pub use replica::Mandate;
-pub use report::{HotGroup, LinkReport, Report, SeatReport, SeatState};
+pub use report::{HotGroup, LinkReport, ReplicaReport, ReplicaState, Report};
 pub use settings::*;

@@ -6,7 +6,9 @@ use std::time::Duration;
 use crate::context::Env;
 use crate::lease::Lease;
 use crate::rules::Rule;
-use crate::{Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, Seat, Seats, Seq, View};
+use crate::{
+    Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, RegionId, RegionSet, Seq, View,
+};
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
 const PING_SPACING: Duration = Duration::from_millis(2);
@@ -109,8 +111,8 @@ impl Links {
         }
     }
 
-    pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
-        let links = self.all.iter().filter(|(peer, link)| peer.seat == seat && link.is_reachable(now));
+    pub fn round_trip(&self, now: Instant, seat: RegionId) -> Option<Duration> {
+        let links = self.all.iter().filter(|(peer, link)| peer.region == seat && link.is_reachable(now));
         links.filter_map(|(_, link)| link.round_trip()).min()
     }
 
@@ -169,13 +171,13 @@ impl Env {
     pub fn is_well(&self) -> bool {
         let within = self.settings.suspect_after;
         let prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
-        let seats: Seats = prompt.map(|(peer, _)| peer.seat).collect();
+        let seats: RegionSet = prompt.map(|(peer, _)| peer.region).collect();
         seats.count() + 1 >= MAJORITY && self.writer.delay(self.now) < within && !self.links.resigned
     }
 
-    pub fn round_trips_ms(&self) -> [u16; crate::SEATS] {
-        Seat::ALL.map(|seat| match self.links.round_trip(self.now, seat) {
-            _ if seat == self.me.seat => 0,
+    pub fn round_trips_ms(&self) -> [u16; crate::REGIONS] {
+        RegionId::ALL.map(|seat| match self.links.round_trip(self.now, seat) {
+            _ if seat == self.me.region => 0,
             Some(span) => u16::try_from(span.as_millis()).unwrap_or(u16::MAX),
             None => u16::MAX,
         })
@@ -274,7 +276,7 @@ mod tests {
 
     #[test]
     fn a_pong_to_a_ping_from_the_future_is_ignored() {
-        let (peer, now) = (NodeId { seat: Seat::ALL[1], number: 1 }, Instant(1000));
+        let (peer, now) = (NodeId { region: RegionId::ALL[1], number: 1 }, Instant(1000));
         for (sent, believed) in [(now, true), (Instant(1 << 42), false)] {
             let mut links = Links::default();
             links.up(now, peer);

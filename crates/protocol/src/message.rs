@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, SEATS, Salvage, Seq,
-    Shard, Slot, SlotDigest, Standing, Stop, Stored, Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, REGIONS, ReplicaStatus,
+    Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,12 +16,12 @@ pub enum Message {
     Group(GroupId, GroupMessage),
     /// Asks for released entries or state. Anybody may ask anybody: what is released is true.
     Fetch {
-        wants: Vec<Want>,
+        wants: Vec<FetchItem>,
         background: bool,
     },
     /// Answers every want of one `Fetch`.
     Supply {
-        goods: Vec<(GroupId, Goods)>,
+        goods: Vec<(GroupId, Fetched)>,
         background: bool,
     },
     /// The digests of groups in which the sender has just applied entries, for the listener to compare.
@@ -71,7 +71,7 @@ pub struct View {
     pub trusted: Vec<NodeId>,
     /// The peers that it has had to wait out, and that should get no grants.
     pub shunned: Vec<NodeId>,
-    pub round_trips_ms: [u16; SEATS],
+    pub round_trips_ms: [u16; REGIONS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,7 +99,7 @@ pub enum ShardMessage {
 /// Where a node stands in one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
-    pub standing: Standing,
+    pub standing: ReplicaStatus,
     pub handover: Option<Handover>,
     pub table: Table,
     /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
@@ -144,7 +144,7 @@ impl Items {
 
 /// How much longer each seat's grant from the voter lasts, in units of [`Grants::UNIT_MS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Grants(pub [u8; SEATS]);
+pub struct Grants(pub [u8; REGIONS]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
@@ -229,7 +229,7 @@ impl GroupMessage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Want {
+pub struct FetchItem {
     pub group: GroupId,
     /// The asker has everything up to here.
     pub after: Slot,
@@ -252,7 +252,7 @@ pub enum Need {
 
 /// A `promise` is the sender's, and tells who leads now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Goods {
+pub enum Fetched {
     /// Released entries, beginning with the slot after `after`.
     Entries { promise: Ballot, after: Slot, entries: Vec<Entry> },
     Page {
@@ -267,28 +267,28 @@ pub enum Goods {
     Later,
 }
 
-impl Goods {
+impl Fetched {
     /// Entries are true whoever sends them. A stopped replica's state is sent only with word of that, and
     /// one that is known to be wrong only as a last resort.
     /// Script: divergence/a_wrong_copy_that_is_furthest_on_holds_up_no_recovery
     pub(crate) fn heed(&mut self, stop: Option<Stop>, need: Need) {
-        let Goods::Page { page, disputed, .. } = self else { return };
+        let Fetched::Page { page, disputed, .. } = self else { return };
         match stop {
             None => {}
             Some(Stop::Undecided(fork)) => *disputed = Some(fork),
             Some(_) if need == Need::LastResort => {
                 *disputed = Some(Fork { agreed: Slot(0), differed: page.head.applied })
             }
-            Some(_) => *self = Goods::Nothing,
+            Some(_) => *self = Fetched::Nothing,
         }
     }
 
     /// About how many bytes it takes on the wire.
     pub(crate) fn size(&self) -> usize {
         24 + match self {
-            Goods::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
-            Goods::Page { page, .. } => page.rows.len(),
-            Goods::Nothing | Goods::Later => 0,
+            Fetched::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
+            Fetched::Page { page, .. } => page.rows.len(),
+            Fetched::Nothing | Fetched::Later => 0,
         }
     }
 }

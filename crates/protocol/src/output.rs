@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{GroupId, Job, Message, NodeId, Seats, Shard, Standing, Stop, Ticket};
+use crate::{GroupId, Job, Message, NodeId, RegionSet, ReplicaStatus, Shard, Stop, Ticket};
 
 /// A link is one session between two nodes, and loses nothing until it goes down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -36,15 +36,15 @@ pub enum Answer {
     /// The group has too much waiting. This copy of the transaction will never be applied.
     Shed,
     /// No answer in time. A transaction may still be applied.
-    Unavailable { silent: Seats },
+    Unavailable { silent: RegionSet },
 }
 
 /// Something that an operator would want in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Notice {
-    Standing {
+    ReplicaStatus {
         shard: Shard,
-        standing: Standing,
+        standing: ReplicaStatus,
     },
     /// A peer has become, or stopped being, quick enough to lead and to hold a lease.
     Health {

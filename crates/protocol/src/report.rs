@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Handover, Holder, NodeId, Seat, Seats, Shard, Standing, Stop};
+use crate::{GroupId, Handover, Holder, NodeId, RegionId, RegionSet, ReplicaStatus, Shard, Stop};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub links: Vec<LinkReport>,
-    pub seats: Vec<SeatReport>,
+    pub seats: Vec<ReplicaReport>,
     /// The busiest few, busiest first.
     pub hot: Vec<HotGroup>,
     pub groups_in_memory: usize,
@@ -34,12 +34,12 @@ pub struct LinkReport {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SeatReport {
+pub struct ReplicaReport {
     pub shard: Shard,
-    pub standing: Standing,
+    pub standing: ReplicaStatus,
     pub leased: bool,
-    pub gapless: Seats,
-    pub good_peers: Seats,
+    pub gapless: RegionSet,
+    pub good_peers: RegionSet,
     pub stale_groups: usize,
     /// What a recovery is doing, or why it cannot go on.
     pub waiting_for: Option<String>,
@@ -47,9 +47,9 @@ pub struct SeatReport {
 
 /// What decisions about membership need to know of one node's seat in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SeatState {
+pub struct ReplicaState {
     /// Whether the node believes that it may act in the seat.
-    pub standing: Standing,
+    pub standing: ReplicaStatus,
     /// The node's part in a move of the seat that has not ended.
     pub handover: Option<Handover>,
     /// The newest holder of the seat that the node has heard of, which may be another node.
@@ -67,8 +67,8 @@ pub struct SeatState {
 pub struct HotGroup {
     pub group: GroupId,
     pub waiting: usize,
-    pub leader: Seat,
-    pub readers: Seats,
+    pub leader: RegionId,
+    pub readers: RegionSet,
 }
 
 macro_rules! events {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::rules::Rule;
 use crate::{
-    Ballot, Batch, Entry, GroupId, Instant, Lane, Message, NodeId, Record, Seats, Seq, Shard, Slot, Stamp,
+    Ballot, Batch, Entry, GroupId, Instant, Lane, Message, NodeId, Record, RegionSet, Seq, Shard, Slot, Stamp,
 };
 
 /// Something that may happen only once all earlier writes are durable.
@@ -24,7 +24,7 @@ pub(crate) struct OwnVote {
     pub ballot: Ballot,
     pub cast: Instant,
     /// If this seat leads: the entry, and the seats whose votes it asks for.
-    pub request: Option<(Entry, Seats)>,
+    pub request: Option<(Entry, RegionSet)>,
 }
 
 #[derive(Clone, Debug)]

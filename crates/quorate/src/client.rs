@@ -11,7 +11,7 @@ use ureq::Agent;
 use ureq::http::{Method, Request, Response, header};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-const MOST_REPLY_BYTES: u64 = 1 << 30;
+const MAX_REPLY_BYTES: u64 = 1 << 30;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -134,7 +134,7 @@ impl Client {
         let response = self.agent.run(request.header(header::CONTENT_TYPE, kind).body(body)?);
         let (head, mut body) =
             response.with_context(|| format!("no answer from {}", self.origin))?.into_parts();
-        Ok(Response::from_parts(head, body.with_config().limit(MOST_REPLY_BYTES).read_to_vec()?))
+        Ok(Response::from_parts(head, body.with_config().limit(MAX_REPLY_BYTES).read_to_vec()?))
     }
 }
 

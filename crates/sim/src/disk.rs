@@ -8,15 +8,15 @@ use std::ops::ControlFlow;
 
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
-    Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Record,
-    Saved, SeatRecord, Shard, Slot, Stamp, Stop, Stored, Vote,
+    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
+    Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Vote,
 };
 
 use crate::rows::{Rows, decided, is_expensive};
 
 #[derive(Clone, Debug, Default)]
 pub struct Group {
-    pub pledge: Pledge,
+    pub pledge: AcceptorState,
     pub head: Head,
     pub rows: Rows,
     pub votes: BTreeMap<Slot, Vote>,
@@ -64,7 +64,7 @@ pub enum Change {
 #[derive(Clone, Debug, Default)]
 pub struct Image {
     pub stamp: Stamp,
-    pub seats: BTreeMap<Shard, SeatRecord>,
+    pub seats: BTreeMap<Shard, ReplicaRecord>,
     pub groups: BTreeMap<GroupId, Group>,
     pub stopped: BTreeMap<GroupId, Stop>,
 }
@@ -106,7 +106,7 @@ impl Image {
 
     fn record(&mut self, record: &Record, shards: u16) {
         match record {
-            Record::Pledge(group, pledge) => self.groups.entry(*group).or_default().pledge = *pledge,
+            Record::AcceptorState(group, pledge) => self.groups.entry(*group).or_default().pledge = *pledge,
             Record::Vote(group, vote) => {
                 self.groups.entry(*group).or_default().votes.insert(vote.slot, vote.clone());
             }
@@ -119,7 +119,7 @@ impl Image {
                     group.votes.remove(slot);
                 }
             }
-            Record::Seat(shard, seat) => drop(self.seats.insert(*shard, seat.clone())),
+            Record::Replica(shard, seat) => drop(self.seats.insert(*shard, seat.clone())),
             Record::Stop(group, Some(stop)) => drop(self.stopped.insert(*group, *stop)),
             Record::Stop(group, None) => drop(self.stopped.remove(group)),
             Record::Forget(shard) => {
@@ -275,7 +275,7 @@ impl Disk for Lent<'_> {
         &self,
         first: GroupId,
         last: GroupId,
-        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<(), Infallible> {
         let drive = self.0.borrow();
         let mut groups = drive.visible.groups.range(first..).take_while(|(id, _)| **id <= last);

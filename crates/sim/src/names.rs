@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{BitAnd, BitOr, Not};
 use std::str::FromStr;
 
-use quorate_protocol::{GroupId, NodeId, SEATS, Seat, Seats};
+use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, RegionSet};
 
 /// A machine of the simulated world, in use or not.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -12,29 +12,29 @@ pub struct Node(u8);
 
 impl Node {
     pub const PER_REGION: usize = 4;
-    pub const COUNT: usize = SEATS * Node::PER_REGION;
+    pub const COUNT: usize = REGIONS * Node::PER_REGION;
 
-    pub fn new(seat: Seat, number: usize) -> Node {
+    pub fn new(seat: RegionId, number: usize) -> Node {
         assert!(number < Node::PER_REGION);
-        Node((number * SEATS + seat.index()) as u8)
+        Node((number * REGIONS + seat.index()) as u8)
     }
 
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 
-    pub fn seat(self) -> Seat {
-        Seat::ALL[self.index() % SEATS]
+    pub fn seat(self) -> RegionId {
+        RegionId::ALL[self.index() % REGIONS]
     }
 
     pub fn id(self) -> NodeId {
-        NodeId { seat: self.seat(), number: (self.index() / SEATS) as u16 }
+        NodeId { region: self.seat(), number: (self.index() / REGIONS) as u16 }
     }
 }
 
 impl From<NodeId> for Node {
     fn from(id: NodeId) -> Node {
-        Node::new(id.seat, usize::from(id.number))
+        Node::new(id.region, usize::from(id.number))
     }
 }
 
@@ -71,7 +71,7 @@ pub struct Nodes(u32);
 impl Nodes {
     pub const ALL: Nodes = Nodes((1 << Node::COUNT) - 1);
 
-    pub fn of_regions(seats: Seats) -> Nodes {
+    pub fn of_regions(seats: RegionSet) -> Nodes {
         Nodes::ALL.iter().filter(|node| seats.contains(node.seat())).collect()
     }
 
@@ -147,12 +147,12 @@ impl FromStr for Nodes {
     }
 }
 
-pub fn letter(seat: Seat) -> char {
+pub fn letter(seat: RegionId) -> char {
     char::from(b'a' + seat.index() as u8)
 }
 
-pub fn letters(seats: Seats) -> String {
-    if seats == Seats::NONE { "none".into() } else { seats.iter().map(letter).collect() }
+pub fn letters(seats: RegionSet) -> String {
+    if seats == RegionSet::NONE { "none".into() } else { seats.iter().map(letter).collect() }
 }
 
 /// Group `number`. Consecutive numbers are spread over the shards.

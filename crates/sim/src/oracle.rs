@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use quorate_protocol::{Ballot, Entry, GroupId, Head, Seats, Slot, Vote};
+use quorate_protocol::{Ballot, Entry, GroupId, Head, RegionSet, Slot, Vote};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::names::{Node, group_number};
@@ -13,7 +13,7 @@ use crate::rows::{Keys, Rows, Write, decided};
 #[derive(Default)]
 pub struct Log {
     /// Each entry, and the readers after it.
-    pub entries: Vec<(Entry, Seats)>,
+    pub entries: Vec<(Entry, RegionSet)>,
     pub rows: Rows,
 }
 
@@ -22,8 +22,8 @@ impl Log {
         Slot(self.entries.len() as u64)
     }
 
-    pub fn readers_after(&self, slot: Slot) -> Seats {
-        slot.0.checked_sub(1).map_or(Seats::NONE, |index| self.entries[index as usize].1)
+    pub fn readers_after(&self, slot: Slot) -> RegionSet {
+        slot.0.checked_sub(1).map_or(RegionSet::NONE, |index| self.entries[index as usize].1)
     }
 }
 

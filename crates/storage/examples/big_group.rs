@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use build::{Op, filter, int, key, query, scope, text, upsert};
 use clap::Parser;
 use cpu_time::ThreadTime;
-use quorate_entity::{Catalog, Commit, Mutation, Observed, Outcome, Read, Reply, group_of, pb};
+use quorate_entity::{Catalog, Commit, Mutation, Outcome, Read, ReadSet, Reply, group_of, pb};
 use quorate_protocol::{Entry, GroupId, Head, Slot, Txn, TxnId};
 use quorate_storage::{Options, Reach, Store};
 
@@ -34,7 +34,7 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     std::fs::create_dir(&args.dir).context("the folder must not exist yet")?;
-    let (store, _) = Store::open(&args.dir, &Options { shards: 256, cache_bytes: 256 << 20 })?;
+    let (store, _) = Store::open(&args.dir, &Options { shards: 256, partitions: 1, cache_bytes: 256 << 20 })?;
     store.set_catalog(Catalog::from_yaml(INDEXES)?)?;
     let mut mailboxes = [Group::mailbox(&store, 100)?, Group::mailbox(&store, args.messages)?];
     for _ in 0..3 {
@@ -80,7 +80,7 @@ impl<'a> Group<'a> {
         let mut group = Group::new(store, messages)?;
         for first in (1..=messages).step_by(1000) {
             let writes = (first..=messages).take(1000).map(|number| group.message(number)).collect();
-            let txn = group.txn(Observed::default(), writes)?;
+            let txn = group.txn(ReadSet::default(), writes)?;
             group.apply(vec![txn])?;
         }
         Ok(group)
@@ -102,7 +102,7 @@ impl<'a> Group<'a> {
     }
 
     /// Transactions are stamped as if 5,000 came in a second.
-    fn txn(&mut self, observed: Observed, writes: Vec<pb::Mutation>) -> Result<Txn> {
+    fn txn(&mut self, observed: ReadSet, writes: Vec<pb::Mutation>) -> Result<Txn> {
         self.txns += 1;
         let mutations =
             writes.into_iter().map(|write| Mutation::new(scope(), write, || 1)).collect::<Result<_, _>>()?;
@@ -130,7 +130,7 @@ impl<'a> Group<'a> {
         Ok(quorate_entity::read(&view, view.head().applied, read)?)
     }
 
-    fn lookup(&self, paths: &[&str]) -> Result<Observed> {
+    fn lookup(&self, paths: &[&str]) -> Result<ReadSet> {
         let (_, read) = Read::lookups(scope(), paths.iter().map(|path| key(path)).collect(), None)?.remove(0);
         Ok(self.read(&read.observing())?.observed)
     }
@@ -177,7 +177,7 @@ impl<'a> Group<'a> {
     fn book(&mut self, batch: i64) -> Result<Duration> {
         const BOOKINGS: i64 = 51_200;
         let (mut took, mut in_flight) = (Duration::ZERO, Vec::new());
-        let create = self.txn(Observed::default(), vec![upsert(&self.root, &[])])?;
+        let create = self.txn(ReadSet::default(), vec![upsert(&self.root, &[])])?;
         self.apply(vec![create])?;
         for _ in 0..BOOKINGS / batch {
             let mut txns = Vec::new();

@@ -126,7 +126,7 @@ fn tidy() -> impl FnMut(&Parts) -> Result<Duration> {
         }
         round += 1;
         let left = cache_bytes.saturating_sub(engine.fronts.bytes() as usize);
-        blocks.clone().set_capacity(left.max(tuning::LEAST_BLOCK_BYTES));
+        blocks.clone().set_capacity(left.max(tuning::MIN_BLOCK_BYTES));
         transfers.age(engine)?;
         log.tape.trim_to(space.log_bytes())?;
         Ok(ROUND)

@@ -18,7 +18,7 @@ use crate::tuning::Tuning;
 use crate::wal::{Position, Wal};
 use crate::{Error, Result};
 
-const MOST_ROWS_FROM_MEMORY: usize = 1000;
+const MAX_ROWS_FROM_MEMORY: usize = 1000;
 
 /// Where a read may look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -247,7 +247,7 @@ impl Reader<'_> {
         match self.reach {
             Reach::Memory => {
                 options.set_read_tier(ReadTier::BlockCache);
-                options.set_max_skippable_internal_keys(MOST_ROWS_FROM_MEMORY as u64);
+                options.set_max_skippable_internal_keys(MAX_ROWS_FROM_MEMORY as u64);
             }
             Reach::Disk => {}
             Reach::Sweep => options.fill_cache(false),
@@ -291,7 +291,7 @@ impl Reader<'_> {
         } else {
             cursor.seek(&span.start);
         }
-        let mut allowance = if self.reach == Reach::Memory { MOST_ROWS_FROM_MEMORY } else { usize::MAX };
+        let mut allowance = if self.reach == Reach::Memory { MAX_ROWS_FROM_MEMORY } else { usize::MAX };
         while let Some((key, value)) = cursor.item() {
             allowance = allowance.checked_sub(1).ok_or(Error::WouldBlock)?;
             if visit(key, value).map_err(|error| self.engine.failed(error))?.is_break() {
@@ -324,8 +324,9 @@ mod tests {
     #[test]
     fn a_crash_after_a_checkpoint_that_overlapped_another_flush_is_not_damage() {
         let dir = tempfile::tempdir().unwrap();
-        let (folder, options) = (Folder(dir.path().into()), Options { shards: 1, cache_bytes: 0 });
-        let open = || open::open(&folder, &Tuning::new(&options), 1).unwrap().0;
+        let (folder, options) =
+            (Folder(dir.path().into()), Options { shards: 1, partitions: 1, cache_bytes: 0 });
+        let open = || open::open(&folder, &Tuning::new(&options), layout::Format::of(&options)).unwrap().0;
         let mut value = vec![0; 16 << 20];
         fastrand::fill(&mut value);
         for _ in 0..3 {

@@ -13,9 +13,9 @@ use crate::layout::{self, State};
 use crate::{Error, Result};
 
 /// Of a key and its value. Every write to the group copies the front, so large rows stay behind it.
-const MOST_ROW_BYTES: usize = 1024;
+const MAX_ROW_BYTES: usize = 1024;
 /// Beyond this, all but the busy rows move behind, for good.
-const MOST_BYTES: usize = 3072;
+const MAX_BYTES: usize = 3072;
 pub const ALL_KEYS: Range<&[u8]> = &[]..&[0xff];
 
 type Row<'a> = (&'a [u8], &'a [u8]);
@@ -84,7 +84,7 @@ impl Front {
             let place = rows.binary_search_by_key(&key, |&(own, _)| own);
             let may_be_behind = place.is_err() && self.behind().contains(&key);
             // To move in from behind costs a deletion, which only a busy row earns back.
-            let fits = |value: &&[u8]| key.len() + value.len() <= MOST_ROW_BYTES;
+            let fits = |value: &&[u8]| key.len() + value.len() <= MAX_ROW_BYTES;
             let kept = value.filter(fits).filter(|_| !may_be_behind || is_busy(key));
             match (place, kept) {
                 (Ok(place), Some(value)) => rows[place].1 = value,
@@ -99,7 +99,7 @@ impl Front {
         }
         let written = passed.iter().filter(|(_, value)| value.is_some());
         let mut behind = written.fold(self.behind.clone(), |span, (key, _)| widened(span, key));
-        if size(&rows) + behind.start.len() + behind.end.len() > MOST_BYTES {
+        if size(&rows) + behind.start.len() + behind.end.len() > MAX_BYTES {
             passed.extend(rows.extract_if(.., |(key, _)| !is_busy(key)).map(|(key, row)| (key, Some(row))));
             behind = Front::bare(self.state).behind;
         }
@@ -166,7 +166,7 @@ mod tests {
                 }
                 front = Front::decode(revised.encode().into()).unwrap();
 
-                assert!(front.rows.len() <= MOST_BYTES && front.rows().is_sorted());
+                assert!(front.rows.len() <= MAX_BYTES && front.rows().is_sorted());
                 assert!(behind.keys().all(|key| front.behind().contains(&&key[..])));
                 let mut found = Vec::from_iter(behind.clone());
                 found.extend(front.rows().map(|(key, value)| (key.to_vec(), value.to_vec())));

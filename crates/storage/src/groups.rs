@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use quorate_protocol::{GroupId, Head, Pledge, Stored};
+use quorate_protocol::{AcceptorState, GroupId, Head, Stored};
 
 use crate::Result;
 use crate::engine::{Engine, Reach};
@@ -11,7 +11,8 @@ use crate::layout::{self, Family, GROUP_LEN, PLEDGE_TAG};
 pub fn load(engine: &Engine, group: GroupId, reach: Reach) -> Result<Stored> {
     let snapshot = engine.db.snapshot();
     let reader = engine.at(&snapshot, reach);
-    let pledge: Pledge = reader.record(Family::Groups, &layout::pledge_key(group))?.unwrap_or_default();
+    let pledge: AcceptorState =
+        reader.record(Family::Groups, &layout::pledge_key(group))?.unwrap_or_default();
     let head = reader.head(group)?;
     let mut votes = Vec::new();
     if pledge.highest > head.applied {
@@ -28,10 +29,10 @@ pub fn scan(
     engine: &Engine,
     first: GroupId,
     last: GroupId,
-    visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+    visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
 ) -> Result<()> {
     // A pledge that is waiting to see whether its group's head comes next.
-    let mut pending: Option<(GroupId, Pledge)> = None;
+    let mut pending: Option<(GroupId, AcceptorState)> = None;
     engine.latest(Reach::Sweep).scan(
         Family::Groups,
         layout::group_span(first, last),

@@ -18,12 +18,12 @@ use crate::layout::{self, Family};
 use crate::rows::GroupRows;
 use crate::{Result, groups};
 
-const MOST_WANTED: usize = 1024;
+const MAX_WANTED: usize = 1024;
 const GROUPS_PER_STEP: usize = 64;
 const WAIT_FOR_LONG_APPLY: Duration = Duration::from_millis(1);
 /// A group loses an automatic index to make room for another at most this often, and only so many groups do.
 const MAKE_ROOM_EVERY: Duration = Duration::from_secs(30);
-const MOST_CROWDED: usize = 64;
+const MAX_CROWDED: usize = 64;
 
 /// A group that has lately asked for room.
 struct Crowded {
@@ -82,7 +82,7 @@ impl Indexer {
     pub fn want(&self, group: GroupId, index: Option<Index>) {
         let mut wanted = self.wanted.lock();
         let request = (group, index);
-        if wanted.len() < MOST_WANTED && !wanted.contains(&request) {
+        if wanted.len() < MAX_WANTED && !wanted.contains(&request) {
             wanted.push_back(request);
         }
     }
@@ -91,7 +91,7 @@ impl Indexer {
     pub fn want_room(&self, group: GroupId) {
         let mut crowded = self.crowded.lock();
         crowded.retain(|one| one.asked.elapsed() < MAKE_ROOM_EVERY);
-        if crowded.len() < MOST_CROWDED && crowded.iter().all(|one| one.group != group) {
+        if crowded.len() < MAX_CROWDED && crowded.iter().all(|one| one.group != group) {
             crowded.push(Crowded { group, asked: Instant::now(), is_served: false });
         }
     }

@@ -2,30 +2,30 @@
 //!
 //! | Family   | Key                        | Value                                    |
 //! |----------|----------------------------|------------------------------------------|
-//! | `groups` | group, 0                   | `Pledge`                                 |
+//! | `groups` | group, 0                   | `AcceptorState`                                 |
 //! | `groups` | group, 1                   | `Head`, as in the front: for scans       |
 //! | `votes`  | group, slot                | `Vote`                                   |
 //! | `fronts` | group                      | [`State`] and some rows: see `front.rs`  |
 //! | `rows`   | group, generation, row key | a row that is not in the front           |
 //! | `meta`   | `format`                   | [`Format`]                               |
 //! | `meta`   | `position`                 | `Position`: see `wal/mod.rs`             |
-//! | `meta`   | `stamp`                    | `Stamp`                                  |
+//! | `meta`   | `stamp/`, partition        | `Stamp`                                  |
 //! | `meta`   | `catalog`                  | `Catalog`: the declared indexes          |
 //! | `meta`   | `sweep`                    | which of those are built                 |
-//! | `meta`   | `seat/`, shard             | `SeatRecord`                             |
+//! | `meta`   | `seat/`, shard             | `ReplicaRecord`                             |
 //! | `meta`   | `staged/`, group           | nothing: the spare generation has rows   |
 //! | `meta`   | `stopped/`, group          | `Stop`: why the group is not served      |
 //! | `meta`   | `local/`, name             | whatever the node keeps under that name  |
 
 use std::ops::Range;
 
-use quorate_protocol::{Digest, GroupId, Head, Shard, Slot};
+use quorate_protocol::{Digest, GroupId, Head, Partition, Shard, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Trail;
-use crate::{Error, Result};
+use crate::{Error, Options, Result};
 
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 pub const GROUP_LEN: usize = size_of::<GroupId>();
 pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
 
@@ -33,7 +33,7 @@ pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
 
 pub const FORMAT: &[u8] = b"format";
 pub const POSITION: &[u8] = b"position";
-pub const STAMP: &[u8] = b"stamp";
+pub const STAMP: &[u8] = b"stamp/";
 pub const CATALOG: &[u8] = b"catalog";
 pub const SWEEP: &[u8] = b"sweep";
 pub const SEAT: &[u8] = b"seat/";
@@ -70,10 +70,17 @@ impl Family {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Format {
     pub version: u32,
     pub shards: u16,
+    pub partitions: u16,
+}
+
+impl Format {
+    pub fn of(options: &Options) -> Format {
+        Format { version: VERSION, shards: options.shards, partitions: options.partitions }
+    }
 }
 
 /// One of a group's two places for rows. A transfer fills the spare one, and then the two swap.
@@ -153,6 +160,10 @@ pub fn meta_span(prefix: &[u8]) -> Range<Vec<u8>> {
 
 pub fn seat_key(shard: Shard) -> Vec<u8> {
     [SEAT, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn stamp_key(partition: Partition) -> Vec<u8> {
+    [STAMP, &partition.0.to_be_bytes()].concat()
 }
 
 pub fn staged_key(group: GroupId) -> Vec<u8> {

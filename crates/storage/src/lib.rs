@@ -7,6 +7,7 @@
 mod apply;
 mod background;
 mod cache;
+mod cached;
 mod diverged;
 mod engine;
 mod error;
@@ -29,6 +30,7 @@ mod view;
 mod wal;
 mod write;
 
+pub use cached::Cached;
 pub use engine::{Reach, Sizes};
 pub use error::{Error, Result};
 pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, set_aside};

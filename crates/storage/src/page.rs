@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::layout;
 
 /// Far more than a page holds. It keeps a spoiled length from taking all memory.
-const MOST_BYTES: usize = 64 << 20;
+const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct Content<'a> {
@@ -34,7 +34,7 @@ impl<'a> Content<'a> {
 
     /// The rows are borrowed from `buffer`.
     pub fn unpack(packed: &[u8], buffer: &'a mut Vec<u8>) -> Option<Content<'a>> {
-        let ((layout::VERSION, length @ ..=MOST_BYTES), block) = postcard::take_from_bytes(packed).ok()?
+        let ((layout::VERSION, length @ ..=MAX_BYTES), block) = postcard::take_from_bytes(packed).ok()?
         else {
             return None;
         };

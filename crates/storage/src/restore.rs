@@ -9,7 +9,7 @@ use std::fs;
 use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::{GroupId, SeatRecord, Shard, Stamp, Standing};
+use quorate_protocol::{GroupId, Partition, ReplicaRecord, ReplicaStatus, Shard, Stamp};
 use rocksdb::{DB, ReadOptions, WriteBatch};
 
 use crate::engine::Engine;
@@ -53,15 +53,16 @@ pub fn restore(dir: &Path, kept: &Path, options: &Options) -> Result<Restored> {
 }
 
 fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Restored)> {
-    let (tuning, shards, mut restored) = (Tuning::new(options), options.shards, Restored::default());
-    let old = Source::open(kept, &folder.scratch("old")?, &tuning, shards, &mut restored.losses)?;
+    let (tuning, format, mut restored) =
+        (Tuning::new(options), layout::Format::of(options), Restored::default());
+    let old = Source::open(kept, &folder.scratch("old")?, &tuning, format, &mut restored.losses)?;
     let mut sources = vec![old];
     if folder.has_store()? {
         match Source::open(
             &folder.state(),
             &folder.scratch("present")?,
             &tuning,
-            shards,
+            format,
             &mut restored.losses,
         ) {
             Ok(present) => {
@@ -74,19 +75,23 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     }
 
     let built = folder.scratch("new")?;
-    let engine = open::create(&built, &tuning, shards)?;
+    let engine = open::create(&built, &tuning, format)?;
     let mut output = Output { engine: &engine, batch: WriteBatch::default() };
-    let mut stamp = Stamp::default();
     for source in &sources {
         // The catalog and the progress of its indexes are left out, so that every group is looked at again.
         for (key, value) in source.meta(layout::meta_span(layout::LOCAL))? {
             output.put(Family::Meta, &key, &value)?;
         }
-        let found: Option<Stamp> =
-            source.db.get(layout::STAMP)?.map(|it| postcard::from_bytes(&it)).transpose()?;
-        stamp.seq = stamp.seq.max(found.unwrap_or_default().seq);
     }
-    output.put(Family::Meta, layout::STAMP, &layout::encode(&stamp))?;
+    for key in Partition::all(format.partitions).map(layout::stamp_key) {
+        let mut stamp = Stamp::default();
+        for source in &sources {
+            let found: Option<Stamp> =
+                source.db.get(&key)?.map(|it| postcard::from_bytes(&it)).transpose()?;
+            stamp.seq = stamp.seq.max(found.unwrap_or_default().seq);
+        }
+        output.put(Family::Meta, &key, &layout::encode(&stamp))?;
+    }
     output.put(Family::Meta, &layout::local_key(RESTORED), &[1])?;
     for (shard, (source, seat)) in choose_seats(&sources)? {
         output.put(Family::Meta, &layout::seat_key(shard), &layout::encode(&seat))?;
@@ -112,17 +117,17 @@ fn check_same_identity(kept: &Source, present: &Source) -> Result<()> {
 }
 
 /// For each shard, the newest store that has had all of it, and the record that the seat gets.
-fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, SeatRecord)>> {
-    let mut seats = BTreeMap::<Shard, (&Source, SeatRecord)>::new();
+fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, ReplicaRecord)>> {
+    let mut seats = BTreeMap::<Shard, (&Source, ReplicaRecord)>::new();
     for source in sources {
         for (key, value) in source.meta(layout::meta_span(layout::SEAT))? {
             let shard = Shard(u16::from_be_bytes(layout::field(&key, layout::SEAT.len())?));
-            let newer: SeatRecord = postcard::from_bytes(&value)?;
+            let newer: ReplicaRecord = postcard::from_bytes(&value)?;
             let chosen = seats.entry(shard).or_insert((source, newer.clone()));
             let table = std::array::from_fn(|seat| chosen.1.table[seat].max(newer.table[seat]));
             // A copy from before a salvage has another history, which the newer table would disguise.
-            let salvages = |seat: &SeatRecord| seat.salvage.map(|salvage| salvage.number);
-            if newer.standing != (Standing::Recovering { blank: true })
+            let salvages = |seat: &ReplicaRecord| seat.salvage.map(|salvage| salvage.number);
+            if newer.standing != (ReplicaStatus::Recovering { blank: true })
                 || salvages(&newer) > salvages(&chosen.1)
             {
                 *chosen = (source, newer);
@@ -133,8 +138,8 @@ fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, SeatReco
     }
     for (_, seat) in seats.values_mut() {
         seat.cursors = Default::default();
-        if seat.standing == Standing::Good {
-            seat.standing = Standing::Recovering { blank: false };
+        if seat.standing == ReplicaStatus::Good {
+            seat.standing = ReplicaStatus::Recovering { blank: false };
         }
     }
     Ok(seats)
@@ -169,7 +174,7 @@ impl Source {
         from: &Path,
         copy: &Folder,
         tuning: &Tuning,
-        shards: u16,
+        format: layout::Format,
         losses: &mut Vec<String>,
     ) -> Result<Source> {
         let state = copy.state();
@@ -190,14 +195,14 @@ impl Source {
         };
         // The second way finds the newest checkpoint whose files are all there, if there is one.
         let db = open("").or_else(|error| open("best_efforts_recovery=true").map_err(|_| error))?;
-        let checkpoint = open::read_checkpoint(&db, shards)?;
+        let checkpoint = open::read_checkpoint(&db, format)?;
         let read = |path: &Path| Ok(read_around_bad_blocks(path)?);
         let apply = |commit: &[u8]| Ok(db.write_without_wal(WriteBatch::from_data(commit))?);
         let gap = wal::replay(&state, checkpoint, read, apply)?.gap;
         if let Some(Error::Damaged(why)) = gap.or(wal::check_beginning(&state, checkpoint).err()) {
             losses.push(format!("the newest writes: {why}"));
         }
-        Ok(Source { db, shards })
+        Ok(Source { db, shards: format.shards })
     }
 
     fn meta(&self, span: Range<Vec<u8>>) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {

@@ -15,7 +15,7 @@ use crate::wal::Segment;
 
 const PIECE_BYTES: u64 = 2 << 20;
 /// Older files are deleted seldom, and at once.
-const MOST_WATCHED: usize = 256;
+const MAX_WATCHED: usize = 256;
 
 /// Orders files by how soon they are likely to be deleted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -84,7 +84,7 @@ impl Shredder {
         let files: BTreeMap<Rank, PathBuf> =
             fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
         let mut before = std::mem::take(&mut self.watched);
-        for (number, path) in files.into_iter().rev().take(MOST_WATCHED) {
+        for (number, path) in files.into_iter().rev().take(MAX_WATCHED) {
             let file = before.remove(&number).or_else(|| open_counted(path));
             self.watched.extend(file.map(|file| (number, file)));
         }

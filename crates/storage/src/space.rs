@@ -7,12 +7,12 @@ use std::collections::VecDeque;
 
 use crate::Sizes;
 
-const LEAST_LOG_BYTES: u64 = 32 << 20;
+const MIN_LOG_BYTES: u64 = 32 << 20;
 /// The WAL has a fixed limit too, but that alone would dwarf a small store's data.
-const LEAST_WAL_BYTES: u64 = 32 << 20;
-const MOST_WAL_BYTES: u64 = 256 << 20;
-const LEAST_DELETED_BYTES: u64 = 48 << 20;
-const MOST_DELETED_BYTES: u64 = 512 << 20;
+const MIN_WAL_BYTES: u64 = 32 << 20;
+const MAX_WAL_BYTES: u64 = 256 << 20;
+const MIN_DELETED_BYTES: u64 = 48 << 20;
+const MAX_DELETED_BYTES: u64 = 512 << 20;
 const SAMPLES: usize = 120;
 
 #[derive(Clone, Default)]
@@ -43,22 +43,22 @@ impl Space {
     }
 
     pub fn wal_bytes(&self) -> u64 {
-        (self.sizes.live / if self.is_churning() { 16 } else { 6 }).max(LEAST_WAL_BYTES)
+        (self.sizes.live / if self.is_churning() { 16 } else { 6 }).max(MIN_WAL_BYTES)
     }
 
     /// How much deleted files may take while they are freed gently. Beyond that, the space matters
     /// more than the stall.
     pub fn deleted_bytes(&self) -> u64 {
         let share = if self.is_churning() { self.sizes.live / 32 } else { u64::MAX };
-        share.clamp(LEAST_DELETED_BYTES, MOST_DELETED_BYTES)
+        share.clamp(MIN_DELETED_BYTES, MAX_DELETED_BYTES)
     }
 
     /// What is left, but for a margin for the WAL and for compactions under way. The WAL stops
     /// growing with the data, so a large store needs less of one.
     pub fn log_bytes(&self) -> u64 {
         let live = self.sizes.live.saturating_sub(2 * self.deepest_fall());
-        let margin = (live / 5 * 2).min(live / 5 + MOST_WAL_BYTES);
-        (2 * live - margin).saturating_sub(self.sizes.tables).max(LEAST_LOG_BYTES)
+        let margin = (live / 5 * 2).min(live / 5 + MAX_WAL_BYTES);
+        (2 * live - margin).saturating_sub(self.sizes.tables).max(MIN_LOG_BYTES)
     }
 }
 
@@ -80,7 +80,7 @@ mod tests {
     fn growth_costs_the_log_nothing_and_churn_costs_it_for_a_while() {
         assert_eq!(after([0, 500, 1000]), (500, false));
         assert_eq!(after([1050, 1000]), (340, false));
-        assert_eq!(after([1200, 900, 1000]), (LEAST_LOG_BYTES / MB, true));
+        assert_eq!(after([1200, 900, 1000]), (MIN_LOG_BYTES / MB, true));
         assert_eq!(after([1200, 900].into_iter().chain([1000; SAMPLES])), (500, false));
     }
 }

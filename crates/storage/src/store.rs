@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quorate_entity::{Catalog, Index, Wish};
 use quorate_protocol::{
-    Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Saved, Slot,
-    Stored,
+    AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
+    Partition, Saved, Slot, Stamp, Stored,
 };
 use rocksdb::WriteBatch;
 
@@ -20,21 +21,23 @@ use crate::layout::{self, Family};
 use crate::log::Log;
 use crate::shredder::Shredder;
 use crate::tuning::Tuning;
-use crate::{Error, Options, Reach, Result, Sizes, View, diverged, groups, open, write};
+use crate::{Cached, Error, Options, Reach, Result, Sizes, View, diverged, groups, open, write};
 
 /// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
 pub struct Store {
     _background: Background,
     parts: Arc<Parts>,
+    /// The batches that wait for the next sync.
+    appended: Mutex<Vec<(Partition, Batch)>>,
 }
 
 impl Store {
-    /// Opens the store in `dir`, or makes an empty one. After [`Error::Damaged`], call
+    /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After [`Error::Damaged`], call
     /// [`set_aside`](crate::set_aside) and open it again.
-    pub fn open(dir: &Path, options: &Options) -> Result<(Store, Saved)> {
+    pub fn open(dir: &Path, options: &Options) -> Result<(Store, Vec<Saved>)> {
         let folder = Folder(dir.to_owned());
         let tuning = Tuning::new(options);
-        let (engine, saved) = open::open(&folder, &tuning, options.shards)?;
+        let (engine, saved) = open::open(&folder, &tuning, layout::Format::of(options))?;
         let parts = Arc::new(Parts {
             log: Log::open(&folder.log())?,
             indexer: Indexer::load(&engine)?,
@@ -48,18 +51,31 @@ impl Store {
             forgotten: Default::default(),
         });
         let _background = Background::start(&parts)?;
-        Ok((Store { _background, parts }, saved))
+        Ok((Store { _background, parts, appended: Mutex::default() }, saved))
     }
 
-    /// Writes the batches atomically, and makes them and all that was visible before them durable.
-    /// Once any write has failed, or any read has found damage, this always fails.
-    pub fn write(&self, batches: &[Batch]) -> Result<()> {
+    /// Queues a partition's next batch for [`Store::sync`]. It never blocks.
+    pub fn append(&self, partition: Partition, batch: Batch) {
+        self.appended.lock().push((partition, batch));
+    }
+
+    /// Makes the batches that have been appended durable, with all that was visible before them, and returns the
+    /// new stamp of each partition that had any. Only one thread may call it at a time. Once any write has
+    /// failed, or any read has found damage, it always fails.
+    pub fn sync(&self) -> Result<Vec<(Partition, Stamp)>> {
         let Parts { engine, transfers, forgotten, .. } = &*self.parts;
-        for shard in write::commit(engine, batches)? {
+        let batches = std::mem::take(&mut *self.appended.lock());
+        for shard in write::commit(engine, &batches)? {
             transfers.forget(|group| group.shard(engine.shards) == shard);
             forgotten.lock().insert(shard);
         }
-        engine.sync()
+        engine.sync()?;
+        Ok(write::last_stamps(&batches))
+    }
+
+    /// The store as far as it is in memory, for threads that must not block.
+    pub fn cached(&self) -> Cached<'_> {
+        Cached(self)
     }
 
     pub fn view(&self, group: GroupId, reach: Reach) -> Result<View> {
@@ -165,7 +181,7 @@ impl Disk for Store {
         &self,
         first: GroupId,
         last: GroupId,
-        visit: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+        visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<()> {
         groups::scan(&self.parts.engine, first, last, visit)
     }

@@ -23,13 +23,13 @@ use crate::{Error, Result, View};
 const PAGE_BYTES: usize = 1 << 20;
 /// Each holds a snapshot. There is room for all that four peers have in their catch-up windows, so
 /// that transfers which take turns cannot push each other out.
-const MOST_EXPORTS: usize = 4 * 8192;
+const MAX_EXPORTS: usize = 4 * 8192;
 /// Ages count rounds of tidying, about a second each, so that a pause of the process expires nothing.
 const EXPORT_ROUNDS: u32 = 120;
 /// Far longer than an export lasts, so that no page can follow.
 const STAGING_ROUNDS: u32 = 1800;
 /// A group with more rows than this is replaced through its spare generation, not row by row.
-const MOST_ROWS_REPLACED: usize = 10_000;
+const MAX_ROWS_REPLACED: usize = 10_000;
 
 /// What [`Page::next`] holds.
 #[derive(Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl Transfers {
 
     fn pin(&self, export: u64, view: View) {
         let mut exports = self.exports.lock();
-        if exports.len() >= MOST_EXPORTS && !exports.contains_key(&export) {
+        if exports.len() >= MAX_EXPORTS && !exports.contains_key(&export) {
             let idlest = exports.iter().max_by_key(|(_, pinned)| pinned.rounds).map(|(&export, _)| export);
             exports.retain(|&export, _| Some(export) != idlest);
         }
@@ -211,9 +211,9 @@ fn replace(old: &GroupRows, batch: &mut WriteBatch, state: State, new: &Content)
             Some(_) => {}
             None => absent.push(row.to_vec()),
         }
-        if absent.len() > MOST_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if absent.len() > MAX_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
-    if absent.len() > MOST_ROWS_REPLACED {
+    if absent.len() > MAX_ROWS_REPLACED {
         return Ok(None);
     }
     old.write_behind(batch, state.generation, absent.iter().map(|row| (&row[..], None)).chain(wanted));

@@ -10,12 +10,14 @@ use crate::layout::{Family, GROUP_LEN};
 use crate::space::Space;
 
 const MIB: usize = 1 << 20;
-pub const LEAST_BLOCK_BYTES: usize = 4 * MIB;
+pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The cluster's number of shards. A folder that was made with another is refused.
     pub shards: u16,
+    /// The cluster's number of partitions, which is fixed in the same way.
+    pub partitions: u16,
     /// Holds fronts, and all blocks, indexes and filters. Write buffers take up to half as much again.
     pub cache_bytes: usize,
 }
@@ -33,7 +35,7 @@ impl Tuning {
     pub fn new(options: &Options) -> Tuning {
         let front_bytes = options.cache_bytes / 2;
         Tuning {
-            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(LEAST_BLOCK_BYTES), 0),
+            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(MIN_BLOCK_BYTES), 0),
             front_bytes,
             buffer: buffer(options.cache_bytes),
         }

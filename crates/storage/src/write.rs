@@ -1,9 +1,10 @@
 //! The synced way in: the protocol's batches.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use quorate_protocol::{Batch, Record, Shard};
+use quorate_protocol::{Batch, Partition, Record, Shard, Stamp};
 use rocksdb::WriteBatch;
 
 use crate::engine::{Engine, sized_batch};
@@ -11,8 +12,8 @@ use crate::layout::{self, Family};
 use crate::{Result, diverged};
 
 /// Commits the batches as one, without syncing. Returns the shards that they forgot.
-pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
-    let records = batches.iter().flat_map(|batch| &batch.records);
+pub fn commit(engine: &Arc<Engine>, batches: &[(Partition, Batch)]) -> Result<Vec<Shard>> {
+    let records = batches.iter().flat_map(|(_, batch)| &batch.records);
     let mut write = sized_batch(records.clone().map(|record| match record {
         Record::Vote(_, vote) => vote.entry.size(),
         _ => 0,
@@ -20,7 +21,7 @@ pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
     let (mut forgotten, mut stopped) = (Vec::new(), Vec::new());
     for record in records {
         match record {
-            Record::Pledge(group, pledge) => {
+            Record::AcceptorState(group, pledge) => {
                 engine.put(&mut write, Family::Groups, &layout::pledge_key(*group), pledge);
             }
             Record::Vote(group, vote) => {
@@ -29,7 +30,7 @@ pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
             Record::Unvote(group, slot) => {
                 write.delete_cf(engine.family(Family::Votes), layout::slot_key(*group, *slot));
             }
-            Record::Seat(shard, seat) => {
+            Record::Replica(shard, seat) => {
                 engine.put(&mut write, Family::Meta, &layout::seat_key(*shard), seat)
             }
             Record::Stop(group, Some(stop)) => {
@@ -51,8 +52,8 @@ pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
             }
         }
     }
-    if let Some(last) = batches.last() {
-        engine.put(&mut write, Family::Meta, layout::STAMP, &last.stamp);
+    for (partition, stamp) in last_stamps(batches) {
+        engine.put(&mut write, Family::Meta, &layout::stamp_key(partition), &stamp);
     }
     if forgotten.is_empty() {
         engine.commit(write)?;
@@ -62,6 +63,12 @@ pub fn commit(engine: &Arc<Engine>, batches: &[Batch]) -> Result<Vec<Shard>> {
             .forget(|group| forgotten.contains(&group.shard(engine.shards)), || engine.commit(write))?;
     }
     Ok(forgotten)
+}
+
+/// The stamp of each partition's last batch.
+pub fn last_stamps(batches: &[(Partition, Batch)]) -> Vec<(Partition, Stamp)> {
+    let stamps: BTreeMap<_, _> = batches.iter().map(|(partition, batch)| (*partition, batch.stamp)).collect();
+    stamps.into_iter().collect()
 }
 
 /// Tombstones hide only what is older than they are, so the shard may be acquired again at once.

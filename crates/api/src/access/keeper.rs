@@ -19,7 +19,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::RwLock;
 use quorate_node::{ClusterMap, Member, Node, Role, Service, on_control_thread, uptime};
-use quorate_protocol::{self as protocol, MAJORITY, NodeId, SEATS, Shard};
+use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::book::Book;
@@ -343,7 +343,7 @@ impl Census {
     /// Whether one of those that answered must know of any revocation that a majority has ever stored.
     fn confirms(self) -> bool {
         self.reliable >= MAJORITY
-            || (self.is_majority() && self.without + self.doubtful + self.reliable == SEATS)
+            || (self.is_majority() && self.without + self.doubtful + self.reliable == REGIONS)
     }
 }
 
@@ -356,7 +356,7 @@ async fn follow(keeper: Arc<Keeper>, root: Hash) {
         let began = tokio::time::Instant::now();
         let census = keeper.ask_partners().await;
         // Only in a new cluster do the nodes of all regions have no token.
-        if census.without == SEATS && keeper.read(Book::is_empty) {
+        if census.without == REGIONS && keeper.read(Book::is_empty) {
             let first = vec![Token::new(root, "root", Grant::EVERYTHING, None)];
             if keeper.store(first.clone()).await.is_some() {
                 keeper.spread(first).await;

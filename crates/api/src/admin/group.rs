@@ -6,12 +6,12 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use futures_util::future::join_all;
 use quorate_node::Node;
-use quorate_protocol::{Ballot, Disk, Entry, GroupId, Seats, Slot};
+use quorate_protocol::{Ballot, Disk, Entry, GroupId, RegionSet, Slot};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, QUICK, Question, Refusal, ask, from_store, name_of, parse_group, region_of};
 
-const MOST_SLOTS: usize = 1000;
+const MAX_SLOTS: usize = 1000;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GroupLog {
@@ -55,7 +55,7 @@ pub struct LoggedSlot {
 pub struct Held {
     pub log: ReplicaLog,
     promise: Ballot,
-    readers: Seats,
+    readers: RegionSet,
     slots: Vec<LoggedSlot>,
 }
 
@@ -97,7 +97,7 @@ pub async fn of_replica(node: &Arc<Node>, group: GroupId, limit: usize) -> Answe
     let names = node.clone();
     let (stored, slots) = from_store(node, group, move |store| {
         let stored = store.load(group)?;
-        let newest = store.logged(group, stored.head.applied)?.take(limit.min(MOST_SLOTS));
+        let newest = store.logged(group, stored.head.applied)?.take(limit.min(MAX_SLOTS));
         Ok((stored, newest.map(|(slot, entry)| summarise(&names, slot, &entry)).collect()))
     })
     .await?;
@@ -111,10 +111,10 @@ pub async fn of_replica(node: &Arc<Node>, group: GroupId, limit: usize) -> Answe
 }
 
 fn owner(node: &Node, ballot: Ballot) -> Option<String> {
-    (ballot != Ballot::default()).then(|| region_of(node, ballot.seat))
+    (ballot != Ballot::default()).then(|| region_of(node, ballot.region))
 }
 
-fn regions(node: &Node, seats: Seats) -> Vec<String> {
+fn regions(node: &Node, seats: RegionSet) -> Vec<String> {
     seats.iter().map(|seat| region_of(node, seat)).collect()
 }
 

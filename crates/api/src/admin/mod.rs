@@ -16,7 +16,7 @@ use axum::routing::{get, post};
 use bytes::Bytes;
 use http::StatusCode;
 use quorate_node::{Node, Service};
-use quorate_protocol::{GroupId, NodeId, Standing};
+use quorate_protocol::{GroupId, NodeId, ReplicaStatus};
 use quorate_storage::Store;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -105,9 +105,9 @@ async fn from_store<T: Send + 'static>(
     read: impl FnOnce(&Store) -> quorate_storage::Result<T> + Send + 'static,
 ) -> Answer<T> {
     match node.standing(node.shard_of(group)) {
-        Some(Standing::Good) => {}
-        Some(Standing::Recovering { .. }) => return Err("it is recovering".into()),
-        Some(Standing::Superseded) | None => return Err("it no longer holds the shard".into()),
+        Some(ReplicaStatus::Good) => {}
+        Some(ReplicaStatus::Recovering { .. }) => return Err("it is recovering".into()),
+        Some(ReplicaStatus::Superseded) | None => return Err("it no longer holds the shard".into()),
     }
     let node = node.clone();
     let result = tokio::task::spawn_blocking(move || read(node.store())).await;
@@ -131,10 +131,10 @@ async fn ask<T: DeserializeOwned>(
 }
 
 fn name_of(node: &Node, id: NodeId) -> String {
-    node.map().member(id).map_or_else(|| region_of(node, id.seat), |member| member.name.clone())
+    node.map().member(id).map_or_else(|| region_of(node, id.region), |member| member.name.clone())
 }
 
-fn region_of(node: &Node, seat: quorate_protocol::Seat) -> String {
+fn region_of(node: &Node, seat: quorate_protocol::RegionId) -> String {
     node.config().cluster.regions[seat.index()].clone()
 }
 

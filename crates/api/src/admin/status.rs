@@ -9,7 +9,7 @@ use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
 use http::StatusCode;
 use quorate_node::{Node, Role};
-use quorate_protocol::{HotGroup, Report, Seat, Standing};
+use quorate_protocol::{HotGroup, RegionId, ReplicaStatus, Report};
 use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
@@ -111,12 +111,12 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
         let node = node.clone();
         async move {
             let answer = ask(&node, id, &Question::Status, QUICK).await;
-            (id.seat, Member { name, error: answer.as_ref().err().cloned(), status: answer.ok() })
+            (id.region, Member { name, error: answer.as_ref().err().cloned(), status: answer.ok() })
         }
     });
     let mut members: Vec<_> =
         stream::iter(asking.collect::<Vec<_>>()).buffered(NODES_AT_ONCE).collect().await;
-    let regions = Seat::ALL.map(|seat| {
+    let regions = RegionId::ALL.map(|seat| {
         let nodes: Vec<_> = members.extract_if(.., |(of, _)| *of == seat).map(|(_, member)| member).collect();
         let sum =
             |of: fn(&NodeStatus) -> usize| nodes.iter().filter_map(|it| it.status.as_ref()).map(of).sum();
@@ -140,12 +140,12 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let mut report = node.report();
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
-    if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != Standing::Good) {
+    if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != ReplicaStatus::Good) {
         tokio::time::sleep(SAMPLE).await;
         let earlier = std::mem::replace(&mut report, node.report());
         catch_up = CatchUp::between(&earlier, &report);
     }
-    let seats = |of: fn(Standing) -> bool| report.seats.iter().filter(|seat| of(seat.standing)).count();
+    let seats = |of: fn(ReplicaStatus) -> bool| report.seats.iter().filter(|seat| of(seat.standing)).count();
     let mut waiting_for = BTreeMap::new();
     for what in report.seats.iter().filter_map(|seat| seat.waiting_for.clone()) {
         *waiting_for.entry(what).or_default() += 1;
@@ -157,19 +157,19 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
         not_ready: node.readiness().err(),
-        good_seats: seats(|standing| standing == Standing::Good),
-        recovering_seats: seats(|standing| matches!(standing, Standing::Recovering { .. })),
-        superseded_seats: seats(|standing| standing == Standing::Superseded),
+        good_seats: seats(|standing| standing == ReplicaStatus::Good),
+        recovering_seats: seats(|standing| matches!(standing, ReplicaStatus::Recovering { .. })),
+        superseded_seats: seats(|standing| standing == ReplicaStatus::Superseded),
         leased_seats: report.seats.iter().filter(|seat| seat.leased).count(),
         waiting_for,
         stale_groups: stale_groups(&report),
         stopped_groups: super::diverged::stopped_groups(node, &report),
         catch_up,
-        links: node.id().seat.others().map(|seat| link(node, &report, seat)).collect(),
+        links: node.id().region.others().map(|seat| link(node, &report, seat)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
         indexes,
         calls: Calls::so_far(),
-        hot: report.hot.iter().filter(|it| it.leader == node.id().seat).map(|it| hot(node, it)).collect(),
+        hot: report.hot.iter().filter(|it| it.leader == node.id().region).map(|it| hot(node, it)).collect(),
     }
 }
 
@@ -200,8 +200,8 @@ impl CatchUp {
     }
 }
 
-fn link(node: &Node, report: &Report, seat: Seat) -> Link {
-    let links = report.links.iter().filter(|link| link.peer.seat == seat);
+fn link(node: &Node, report: &Report, seat: RegionId) -> Link {
+    let links = report.links.iter().filter(|link| link.peer.region == seat);
     let open = links.clone().filter(|link| link.up);
     let shortest = |healthy| {
         let trips = open.clone().filter(|link| link.healthy == healthy).filter_map(|link| link.round_trip);

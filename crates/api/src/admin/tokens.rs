@@ -13,10 +13,10 @@ use crate::access::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
 /// The path at which a token is revoked. It is the only change that needs no majority.
 pub const REVOKE: &str = "/admin/tokens/revoke";
 
-const MOST_LIVE_TOKENS: usize = 10_000;
+const MAX_LIVE_TOKENS: usize = 10_000;
 /// Revoked ones count too: a small record of each is kept, so that a node that was away cannot bring it back.
-const MOST_TOKENS: usize = 100_000;
-const MOST_BYTES: usize = 1024;
+const MAX_TOKENS: usize = 100_000;
+const MAX_BYTES: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub struct NewToken {
@@ -88,7 +88,7 @@ async fn list(caller: Caller) -> Reply<Vec<ListedToken>> {
 
 async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
     let pass = required(caller)?;
-    if grant.projects.iter().flatten().chain([&name]).map(|word| word.len() + 1).sum::<usize>() > MOST_BYTES {
+    if grant.projects.iter().flatten().chain([&name]).map(|word| word.len() + 1).sum::<usize>() > MAX_BYTES {
         return Err(bad_request("a token's name and projects may take 1,024 bytes together"));
     }
     // A new token outlives its maker, so the lease is not enough: a majority is asked now.
@@ -98,10 +98,10 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
     let (secret, hash) = Hash::draw();
     let token = Token::new(hash, &name, grant, Some(pass.hash));
     let spread = publish(&pass, move |book| {
-        if book.tokens().filter(|token| !token.revoked).count() >= MOST_LIVE_TOKENS {
+        if book.tokens().filter(|token| !token.revoked).count() >= MAX_LIVE_TOKENS {
             return Err(bad_request("a cluster can have 10,000 tokens. None was made. Revoke some first"));
         }
-        if book.tokens().len() >= MOST_TOKENS {
+        if book.tokens().len() >= MAX_TOKENS {
             return Err(bad_request("a cluster can make 100,000 tokens in its life, and this one has"));
         }
         Ok(token)

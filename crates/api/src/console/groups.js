@@ -3,12 +3,12 @@
 import { count, el, quiet, table } from "./dom.js";
 
 export const SLOTS_SHOWN = 18;
-const MOST_HOT = 8;
+const MAX_HOT = 8;
 
 /** Those with the longest queues first. Each is reported by its leader. */
 export function hotGroups(regions) {
   const led = (region) => region.nodes.flatMap((node) => node.hot).map((hot) => ({ ...hot, leader: region.name }));
-  return regions.flatMap(led).sort((a, b) => b.waiting - a.waiting || a.group.localeCompare(b.group)).slice(0, MOST_HOT);
+  return regions.flatMap(led).sort((a, b) => b.waiting - a.waiting || a.group.localeCompare(b.group)).slice(0, MAX_HOT);
 }
 
 export function hotTable(groups) {

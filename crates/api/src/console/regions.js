@@ -8,7 +8,7 @@ const PLACES = [[210, 42], [52, 138], [110, 296], [368, 138], [310, 296]];
 /** The right end of the latency bars, and the top of the timelines. */
 const BAR_MS = 250;
 const TIMELINE_MS = 1000;
-const MOST_TROUBLES = 8;
+const MAX_TROUBLES = 8;
 
 export function verdict(regions) {
   const serving = regions.filter((region) => region.serves).length;
@@ -121,8 +121,8 @@ export function troubles(regions) {
   const members = regions.flatMap((region) => region.members);
   const complaint = ({ status }) => (status ? status.not_ready : "does not answer");
   const troubled = members.filter(complaint);
-  const more = troubled.length - MOST_TROUBLES;
+  const more = troubled.length - MAX_TROUBLES;
   return troubled.length > 0 && el("ul", {},
-    troubled.slice(0, MOST_TROUBLES).map((member) => el("li", {}, el("b", {}, member.name), " ", complaint(member))),
+    troubled.slice(0, MAX_TROUBLES).map((member) => el("li", {}, el("b", {}, member.name), " ", complaint(member))),
     more > 0 && el("li", {}, `and ${more} more: see quorate status`));
 }

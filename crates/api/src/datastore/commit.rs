@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use futures_util::StreamExt;
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
-use quorate_entity::{Commit, Committed, Mutation, Observed, Outcome, pb};
+use quorate_entity::{Commit, Committed, Mutation, Outcome, ReadSet, pb};
 use quorate_node::{Error, Fare, uptime};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
-use super::{Call, MOST_INLINE_WEIGHT, errors, fence, in_slices};
-use crate::transaction::{Fate, Handle, Open, unguessable};
+use super::{Call, MAX_INLINE_WEIGHT, errors, fence, in_slices};
+use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
 /// A commit over more groups than this is charged to its project, at what each costs all replicas together.
@@ -86,7 +86,7 @@ impl Call<'_> {
         bytes: usize,
         fare: Fare,
     ) -> Result<Outcome, Error> {
-        let txn = match bytes > MOST_INLINE_WEIGHT {
+        let txn = match bytes > MAX_INLINE_WEIGHT {
             true => self.node.pack(self.tenant, bytes, self.deadline, commit).await?,
             false => commit.into_txn(),
         };
@@ -121,7 +121,7 @@ impl Call<'_> {
             }
             Err(error) if error.may_take_effect() => Err(errors::failed(error, MAY_STILL_COMMIT)),
             Err(error) => {
-                self.transactions.lock().record(handle.id, Fate::Abandoned);
+                self.transactions.lock().record(handle.id, TxnStatus::Abandoned);
                 Err(errors::failed(error, "Nothing was written. Run the transaction again."))
             }
         }
@@ -136,7 +136,7 @@ impl Call<'_> {
             Err(error) if is_empty => return Err(errors::failed(error, MAY_STILL_COMMIT)),
             Err(error) => errors::failed(error, "Nothing was written. Run the transaction again."),
         };
-        self.transactions.lock().record(handle.id, Fate::Abandoned);
+        self.transactions.lock().record(handle.id, TxnStatus::Abandoned);
         Err(refusal)
     }
 
@@ -150,7 +150,8 @@ impl Call<'_> {
         // Reads of one current state need no check. Optimistic ones may have been stale.
         let group = written.or(open.group.filter(|_| open.pin.is_some_and(|pin| pin.is_optimistic())));
         let is_old = !handle.read_only && !open.is_younger_than(fence::UNCHECKED_AGE, uptime());
-        let fate = group.or(is_old.then(|| self.fence_group(handle))).map_or(Fate::Finished, Fate::Sent);
+        let fate =
+            group.or(is_old.then(|| self.fence_group(handle))).map_or(TxnStatus::Finished, TxnStatus::Sent);
         Ok(transactions.close(handle.id, fate).map(|open| Sealed { open, group, is_old }))
     }
 
@@ -161,17 +162,17 @@ impl Call<'_> {
         bytes: usize,
     ) -> Result<Option<Committed>, Status> {
         match (self.fate(handle), written) {
-            (Some(Fate::Sent(group)), Some(written)) if group != written => {
+            (Some(TxnStatus::Sent(group)), Some(written)) if group != written => {
                 Err(errors::ended("asked to commit"))
             }
-            (Some(Fate::Sent(group) | Fate::Refused(group)), None)
-            | (Some(Fate::Sent(_) | Fate::Refused(_)) | None, Some(group)) => {
+            (Some(TxnStatus::Sent(group) | TxnStatus::Refused(group)), None)
+            | (Some(TxnStatus::Sent(_) | TxnStatus::Refused(_)) | None, Some(group)) => {
                 errors::verdict(self.settle(handle, group, bytes).await?).map(Some)
             }
-            (Some(Fate::Finished), None) => Ok(None),
-            (Some(Fate::Finished), Some(_)) => Err(errors::ended("committed")),
-            (Some(Fate::RolledBack), _) => Err(errors::ended("rolled back")),
-            (Some(Fate::Abandoned), _) => Err(errors::not_open()),
+            (Some(TxnStatus::Finished), None) => Ok(None),
+            (Some(TxnStatus::Finished), Some(_)) => Err(errors::ended("committed")),
+            (Some(TxnStatus::RolledBack), _) => Err(errors::ended("rolled back")),
+            (Some(TxnStatus::Abandoned), _) => Err(errors::not_open()),
             (None, None) => {
                 self.raise_fence(handle).await?;
                 Err(errors::not_open())
@@ -188,7 +189,7 @@ impl Call<'_> {
     ) -> Result<Committed, Status> {
         let now = self.stamp().await?;
         let bytes = mutations.iter().map(Mutation::size).sum();
-        let commit = Commit::new(id, now, now, Observed::default(), mutations);
+        let commit = Commit::new(id, now, now, ReadSet::default(), mutations);
         match self.send(group, commit, bytes, Fare::Due).await {
             Ok(outcome) => errors::verdict(outcome),
             Err(error) if error.may_take_effect() => Err(errors::failed(

@@ -9,7 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use quorate_entity::{Commit, Observed, Outcome};
+use quorate_entity::{Commit, Outcome, ReadSet};
 use quorate_node::{Error, Fare};
 use quorate_protocol::GroupId;
 use tonic::Status;
@@ -39,7 +39,7 @@ impl Call<'_> {
 
     /// The home's side. After any outcome but `Committed`, the home must not send the transaction's mutations.
     pub(super) async fn pass_fence(&self, handle: Handle, now: u64) -> Result<Outcome, Error> {
-        let nothing = Commit::new(handle.id, handle.begun, now, Observed::default(), Vec::new());
+        let nothing = Commit::new(handle.id, handle.begun, now, ReadSet::default(), Vec::new());
         self.send(self.fence_group(handle), nothing, 0, Fare::Paid).await
     }
 

@@ -13,7 +13,7 @@ use tonic::{Code, Status};
 
 use super::{Call, Datastore, Method};
 use crate::port::Message;
-use crate::transaction::Fate;
+use crate::transaction::TxnStatus;
 
 /// How long other regions are given to reach a transaction's home.
 const DETOUR_PATIENCE: Duration = Duration::from_millis(1200);
@@ -22,7 +22,7 @@ const DETOUR_PATIENCE: Duration = Duration::from_millis(1200);
 enum Question {
     /// A client's call, for the home to answer.
     V1(Method, Bytes),
-    /// Ends the transaction if it is open, and asks for its [`Fate`]. Any node passes this on to the home.
+    /// Ends the transaction if it is open, and asks for its [`TxnStatus`]. Any node passes this on to the home.
     End { home: NodeId, id: TxnId },
 }
 
@@ -66,7 +66,7 @@ async fn answer(datastore: Option<Arc<Datastore>>, question: &[u8], deadline: In
 fn end(datastore: &Datastore, id: TxnId) -> Option<Bytes> {
     let (open, fate) = {
         let mut transactions = datastore.transactions.lock();
-        (transactions.close(id, Fate::Abandoned), transactions.fate(id))
+        (transactions.close(id, TxnStatus::Abandoned), transactions.fate(id))
     };
     open.and_then(|open| open.pin).into_iter().for_each(|pin| datastore.node.unpin(pin));
     fate.map(|fate| encode(&fate))
@@ -76,7 +76,8 @@ impl Call<'_> {
     /// The transaction's home, unless that is this node, or this node knows that it never commits.
     pub(super) fn distant_home(&self) -> Option<NodeId> {
         let handle = self.handle.filter(|handle| handle.home != self.node.id())?;
-        (!matches!(self.fate(handle), Some(Fate::Refused(_) | Fate::Abandoned))).then_some(handle.home)
+        (!matches!(self.fate(handle), Some(TxnStatus::Refused(_) | TxnStatus::Abandoned)))
+            .then_some(handle.home)
     }
 
     /// The home's answer. Without one, the caller answers from the transaction's fate if other regions
@@ -108,7 +109,8 @@ impl Call<'_> {
         let question = encode(&Question::End { home, id: handle.id });
         let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
         let helpers = self.node.map().holders(self.node.shard_of(self.fence_group(handle)));
-        let helpers = helpers.into_iter().filter(|node| node.seat != home.seat && *node != self.node.id());
+        let helpers =
+            helpers.into_iter().filter(|node| node.region != home.region && *node != self.node.id());
         let ask = |node| self.node.call(node, Service::Transactions, question.clone(), deadline);
         let mut detours: FuturesUnordered<_> = helpers.map(ask).collect();
         while let Some(answer) = detours.next().await {

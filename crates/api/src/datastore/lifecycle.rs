@@ -9,11 +9,11 @@ use tonic::Status;
 
 use super::{Call, errors};
 use crate::access::Access;
-use crate::transaction::{Fate, Handle, Open};
+use crate::transaction::{Handle, Open, TxnStatus};
 
 /// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
 /// would make a group forget the outcomes that it keeps.
-const MOST_SKEW: u64 = 60_000_000;
+const MAX_SKEW: u64 = 60_000_000;
 
 pub const MAY_STILL_COMMIT: &str =
     "The write may still commit. Send the same commit again; it applies at most once.";
@@ -38,7 +38,7 @@ impl Call<'_> {
     }
 
     /// Ends a transaction, if it is open here.
-    pub(super) fn close(&self, handle: Handle, fate: Fate) -> bool {
+    pub(super) fn close(&self, handle: Handle, fate: TxnStatus) -> bool {
         let open = self.transactions.lock().close(handle.id, fate);
         open.inspect(|open| self.release(open)).is_some()
     }
@@ -49,20 +49,20 @@ impl Call<'_> {
         }
     }
 
-    pub(super) fn fate(&self, handle: Handle) -> Option<Fate> {
+    pub(super) fn fate(&self, handle: Handle) -> Option<TxnStatus> {
         self.transactions.lock().fate(handle.id)
     }
 
     /// Clients run a transaction again if this succeeds, so it does only for one that never commits.
     pub(super) async fn rollback(&self) -> Result<pb::RollbackResponse, Status> {
         let handle = self.handle.expect("a rollback names a transaction");
-        if self.close(handle, Fate::RolledBack) || handle.read_only {
+        if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
         let committed = match self.fate(handle) {
-            Some(Fate::Refused(_) | Fate::Abandoned | Fate::RolledBack) => false,
-            Some(Fate::Finished) => true,
-            Some(Fate::Sent(group)) => match self.settle(handle, group, 0).await? {
+            Some(TxnStatus::Refused(_) | TxnStatus::Abandoned | TxnStatus::RolledBack) => false,
+            Some(TxnStatus::Finished) => true,
+            Some(TxnStatus::Sent(group)) => match self.settle(handle, group, 0).await? {
                 Outcome::Committed(_) => true,
                 Outcome::Forgotten => return Err(cannot_tell()),
                 _ => false,
@@ -81,7 +81,7 @@ impl Call<'_> {
         results: usize,
     ) -> Result<Outcome, Status> {
         let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
-        if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MOST_SKEW {
+        if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MAX_SKEW {
             let why = "by this node's clock, the transaction has not begun yet".into();
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }
@@ -107,8 +107,8 @@ impl Call<'_> {
 
     pub(super) fn learn(&self, handle: Handle, group: GroupId, outcome: &Outcome) {
         let fate = match outcome {
-            Outcome::Committed(_) | Outcome::Forgotten => Fate::Sent(group),
-            _ => Fate::Refused(group),
+            Outcome::Committed(_) | Outcome::Forgotten => TxnStatus::Sent(group),
+            _ => TxnStatus::Refused(group),
         };
         self.transactions.lock().record(handle.id, fate);
     }
@@ -116,9 +116,9 @@ impl Call<'_> {
     /// Why a read cannot be made in a transaction that is not open here.
     pub(super) async fn refuse_read(&self, handle: Handle, group: GroupId) -> Status {
         match self.fate(handle) {
-            Some(Fate::Sent(_) | Fate::Finished) => errors::ended("asked to commit"),
-            Some(Fate::RolledBack) => errors::ended("rolled back"),
-            Some(Fate::Refused(_) | Fate::Abandoned) => errors::not_open(),
+            Some(TxnStatus::Sent(_) | TxnStatus::Finished) => errors::ended("asked to commit"),
+            Some(TxnStatus::RolledBack) => errors::ended("rolled back"),
+            Some(TxnStatus::Refused(_) | TxnStatus::Abandoned) => errors::not_open(),
             None if handle.read_only => errors::not_open(),
             // The home has restarted, so the transaction never opens again, and waiting would not help. Its
             // commit may have been sent before. This log knows only of its own group, so no fate is recorded.

@@ -17,7 +17,7 @@ use super::{Call, errors, in_slices};
 use crate::port::Message;
 
 /// The Python client refuses 4 MiB, so a lookup defers the groups that would take it beyond this.
-const MOST_REPLY_BYTES: usize = 7 << 19;
+const MAX_REPLY_BYTES: usize = 7 << 19;
 const GROUPS_AT_ONCE: usize = 128;
 /// The room that a group is given at least, before anything is known of it.
 const FIRST_GUESS: usize = 2 << 10;
@@ -45,7 +45,7 @@ impl Call<'_> {
             reads.into_iter().map(|(group, read)| Pending { group, read, needs: FIRST_GUESS }).collect();
         let (mut bodies, mut size, mut work) = (Vec::new(), 0, 0);
         while let Some(first) = pending.front() {
-            let room = MOST_REPLY_BYTES.saturating_sub(size);
+            let room = MAX_REPLY_BYTES.saturating_sub(size);
             if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK) {
                 break;
             }

@@ -34,7 +34,7 @@ pub use request::{Method, PROJECT_FIELD};
 use survey::{Envelope, Part};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
-const MOST_INLINE_WEIGHT: usize = 256 << 10;
+const MAX_INLINE_WEIGHT: usize = 256 << 10;
 /// A prepared request of up to this size is bounded by the number of requests in progress.
 const ORDINARY_BYTES: usize = 16 << 10;
 /// A call that has many groups starts this many, and then lets other calls have the thread.
@@ -124,7 +124,7 @@ impl Datastore {
         deadline: Instant,
     ) -> Result<Message, Status> {
         let mut permit = self.node.admit(tenant, bytes.len()).map_err(errors::failed_harmlessly)?;
-        let prepared = if Part::Request(method).outweighs(&bytes, MOST_INLINE_WEIGHT) {
+        let prepared = if Part::Request(method).outweighs(&bytes, MAX_INLINE_WEIGHT) {
             let (request, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
             let step = move || prepare(method, &request, grant.as_deref());
             Box::pin(self.node.prepare(tenant, bytes.len(), deadline, step))

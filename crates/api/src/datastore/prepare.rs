@@ -16,7 +16,7 @@ use crate::access::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 
 /// The most memory that decoding one mutation, or any other request, may take.
-const MOST_DECODED_BYTES: usize = 64 << 20;
+const MAX_DECODED_BYTES: usize = 64 << 20;
 
 /// A valid request that its caller may make.
 pub struct Prepared {
@@ -106,11 +106,11 @@ fn set_mutations_apart(commit: &Bytes) -> Result<(Bytes, Vec<Bytes>), Status> {
 
 fn check_weight(part: Part, message: &[u8]) -> Result<(), Status> {
     // No byte weighs as much as 8 KiB, which spares ordinary requests a second survey.
-    if message.len() > MOST_DECODED_BYTES >> 13 && part.outweighs(message, MOST_DECODED_BYTES) {
+    if message.len() > MAX_DECODED_BYTES >> 13 && part.outweighs(message, MAX_DECODED_BYTES) {
         return Err(Status::invalid_argument(format!(
             "a mutation or a request is malformed, or exceeds the limit of {} MiB once decoded, which is about \
              400,000 values or 30,000 embedded entities or keys. Nothing was written. Split it up.",
-            MOST_DECODED_BYTES >> 20
+            MAX_DECODED_BYTES >> 20
         )));
     }
     Ok(())

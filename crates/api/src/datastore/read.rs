@@ -9,7 +9,7 @@ use tonic::Status;
 
 use super::{Call, errors};
 use crate::port::Message;
-use crate::transaction::{Fate, Handle};
+use crate::transaction::{Handle, TxnStatus};
 
 /// The number of `transaction`, in all three responses.
 const TRANSACTION_FIELD: u32 = 5;
@@ -40,7 +40,7 @@ impl Call<'_> {
                 let (handle, name) = self.begin(options).await?;
                 let body = Box::pin(self.read_within(handle, reads)).await;
                 // The client never learns of this transaction, so nobody else would end it.
-                let body = body.inspect_err(|_| _ = self.close(handle, Fate::Abandoned))?;
+                let body = body.inspect_err(|_| _ = self.close(handle, TxnStatus::Abandoned))?;
                 return Ok(splice(&body, Some(&name)));
             }
         };
@@ -81,7 +81,7 @@ impl Call<'_> {
         let pinning = pin.map_or(Pinning::Take(self.tenant), Pinning::Reuse);
         let (reply, taken) = match self.node.read(group, how, pinning, read, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| pin.is_none())),
-            Err(Error::PinLost) if !self.close(handle, Fate::Abandoned) => {
+            Err(Error::PinLost) if !self.close(handle, TxnStatus::Abandoned) => {
                 return Err(self.refuse_read(handle, group).await);
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),

@@ -11,9 +11,9 @@ use super::request::{Method, PROJECT_FIELD};
 const TRANSACTION_FIELD: u32 = 1;
 pub const MUTATIONS_FIELD: u32 = 6;
 /// The most keys or mutations in a request.
-const MOST_FIELDS: usize = 100_000;
+const MAX_FIELDS: usize = 100_000;
 /// Protobuf's own limit.
-const MOST_NESTING: usize = 100;
+const MAX_NESTING: usize = 100;
 /// What any string or message weighs, beside its content.
 const FIELD_WEIGHT: usize = 160;
 const NUMBER_WEIGHT: usize = 8;
@@ -30,7 +30,7 @@ impl<'a> Envelope<'a> {
     /// Steps over the request's outermost fields.
     pub fn of(method: Method, mut request: &'a [u8]) -> Result<Envelope<'a>, Status> {
         let (mut project, mut ends_a_transaction) = (&[][..], false);
-        for _ in 0..=MOST_FIELDS {
+        for _ in 0..=MAX_FIELDS {
             if request.is_empty() {
                 let project = str::from_utf8(project).map_err(|error| method.malformed(error))?;
                 return Ok(Envelope { project, ends_a_transaction });
@@ -44,7 +44,7 @@ impl<'a> Envelope<'a> {
             }
         }
         Err(Status::invalid_argument(format!(
-            "the request has more than {MOST_FIELDS} keys or mutations. Nothing was written. Split it up."
+            "the request has more than {MAX_FIELDS} keys or mutations. Nothing was written. Split it up."
         )))
     }
 }
@@ -95,7 +95,7 @@ impl Part {
 
     /// Takes the weight of `message` from `left`, and returns `None` if that is not enough.
     fn weigh(self, mut message: &[u8], depth: usize, left: &mut usize) -> Option<()> {
-        *left = left.checked_sub(self.own_weight(message.len())).filter(|_| depth <= MOST_NESTING)?;
+        *left = left.checked_sub(self.own_weight(message.len())).filter(|_| depth <= MAX_NESTING)?;
         while !message.is_empty() {
             match next_field(&mut message)? {
                 (number, Some(content)) => match self.inner(number) {

@@ -14,7 +14,7 @@ use axum::response::IntoResponse;
 pub use calls::{BUCKETS_MS, Calls, Stopwatch};
 use http::header::CONTENT_TYPE;
 use quorate_node::Node;
-use quorate_protocol::{LinkReport, MAJORITY, Report, Seat, SeatReport, Standing};
+use quorate_protocol::{LinkReport, MAJORITY, RegionId, ReplicaReport, ReplicaStatus, Report};
 
 pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     calls::register();
@@ -55,11 +55,11 @@ impl Page {
     }
 
     fn seats(&mut self, report: &Report) {
-        let count = |is: fn(&SeatReport) -> bool| report.seats.iter().filter(|seat| is(seat)).count();
+        let count = |is: fn(&ReplicaReport) -> bool| report.seats.iter().filter(|seat| is(seat)).count();
         let standings = [
-            ("good", count(|seat| seat.standing == Standing::Good)),
-            ("recovering", count(|seat| matches!(seat.standing, Standing::Recovering { .. }))),
-            ("superseded", count(|seat| seat.standing == Standing::Superseded)),
+            ("good", count(|seat| seat.standing == ReplicaStatus::Good)),
+            ("recovering", count(|seat| matches!(seat.standing, ReplicaStatus::Recovering { .. }))),
+            ("superseded", count(|seat| seat.standing == ReplicaStatus::Superseded)),
         ];
         self.by("seats", "This node's seats, one for each of its shards.", "standing", standings);
         self.one("leased_seats", "Seats that may answer current reads locally.", count(|seat| seat.leased));
@@ -91,10 +91,13 @@ impl Page {
     }
 
     fn links(&mut self, node: &Node, report: &Report) {
-        let name = |seat: Seat| &node.config().cluster.regions[seat.index()];
-        let links = |seat| report.links.iter().filter(move |link| link.peer.seat == seat);
+        let name = |seat: RegionId| &node.config().cluster.regions[seat.index()];
+        let links = |seat| report.links.iter().filter(move |link| link.peer.region == seat);
         let count = |is: fn(&LinkReport) -> bool| {
-            node.id().seat.others().map(move |seat| (name(seat), links(seat).filter(|link| is(link)).count()))
+            node.id()
+                .region
+                .others()
+                .map(move |seat| (name(seat), links(seat).filter(|link| is(link)).count()))
         };
         let by = "peer_region";
         self.by("peers", "Nodes that this one shares shards with.", by, count(|_| true));
@@ -107,8 +110,8 @@ impl Page {
         );
 
         let round_trip = |seat| links(seat).filter(|link| link.up).filter_map(|link| link.round_trip).min();
-        let mut trips: Vec<(Duration, Seat)> =
-            node.id().seat.others().filter_map(|seat| Some((round_trip(seat)?, seat))).collect();
+        let mut trips: Vec<(Duration, RegionId)> =
+            node.id().region.others().filter_map(|seat| Some((round_trip(seat)?, seat))).collect();
         trips.sort();
         let seconds = trips.iter().map(|&(trip, seat)| (name(seat), trip.as_secs_f64()));
         self.by("round_trip_seconds", "Absent while the region is out of reach.", by, seconds);

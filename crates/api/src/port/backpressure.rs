@@ -15,7 +15,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const RATION: usize = 8 << 10;
 /// A connection that cannot catch up reads one ration more in each turn, up to this many. Otherwise its
 /// backlog would stay in the socket, where it grows to seconds while the node sees no queue.
-const MOST_RATIONS: usize = 8;
+const MAX_RATIONS: usize = 8;
 
 /// What a connection has read in this turn. Its task starts each turn afresh.
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub struct Turn {
 impl Turn {
     pub fn begin(&self, may_grow: bool) {
         let behind = if may_grow && self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
-        self.behind.store(behind.min(MOST_RATIONS - 1), Relaxed);
+        self.behind.store(behind.min(MAX_RATIONS - 1), Relaxed);
         self.read.store(0, Relaxed);
     }
 
@@ -125,7 +125,7 @@ mod tests {
     async fn a_flood_is_read_a_turn_at_a_time_and_the_turns_grow_only_so_far() {
         let turn = Turn::default();
         let mut flood = Backpressure::new(tokio::io::repeat(0), &turn);
-        for rations in (1..=MOST_RATIONS).chain([MOST_RATIONS]) {
+        for rations in (1..=MAX_RATIONS).chain([MAX_RATIONS]) {
             turn.begin(true);
             flood.read_exact(&mut vec![0; rations * RATION]).await.unwrap();
             assert!(flood.read_u8().now_or_never().is_none());

@@ -12,7 +12,7 @@ use tonic::Status;
 use super::connections::{Charge, Full};
 
 /// Datastore's limit, and room for gRPC's frame header.
-pub const MOST_BYTES: usize = (10 << 20) + super::grpc::HEADER;
+pub const MAX_BYTES: usize = (10 << 20) + super::grpc::HEADER;
 /// A larger request is read only when the node can take it. It is also as much as gRPC sends unasked.
 pub const LARGE: usize = 256 << 10;
 /// The longest pause within a body.

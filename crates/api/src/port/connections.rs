@@ -26,9 +26,9 @@ const CALL_BYTES: usize = 2 << 10;
 const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.
 const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
-const MOST_NONSENSE: usize = 100;
+const MAX_NONSENSE: usize = 100;
 /// Several turns of a busy connection.
-const MOST_UNDELIVERED: usize = 4096;
+const MAX_UNDELIVERED: usize = 4096;
 
 pub struct Connections {
     most: usize,
@@ -159,7 +159,7 @@ impl Connection {
 
     /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed.
     pub fn is_hopeless(&self) -> bool {
-        self.nonsense.load(Relaxed) > MOST_NONSENSE
+        self.nonsense.load(Relaxed) > MAX_NONSENSE
     }
 
     pub fn failed(&self) {
@@ -168,7 +168,7 @@ impl Connection {
 
     /// Whether many of its calls have ended, and not one of them well.
     pub fn has_only_failed(&self) -> bool {
-        !self.is_proven() && self.failures.load(Relaxed) > MOST_NONSENSE
+        !self.is_proven() && self.failures.load(Relaxed) > MAX_NONSENSE
     }
 
     pub fn is_light(&self) -> bool {
@@ -177,7 +177,7 @@ impl Connection {
 
     /// Whether it goes on calling, and does not take the answers.
     pub fn is_deaf(&self) -> bool {
-        self.undelivered.load(Relaxed) > MOST_UNDELIVERED
+        self.undelivered.load(Relaxed) > MAX_UNDELIVERED
     }
 
     fn is_proven(&self) -> bool {

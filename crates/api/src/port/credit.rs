@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use quorate_node::{Crew, Sideline};
 
 /// More than a handshake takes, or a busy connection's turn.
-const MOST_DEBT: Duration = Duration::from_millis(4);
+const MAX_DEBT: Duration = Duration::from_millis(4);
 /// One part in so many of a connection's life is free, which pays for health checks and keep-alives.
 const FREE: u32 = 1000;
 
@@ -111,7 +111,7 @@ impl Credit {
     }
 
     fn is_in_debt(&self) -> bool {
-        self.debt() > MOST_DEBT
+        self.debt() > MAX_DEBT
     }
 
     fn end_turn(&self, since_last: Duration, took: impl FnOnce() -> Duration) {
@@ -128,7 +128,7 @@ mod tests {
     use super::*;
 
     fn is_good_after_a_long_turn(credit: &Credit) -> bool {
-        credit.end_turn(Duration::ZERO, || 2 * MOST_DEBT);
+        credit.end_turn(Duration::ZERO, || 2 * MAX_DEBT);
         credit.is_good()
     }
 
@@ -150,7 +150,7 @@ mod tests {
     #[test]
     fn a_quiet_connection_never_runs_into_debt() {
         let credit = Credit::default();
-        (0..1000).for_each(|_| credit.end_turn(Duration::from_secs(1), || MOST_DEBT / 10));
+        (0..1000).for_each(|_| credit.end_turn(Duration::from_secs(1), || MAX_DEBT / 10));
         assert!(!credit.is_in_debt());
     }
 }

@@ -53,7 +53,7 @@ impl Dispatcher {
             let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request = grpc::unframe(
-                body::collect(incoming, health::MOST_BYTES, Tenant::default(), &mut charge, node).await?,
+                body::collect(incoming, health::MAX_BYTES, Tenant::default(), &mut charge, node).await?,
             )?;
             let reply = health::check(guard.readiness(node).is_ok(), request)?;
             return Ok(body::charged(reply.into_framed(), charge));
@@ -71,7 +71,7 @@ impl Dispatcher {
         let tenant = uploader(grpc::project(&head.headers), pass.as_ref().map(|pass| &*pass.grant));
         drop(head);
         let request = grpc::unframe(
-            body::collect(incoming, body::MOST_BYTES, tenant, &mut charge, &self.services.node).await?,
+            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &self.services.node).await?,
         )?;
         deliver(method, self.call(method, request, pass, deadline).await?, charge)
     }
@@ -136,7 +136,7 @@ impl Dispatcher {
         let (project, method) = rest::parse(&head)?;
         let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
         let mut request = Vec::from(
-            body::collect(incoming, body::MOST_BYTES, tenant, &mut charge, &self.services.node).await?,
+            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, &self.services.node).await?,
         );
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
@@ -152,7 +152,7 @@ impl Dispatcher {
             pass = self.guard.for_route(&head).await?;
             charge.succeeded();
         }
-        let most = if is_open { health::MOST_BYTES } else { body::MOST_BYTES };
+        let most = if is_open { health::MAX_BYTES } else { body::MAX_BYTES };
         let whole = Body::from(
             body::collect(incoming, most, Tenant::default(), &mut charge, &self.services.node).await?,
         );

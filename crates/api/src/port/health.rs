@@ -7,7 +7,7 @@ use super::grpc::Message;
 
 pub const PATH: &str = "/grpc.health.v1.Health/Check";
 /// Anybody may ask about health, so nobody may make us hold much for it.
-pub const MOST_BYTES: usize = 256;
+pub const MAX_BYTES: usize = 256;
 
 const SERVING: i32 = 1;
 const NOT_SERVING: i32 = 2;

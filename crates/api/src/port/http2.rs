@@ -19,10 +19,10 @@ use tokio::time::timeout;
 use super::backpressure::{Backpressure, Turn};
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
-use super::{HANDSHAKE, MOST_HEADER_BYTES, body, grpc};
+use super::{HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
-const MOST_STREAMS: u32 = 1 << 16;
+const MAX_STREAMS: u32 = 1 << 16;
 /// A full turn that brings fewer is reading a large request, and not a backlog.
 const MANY_CALLS: usize = 16;
 /// More than a connection may hold, so that large requests which wait unread never use it up.
@@ -35,8 +35,8 @@ pub async fn converse(
     let turn = Turn::default();
     let socket = Gather::new(Backpressure::new(socket, &turn));
     let handshake = h2::server::Builder::new()
-        .max_concurrent_streams(MOST_STREAMS)
-        .max_header_list_size(MOST_HEADER_BYTES as u32)
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES as u32)
         .initial_window_size(body::LARGE as u32)
         .initial_connection_window_size(CONNECTION_WINDOW)
         .handshake(&socket);

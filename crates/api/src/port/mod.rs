@@ -43,8 +43,8 @@ pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
 pub use waiting::explain_wait;
 
-const MOST_CONNECTIONS: u64 = 8192;
-const MOST_HEADER_BYTES: usize = 16 << 10;
+const MAX_CONNECTIONS: u64 = 8192;
+const MAX_HEADER_BYTES: usize = 16 << 10;
 /// For saying which protocol it speaks.
 const HANDSHAKE: Duration = Duration::from_secs(10);
 /// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
@@ -66,7 +66,7 @@ pub async fn serve(
     let services = Arc::new(Services { node, datastore, routes, large_calls, guard: guard.clone() });
     // Half of the process's files are left for storage and peers.
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let connections = Connections::new(MOST_CONNECTIONS.min(files / 2) as usize);
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize);
     let mut shutdown = pin!(shutdown);
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     loop {
@@ -144,7 +144,7 @@ async fn converse(
         let mut conversation = http1::Builder::new()
             .timer(TokioTimer::new())
             .header_read_timeout(SILENCE)
-            .max_buf_size(2 * MOST_HEADER_BYTES)
+            .max_buf_size(2 * MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(Backpressure::new(socket, &turn)), service);
         let in_turns = poll_fn(|cx| {
             turn.begin(false);

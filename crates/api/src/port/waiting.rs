@@ -17,12 +17,12 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
-use super::{HANDSHAKE, MOST_HEADER_BYTES, grpc, peek_opening, rest, tls};
+use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest, tls};
 use crate::access::Security;
 
 /// Beyond this many open connections, new ones are closed at once.
-const MOST_CONNECTIONS: usize = 256;
-const MOST_CALLS: u32 = 128;
+const MAX_CONNECTIONS: usize = 256;
+const MAX_CALLS: u32 = 128;
 
 /// Answers requests from the moment that `why` holds a reason, and never returns.
 pub async fn explain_wait(
@@ -39,7 +39,7 @@ pub async fn explain_wait(
             continue;
         };
         while conversations.try_join_next().is_some() {}
-        if conversations.len() < MOST_CONNECTIONS {
+        if conversations.len() < MAX_CONNECTIONS {
             let why = why.borrow().clone().unwrap_or_default();
             conversations.spawn(timeout(HANDSHAKE, greet(socket, security.acceptor(), why)));
         }
@@ -65,7 +65,7 @@ async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std:
 /// Refuses the calls that have arrived, and then asks the client to connect again, since by then the node may serve.
 async fn answer_grpc(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> Result<(), h2::Error> {
     let mut http2 = h2::server::Builder::new();
-    http2.max_header_list_size(MOST_HEADER_BYTES as u32).max_concurrent_streams(MOST_CALLS);
+    http2.max_header_list_size(MAX_HEADER_BYTES as u32).max_concurrent_streams(MAX_CALLS);
     let mut connection = http2.handshake(socket).await?;
     while let Some((_, stream)) = connection.accept().await.transpose()? {
         grpc::respond(Err(Status::unavailable(why)), stream)?;
@@ -83,6 +83,6 @@ async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {
         })
     });
     let mut http = http1::Builder::new();
-    http.keep_alive(false).max_buf_size(2 * MOST_HEADER_BYTES);
+    http.keep_alive(false).max_buf_size(2 * MAX_HEADER_BYTES);
     _ = http.serve_connection(TokioIo::new(socket), service).await;
 }

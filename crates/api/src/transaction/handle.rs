@@ -71,13 +71,14 @@ fn digest(database: [&str; 2], encoded: &[u8]) -> (TxnId, [u8; CHECK_BYTES]) {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::Seat;
+    use quorate_protocol::RegionId;
 
     use super::*;
 
     #[test]
     fn a_handle_is_good_only_whole_and_in_its_own_database() {
-        let (handle, bytes) = Handle::issue(["mail", ""], NodeId { seat: Seat::ALL[3], number: 7 }, 99, true);
+        let (handle, bytes) =
+            Handle::issue(["mail", ""], NodeId { region: RegionId::ALL[3], number: 7 }, 99, true);
         assert_eq!(Handle::parse(["mail", ""], &bytes).unwrap(), handle);
         for other in [["chat", ""], ["mail", "archive"], ["mai", "l"]] {
             assert!(Handle::parse(other, &bytes).is_err());

@@ -8,4 +8,4 @@ mod handle;
 mod table;
 
 pub use handle::{Handle, unguessable};
-pub use table::{Fate, Open, Table};
+pub use table::{Open, Table, TxnStatus};

@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quorate_entity::Observed;
+use quorate_entity::ReadSet;
 use quorate_node::Pin;
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
 use rustc_hash::FxHashMap;
@@ -18,8 +18,8 @@ use tonic::Status;
 const LIFETIME: u64 = 270_000_000;
 const IDLE: u64 = 60_000_000;
 
-const MOST_OPEN: usize = 200_000;
-const MOST_OBSERVED_BYTES: usize = 256 << 20;
+const MAX_OPEN: usize = 200_000;
+const MAX_OBSERVED_BYTES: usize = 256 << 20;
 /// At least this many fates are kept, and at most twice as many. Without its fate, a resent commit
 /// still learns the truth from the log; only a late Rollback has to say that it cannot tell.
 const FATES: usize = 100_000;
@@ -34,7 +34,7 @@ pub struct Open {
     pub pin: Option<Pin>,
     /// Held by the read that takes the pin, so that reads made at the same time see one state.
     pub pinning: Arc<tokio::sync::Mutex<()>>,
-    pub observed: Observed,
+    pub observed: ReadSet,
 }
 
 impl Open {
@@ -61,7 +61,7 @@ impl Resource {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum TxnStatus {
     /// It has committed or still may. This group's log knows.
     Sent(GroupId),
     /// It never commits, and this group's log says why.
@@ -81,13 +81,13 @@ pub struct Table {
     shares: FxHashMap<Tenant, [usize; 2]>,
     /// The pins of transactions that had to give way, until [`Table::expire`] hands them over.
     loose_pins: Vec<Pin>,
-    newer_fates: FxHashMap<TxnId, Fate>,
-    older_fates: FxHashMap<TxnId, Fate>,
+    newer_fates: FxHashMap<TxnId, TxnStatus>,
+    older_fates: FxHashMap<TxnId, TxnStatus>,
 }
 
 impl Table {
     pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> Result<(), Status> {
-        while self.open.len() >= MOST_OPEN {
+        while self.open.len() >= MAX_OPEN {
             self.make_room(Resource::Places, tenant, 1)?;
         }
         let (pinning, observed) = Default::default();
@@ -111,7 +111,7 @@ impl Table {
         theirs.sort_unstable_by_key(|&(used, _)| used);
         let mut freed = 0;
         for (_, id) in theirs {
-            let open = self.close(id, Fate::Abandoned).expect("it was just seen to be open");
+            let open = self.close(id, TxnStatus::Abandoned).expect("it was just seen to be open");
             self.loose_pins.extend(open.pin);
             freed += resource.held_by(&open);
             if freed > held / 8 {
@@ -129,9 +129,9 @@ impl Table {
     }
 
     /// Adds to what an open transaction has read. After an error, the read must not be shown.
-    pub fn observe(&mut self, id: TxnId, observed: Observed) -> Result<(), Status> {
+    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<(), Status> {
         let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(()) };
-        while self.observed_bytes + observed.size() > MOST_OBSERVED_BYTES {
+        while self.observed_bytes + observed.size() > MAX_OBSERVED_BYTES {
             self.make_room(Resource::ObservedBytes, tenant, observed.size())?;
         }
         let open = self.open.get_mut(&id).expect("only other projects give way");
@@ -145,7 +145,7 @@ impl Table {
     }
 
     /// Ends a transaction, if it is open. The caller lets go of its pin.
-    pub fn close(&mut self, id: TxnId, fate: Fate) -> Option<Open> {
+    pub fn close(&mut self, id: TxnId, fate: TxnStatus) -> Option<Open> {
         let open = self.open.remove(&id)?;
         self.observed_bytes -= open.observed.size();
         let share = self.shares.entry(open.tenant).or_default();
@@ -157,7 +157,7 @@ impl Table {
         Some(open)
     }
 
-    pub fn record(&mut self, id: TxnId, fate: Fate) {
+    pub fn record(&mut self, id: TxnId, fate: TxnStatus) {
         if self.newer_fates.len() >= FATES {
             mem::swap(&mut self.newer_fates, &mut self.older_fates);
             self.newer_fates.clear();
@@ -165,7 +165,7 @@ impl Table {
         self.newer_fates.insert(id, fate);
     }
 
-    pub fn fate(&self, id: TxnId) -> Option<Fate> {
+    pub fn fate(&self, id: TxnId) -> Option<TxnStatus> {
         self.newer_fates.get(&id).or_else(|| self.older_fates.get(&id)).copied()
     }
 
@@ -175,7 +175,7 @@ impl Table {
         let over: Vec<TxnId> =
             self.open.iter().filter(|(_, open)| is_over(open)).map(|(&id, _)| id).collect();
         let mut pins = mem::take(&mut self.loose_pins);
-        pins.extend(over.into_iter().filter_map(|id| self.close(id, Fate::Abandoned)?.pin));
+        pins.extend(over.into_iter().filter_map(|id| self.close(id, TxnStatus::Abandoned)?.pin));
         pins
     }
 }
@@ -203,37 +203,37 @@ mod tests {
         for now in (IDLE..=LIFETIME).step_by(IDLE as usize / 2) {
             table.expire(Instant(now));
             assert!(table.touch(id(1), Instant(now)).is_some());
-            assert_eq!(table.fate(id(2)), (now > IDLE).then_some(Fate::Abandoned));
+            assert_eq!(table.fate(id(2)), (now > IDLE).then_some(TxnStatus::Abandoned));
         }
         table.expire(Instant(LIFETIME + 1));
         assert!(table.touch(id(1), Instant(LIFETIME + 1)).is_none());
-        assert_eq!(table.fate(id(1)), Some(Fate::Abandoned));
+        assert_eq!(table.fate(id(1)), Some(TxnStatus::Abandoned));
     }
 
     #[test]
     fn open_transactions_are_bounded_and_old_fates_make_room() {
         let mut table = Table::default();
-        (0..MOST_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
-        assert!(table.begin(id(MOST_OPEN), Tenant(1), Instant(0)).is_err());
+        (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
+        assert!(table.begin(id(MAX_OPEN), Tenant(1), Instant(0)).is_err());
         for number in 0..=2 * FATES {
-            assert!(table.close(id(number), Fate::Finished).is_some());
-            table.begin(id(MOST_OPEN + number), Tenant(1), Instant(0)).unwrap();
+            assert!(table.close(id(number), TxnStatus::Finished).is_some());
+            table.begin(id(MAX_OPEN + number), Tenant(1), Instant(0)).unwrap();
         }
         assert_eq!(table.fate(id(FATES - 1)), None);
-        assert_eq!(table.fate(id(FATES)), Some(Fate::Finished));
+        assert_eq!(table.fate(id(FATES)), Some(TxnStatus::Finished));
     }
 
     #[test]
     fn a_project_that_fills_the_table_gives_way_to_the_others() {
         let (mut table, modest, greedy) = (Table::default(), Tenant(1), Tenant(2));
         table.begin(id(0), modest, Instant(0)).unwrap();
-        (1..MOST_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)).unwrap());
-        assert!(table.begin(id(MOST_OPEN), greedy, Instant(0)).is_err());
+        (1..MAX_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)).unwrap());
+        assert!(table.begin(id(MAX_OPEN), greedy, Instant(0)).is_err());
 
-        table.begin(id(MOST_OPEN), modest, Instant(0)).unwrap();
+        table.begin(id(MAX_OPEN), modest, Instant(0)).unwrap();
         assert_eq!(
-            [0, 1, MOST_OPEN - 1].map(|number| table.fate(id(number))),
-            [None, Some(Fate::Abandoned), None]
+            [0, 1, MAX_OPEN - 1].map(|number| table.fate(id(number))),
+            [None, Some(TxnStatus::Abandoned), None]
         );
     }
 }

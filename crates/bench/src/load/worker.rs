@@ -20,7 +20,7 @@ use crate::client::{Client, Routes, Session};
 /// An operation that has not succeeded this long after it was due has failed.
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Beyond this many in one worker, operations fail unsent, so that overload cannot exhaust memory.
-const MOST_IN_FLIGHT: u32 = 200_000;
+const MAX_IN_FLIGHT: u32 = 200_000;
 
 /// Every `count`th of something, starting with number `index`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -188,7 +188,7 @@ impl Worker {
         origin: Region,
         operation: impl Future + 'static,
     ) {
-        if self.in_flight.get() >= MOST_IN_FLIGHT {
+        if self.in_flight.get() >= MAX_IN_FLIGHT {
             return self.record.borrow_mut().time(due, measure, origin, None);
         }
         self.in_flight.update(|count| count + 1);

@@ -16,7 +16,7 @@ const MIB: f64 = (1 << 20) as f64;
 /// A full mailbox takes about seven times this on a node's disk.
 const MEMORY_FOR_EACH_FULL_MAILBOX: u64 = 20 << 10;
 /// Below this a node cannot run at all, so a small trial does not reach the ratio.
-const LEAST_DEFAULT_MEMORY: u64 = 512 << 20;
+const MIN_DEFAULT_MEMORY: u64 = 512 << 20;
 /// The data must be at least this many times a node's memory.
 const REQUIRED_RATIO: f64 = 4.0;
 /// A node that uses less of a core than this has finished compacting.
@@ -27,7 +27,7 @@ const LONGEST_REST: Duration = Duration::from_secs(120);
 pub fn budget(memory: &MemoryOptions, mail: &MailOptions, site: &SiteOptions) -> Option<u64> {
     let nodes_per_region = u64::from(site.demo.nodes_per_region.unwrap_or(1));
     let usual = u64::from(mail.user_count()) * MEMORY_FOR_EACH_FULL_MAILBOX / nodes_per_region;
-    let usual = (mail.mailboxes == Mailboxes::Full).then_some(usual.max(LEAST_DEFAULT_MEMORY));
+    let usual = (mail.mailboxes == Mailboxes::Full).then_some(usual.max(MIN_DEFAULT_MEMORY));
     memory.memory_mib.map(|mib| u64::from(mib) << 20).or(usual)
 }
 

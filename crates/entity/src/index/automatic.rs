@@ -5,9 +5,9 @@ use crate::head::Head;
 use crate::{Changes, Rows, layout};
 
 /// How many indexes a group may get by asking, beyond those that are declared.
-const MOST_AUTOMATIC: usize = 8;
+const MAX_AUTOMATIC: usize = 8;
 /// The longest definition of such an index. Every write to the group rewrites the head that holds it.
-const MOST_AUTOMATIC_BYTES: usize = 256;
+const MAX_AUTOMATIC_BYTES: usize = 256;
 
 /// What a long scan asks of its group's indexes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,13 +26,13 @@ pub fn has_room_for(held: &[Held], index: &Index) -> bool {
 /// What a group with these indexes should do to get `index`, if it may have it and does not yet.
 pub fn wish_for(held: &[Held], index: Index) -> Option<Wish> {
     let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
-    let is_short = index.kind.len() + columns.sum::<usize>() <= MOST_AUTOMATIC_BYTES;
+    let is_short = index.kind.len() + columns.sum::<usize>() <= MAX_AUTOMATIC_BYTES;
     let is_new = held.iter().all(|held| held.index != index);
     (is_short && is_new).then(|| if is_full(held) { Wish::MakeRoom } else { Wish::Build(index) })
 }
 
 fn is_full(held: &[Held]) -> bool {
-    held.iter().filter(|held| !held.declared).count() >= MOST_AUTOMATIC
+    held.iter().filter(|held| !held.declared).count() >= MAX_AUTOMATIC
 }
 
 /// Marks the oldest automatic index of a group that has no place left, for [`upkeep`](crate::upkeep) to drop.

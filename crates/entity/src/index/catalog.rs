@@ -11,8 +11,8 @@ use crate::error::require;
 use crate::key::check_name;
 use crate::query::KEY_PROPERTY;
 
-const MOST_INDEXES: usize = 200;
-const MOST_PROPERTIES: usize = 100;
+const MAX_INDEXES: usize = 200;
+const MAX_PROPERTIES: usize = 100;
 
 /// The indexes that every group is to have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,7 @@ impl Catalog {
         let file: Option<File> = serde_norway::from_str(text)
             .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
         let declared = file.unwrap_or_default().indexes.unwrap_or_default();
-        require!(declared.len() <= MOST_INDEXES, "there are more than {MOST_INDEXES} indexes");
+        require!(declared.len() <= MAX_INDEXES, "there are more than {MAX_INDEXES} indexes");
         Ok(Catalog { indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()? })
     }
 
@@ -97,8 +97,8 @@ impl TryFrom<Declaration> for Index {
     fn try_from(Declaration { kind, properties, .. }: Declaration) -> Result<Index, Invalid> {
         check_name("an index's kind", &kind)?;
         require!(
-            (1..=MOST_PROPERTIES).contains(&properties.len()),
-            "an index of {kind} must have 1 to {MOST_PROPERTIES} properties"
+            (1..=MAX_PROPERTIES).contains(&properties.len()),
+            "an index of {kind} must have 1 to {MAX_PROPERTIES} properties"
         );
         let mut columns: Vec<Sort> = Vec::new();
         for Property { name, direction } in properties {

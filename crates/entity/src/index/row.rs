@@ -8,10 +8,10 @@ use crate::write::{Budget, Interrupt, Work};
 use crate::{Changes, Corrupt, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
-const MOST_COVERED_BYTES: usize = 1000;
+const MAX_COVERED_BYTES: usize = 1000;
 /// Arrays multiply: an entity has a row for each combination of its values. Their keys may take
 /// this many times its own size, which keeps the cost of a write in proportion to the request.
-const MOST_GROWTH: usize = 32;
+const MAX_GROWTH: usize = 32;
 /// Padding makes an entity large at no cost to its writer, so its keys have an absolute limit too.
 const MAX_KEY_BYTES: usize = 256 << 10;
 /// What a row takes in memory and in a write, beside its key and its value.
@@ -104,7 +104,7 @@ pub(super) fn add(
         return Ok(());
     };
     let only = keys.len() == 1;
-    let covered = (only && entity.len() <= MOST_COVERED_BYTES).then_some(entity);
+    let covered = (only && entity.len() <= MAX_COVERED_BYTES).then_some(entity);
     let value = Row { only, path_length: path.len(), covered }.encode();
     changes.extend(keys.into_iter().map(|key| (key, Some(value.clone()))));
     Ok(())
@@ -124,7 +124,7 @@ fn keys(held: &Held, path: &[u8], entity: &[u8]) -> Result<Option<Vec<Vec<u8>>>,
         let values = stored.ordered(&sort.property)?;
         let bytes = |parts: &[Vec<u8>]| parts.iter().map(Vec::len).sum::<usize>();
         let grown = (bytes(&keys) + keys.len() * path.len()) * values.len() + keys.len() * bytes(&values);
-        if grown > MAX_KEY_BYTES.min(MOST_GROWTH * entity.len()) {
+        if grown > MAX_KEY_BYTES.min(MAX_GROWTH * entity.len()) {
             return Ok(None);
         }
         if values.len() != 1 {

@@ -20,7 +20,7 @@ use crate::stored::Stored;
 use crate::value::{check_property_name, plain};
 use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
 
-const MOST_MEASURES: usize = 5;
+const MAX_MEASURES: usize = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Aggregation {
@@ -118,8 +118,8 @@ impl Measure {
         aggregations: Vec<pb::aggregation_query::Aggregation>,
     ) -> Result<BTreeMap<String, Measure>, Invalid> {
         require!(
-            (1..=MOST_MEASURES).contains(&aggregations.len()),
-            "an aggregation query must have 1 to {MOST_MEASURES} aggregations"
+            (1..=MAX_MEASURES).contains(&aggregations.len()),
+            "an aggregation query must have 1 to {MAX_MEASURES} aggregations"
         );
         let mut measures = BTreeMap::new();
         let mut unnamed = 0;

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use super::matcher::Position;
 use crate::meter::cost;
 
-const MOST_RESULTS: usize = 16_384;
-const MOST_BYTES: usize = 16 << 20;
+const MAX_RESULTS: usize = 16_384;
+const MAX_BYTES: usize = 16 << 20;
 /// What a candidate takes beside the bytes that it holds.
 const CANDIDATE_BYTES: usize = 192;
 /// A larger entity is read again if it makes it to the end.
-const MOST_COPIED_BYTES: usize = 2048;
+const MAX_COPIED_BYTES: usize = 2048;
 
 pub struct Best {
     capacity: usize,
@@ -34,7 +34,7 @@ impl Candidate {
 
 impl Best {
     pub fn new(needs: usize) -> Best {
-        Best { capacity: needs.clamp(1, MOST_RESULTS), bytes: 0, results: BTreeMap::new() }
+        Best { capacity: needs.clamp(1, MAX_RESULTS), bytes: 0, results: BTreeMap::new() }
     }
 
     /// Results may have been turned away.
@@ -54,12 +54,12 @@ impl Best {
         if self.results.get(identity).is_some_and(|rival| rival.position <= position.bytes) {
             return search;
         }
-        let copy = (entity.len() <= MOST_COPIED_BYTES).then(|| entity.to_vec());
+        let copy = (entity.len() <= MAX_COPIED_BYTES).then(|| entity.to_vec());
         let candidate = Candidate { position: position.bytes.clone(), key: key.concat(), copy };
         let size = candidate.size();
         self.bytes += size;
         self.bytes -= self.results.insert(identity.to_vec(), candidate).map_or(0, |rival| rival.size());
-        while self.results.len() > self.capacity || (self.bytes > MOST_BYTES && self.results.len() > 1) {
+        while self.results.len() > self.capacity || (self.bytes > MAX_BYTES && self.results.len() > 1) {
             self.bytes -= self.results.pop_last().map_or(0, |(_, last)| last.size());
             self.capacity = self.results.len();
         }

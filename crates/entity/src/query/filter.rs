@@ -9,11 +9,11 @@ use crate::pb::property_filter::Operator;
 use crate::pb::value::ValueType;
 use crate::{Invalid, Scope, layout, ordered, pb, value};
 
-const MOST_CLAUSES: usize = 30;
-const MOST_CONDITIONS: usize = 100;
-const MOST_NOT_IN: usize = 10;
+const MAX_CLAUSES: usize = 30;
+const MAX_CONDITIONS: usize = 100;
+const MAX_NOT_IN: usize = 10;
 /// Each clause has its own copy of a name and a value, so this counts what they multiply out to.
-const MOST_FILTER_BYTES: usize = 2 << 20;
+const MAX_FILTER_BYTES: usize = 2 << 20;
 
 /// One comparison. `test` is `None` for an ancestor.
 #[derive(Clone)]
@@ -46,9 +46,9 @@ pub(super) fn parse(scope: Scope, filter: Option<pb::Filter>) -> Result<(pb::Key
                 let value = term.operand(ancestor)?;
                 bytes += term.property.len() + value.len();
                 require!(
-                    bytes <= MOST_FILTER_BYTES,
+                    bytes <= MAX_FILTER_BYTES,
                     "the names and values in a query's filters multiply out to more than {} MiB: use fewer or shorter ones",
-                    MOST_FILTER_BYTES >> 20
+                    MAX_FILTER_BYTES >> 20
                 );
                 clause.push(Condition { property: term.property.to_owned(), test, value: value.into() });
             }
@@ -110,12 +110,12 @@ fn multiply_out(filter: &pb::Filter) -> Result<Vec<Vec<Term<'_>>>, Invalid> {
 
 fn check_size(clauses: &[Vec<Term>]) -> Result<(), Invalid> {
     require!(
-        clauses.len() <= MOST_CLAUSES,
-        "a query's ORs and INs multiply out to more than {MOST_CLAUSES} cases"
+        clauses.len() <= MAX_CLAUSES,
+        "a query's ORs and INs multiply out to more than {MAX_CLAUSES} cases"
     );
     require!(
-        clauses.iter().all(|terms| terms.len() <= MOST_CONDITIONS),
-        "a query has more than {MOST_CONDITIONS} filters"
+        clauses.iter().all(|terms| terms.len() <= MAX_CONDITIONS),
+        "a query has more than {MAX_CONDITIONS} filters"
     );
     Ok(())
 }
@@ -136,8 +136,8 @@ fn comparison(filter: &pb::PropertyFilter) -> Result<Vec<Vec<Term<'_>>>, Invalid
         ))),
     };
     let test = match filter.op() {
-        Operator::In => return Ok(each(Test::Equal, MOST_CLAUSES)?.map(|term| vec![term]).collect()),
-        Operator::NotIn => return Ok(vec![each(Test::NotEqual, MOST_NOT_IN)?.collect()]),
+        Operator::In => return Ok(each(Test::Equal, MAX_CLAUSES)?.map(|term| vec![term]).collect()),
+        Operator::NotIn => return Ok(vec![each(Test::NotEqual, MAX_NOT_IN)?.collect()]),
         Operator::Equal => Some(Test::Equal),
         Operator::NotEqual => Some(Test::NotEqual),
         Operator::LessThan => Some(Test::Below),

@@ -20,8 +20,8 @@ use crate::stored::{self, Stored};
 use crate::{Corrupt, Rows, pb, wire};
 
 /// What one batch returns and skips at most. Clients ask for the rest by themselves.
-const MOST_RETURNED: usize = 1000;
-const MOST_SKIPPED: usize = 10_000;
+const MAX_RETURNED: usize = 1000;
+const MAX_SKIPPED: usize = 10_000;
 
 // The field of `RunQueryResponse`, and those of `QueryResultBatch`.
 const BATCH: u32 = 1;
@@ -88,10 +88,10 @@ impl Listing {
         searcher: &mut Searcher<R>,
         version: u64,
     ) -> Result<(Vec<u8>, Option<Edge>), R::Error> {
-        let most = self.needs().min(if self.offset > MOST_SKIPPED {
-            MOST_SKIPPED
+        let most = self.needs().min(if self.offset > MAX_SKIPPED {
+            MAX_SKIPPED
         } else {
-            self.offset + MOST_RETURNED
+            self.offset + MAX_RETURNED
         });
         let mut batch = Vec::with_capacity(most.min(32) * 512);
         let mut cursor = Vec::new();

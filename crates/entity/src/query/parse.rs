@@ -13,7 +13,7 @@ use crate::ordered::Edge;
 use crate::pb::property_order::Direction;
 use crate::{Invalid, Scope, group_of, layout, pb};
 
-const MOST_COLUMNS: usize = 100;
+const MAX_COLUMNS: usize = 100;
 
 impl Listing {
     pub fn parse(
@@ -80,7 +80,7 @@ fn kind(mut kinds: Vec<pb::KindExpression>) -> Result<Option<String>, Invalid> {
 
 fn shape(request: &pb::Query, mask: Option<Mask>) -> Result<Shape, Invalid> {
     let named = request.projection.len() + request.order.len() + request.distinct_on.len();
-    require!(named <= MOST_COLUMNS, "a query orders and projects by more than {MOST_COLUMNS} properties");
+    require!(named <= MAX_COLUMNS, "a query orders and projects by more than {MAX_COLUMNS} properties");
     if request.projection.is_empty() {
         return Ok(Shape::Whole(mask));
     }

@@ -11,7 +11,7 @@ use crate::{Index, Rows, layout};
 
 /// A plan's memory beyond this is counted as work, at a price that keeps it under 8 MiB.
 const FREE_PLAN_BYTES: usize = 64 << 10;
-const WORK_PER_PLAN_BYTE: usize = (Meter::MOST_WORK >> 23) as usize;
+const WORK_PER_PLAN_BYTE: usize = (Meter::MAX_WORK >> 23) as usize;
 
 /// One scan.
 pub struct Source {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
 use super::packing::{pack, unpack};
-use crate::{Observed, head, layout};
+use crate::{ReadSet, head, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
@@ -29,14 +29,14 @@ pub struct Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Work {
     pub now: u64,
-    pub observed: Observed,
+    pub observed: ReadSet,
     pub changes: Vec<Change>,
 }
 
 impl Commit {
     /// Every copy of one `id`, and its cancellation, must have the same `begun`: its outcome is
     /// filed under both. Versions and update times follow `now`. All mutations are in one group.
-    pub fn new(id: TxnId, begun: u64, now: u64, observed: Observed, mutations: Vec<Mutation>) -> Commit {
+    pub fn new(id: TxnId, begun: u64, now: u64, observed: ReadSet, mutations: Vec<Mutation>) -> Commit {
         let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
         Commit { id, tenant, body: Body { begun, work: Some(Work { now, observed, changes }) } }

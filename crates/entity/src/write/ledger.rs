@@ -17,13 +17,13 @@ const MINUTE: u64 = 60_000_000;
 const KEEP: u64 = 10 * MINUTE;
 /// Rows wait this much longer, so that one scan deletes several.
 const SLACK: u64 = 2 * MINUTE;
-const MOST_SWEPT: usize = 32;
+const MAX_SWEPT: usize = 32;
 /// A scan reads the outcomes that it steps over, and one of them can have megabytes.
-const MOST_SWEPT_BYTES: usize = 256 << 10;
+const MAX_SWEPT_BYTES: usize = 256 << 10;
 
 /// A quiet group's outcomes all fit in the head, and cost no read or write of their own.
-const MOST_INLINE: usize = 3;
-const MOST_INLINE_BYTES: usize = 96;
+const MAX_INLINE: usize = 3;
+const MAX_INLINE_BYTES: usize = 96;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -58,10 +58,10 @@ impl Ledger {
 
     pub(super) fn record<R>(&mut self, rows: &mut Overlay<R>, id: TxnId, begun: u64, outcome: Bytes) {
         let kept = Kept { id, begun, outcome };
-        if kept.outcome.len() > MOST_INLINE_BYTES {
+        if kept.outcome.len() > MAX_INLINE_BYTES {
             return self.spill(rows, kept);
         }
-        if self.inline.len() >= MOST_INLINE {
+        if self.inline.len() >= MAX_INLINE {
             let earliest = self.inline.remove(0);
             self.spill(rows, earliest);
         }
@@ -92,7 +92,7 @@ impl Ledger {
         self.spilled = None;
         try_scan(rows, &(first..last), false, |row, outcome| {
             let begun = layout::outcome_stamp(row)?;
-            if begun < horizon && swept.len() < MOST_SWEPT && bytes < MOST_SWEPT_BYTES {
+            if begun < horizon && swept.len() < MAX_SWEPT && bytes < MAX_SWEPT_BYTES {
                 bytes += outcome.len();
                 self.floor = self.floor.max(begun + 1);
                 swept.push((row.to_vec(), None));

@@ -15,10 +15,10 @@ use crate::pb::mutation::{
 };
 use crate::{Invalid, Scope, describe, group_of, layout, pb, stored, value};
 
-const MOST_TRANSFORMS: usize = 500;
+const MAX_TRANSFORMS: usize = 500;
 /// A request's keys may leave out their project and database, and filling those in can make it twenty
 /// times as large. This bounds what it becomes, which is what every replica must hold and write.
-const MOST_COMMIT_BYTES: usize = 16 << 20;
+const MAX_COMMIT_BYTES: usize = 16 << 20;
 
 /// A validated mutation with a complete key.
 #[derive(Clone, Debug)]
@@ -73,9 +73,9 @@ impl Mutation {
             let mutation = Mutation::new(scope, mutation, || allocate(place))?;
             bytes += mutation.change.size();
             require!(
-                bytes <= MOST_COMMIT_BYTES,
+                bytes <= MAX_COMMIT_BYTES,
                 "with the project filled into every key, the commit has more than {} MiB: split it",
-                MOST_COMMIT_BYTES >> 20
+                MAX_COMMIT_BYTES >> 20
             );
             mutations.push(mutation);
         }
@@ -114,10 +114,7 @@ impl Mutation {
 
         let transforms = mutation.property_transforms;
         require!(verb != Verb::Delete || transforms.is_empty(), "a delete cannot have transforms");
-        require!(
-            transforms.len() <= MOST_TRANSFORMS,
-            "a mutation has more than {MOST_TRANSFORMS} transforms"
-        );
+        require!(transforms.len() <= MAX_TRANSFORMS, "a mutation has more than {MAX_TRANSFORMS} transforms");
         let change = Change {
             row,
             verb,

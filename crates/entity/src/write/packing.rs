@@ -10,25 +10,25 @@ use crate::head;
 /// No format of transaction begins with this.
 const LZ4: u8 = 0x80;
 /// Queues and batches are bounded by the packed size, so that must say something of the real one.
-const MOST_RATIO: usize = 4;
+const MAX_RATIO: usize = 4;
 
 pub fn pack(plain: Bytes) -> Bytes {
     let block = lz4_flex::block::compress(&plain);
     let mut packed = Vec::from(head::encode(LZ4, &(plain.len(), Bytes::from(block)), plain.len()));
-    packed.resize(packed.len().max(plain.len().div_ceil(MOST_RATIO)), 0);
+    packed.resize(packed.len().max(plain.len().div_ceil(MAX_RATIO)), 0);
     if packed.len() < plain.len() { packed.into() } else { plain }
 }
 
 /// The most bytes that [`unpack`] can return, found without unpacking.
 pub fn unpacked_size(packed: &[u8]) -> usize {
     let [LZ4, rest @ ..] = packed else { return packed.len() };
-    postcard::from_bytes::<usize>(rest).map_or(0, |length| length.min(packed.len() * MOST_RATIO))
+    postcard::from_bytes::<usize>(rest).map_or(0, |length| length.min(packed.len() * MAX_RATIO))
 }
 
 pub fn unpack(packed: &[u8]) -> Option<Cow<'_, [u8]>> {
     let [LZ4, rest @ ..] = packed else { return Some(Cow::Borrowed(packed)) };
     let ((length, block), _padding) = postcard::take_from_bytes::<(usize, &[u8])>(rest).ok()?;
-    if length > packed.len() * MOST_RATIO {
+    if length > packed.len() * MAX_RATIO {
         return None;
     }
     lz4_flex::block::decompress(block, length).ok().map(Cow::Owned)

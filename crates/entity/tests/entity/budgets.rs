@@ -1,7 +1,7 @@
 //! What a transaction may cost, and that every replica counts it alike.
 
 use quorate_entity::pb::property_transform::TransformType;
-use quorate_entity::{Commit, Invalid, Observed, Outcome, pb};
+use quorate_entity::{Commit, Invalid, Outcome, ReadSet, pb};
 use quorate_protocol::{Effort, Entry, Slot, Txn};
 
 use crate::build::*;
@@ -35,7 +35,7 @@ fn near_miss(number: i64) -> pb::Mutation {
 #[test]
 fn queries_that_are_too_expensive_to_check_abort_their_transaction() {
     let mut replica = mailbox("", 0);
-    let mut observed = Observed::default();
+    let mut observed = ReadSet::default();
     (0..50).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
     replica.write((1..=30).map(near_miss));
     let Outcome::Aborted { why } = replica.commit(observed, vec![message(1)]) else {
@@ -49,7 +49,7 @@ fn queries_that_are_too_expensive_to_check_abort_their_transaction() {
 fn the_limit_on_checking_queries_is_met_at_the_same_entity_in_every_release() {
     let commits_after = |entities: i64| {
         let mut replica = mailbox("", 0);
-        let mut observed = Observed::default();
+        let mut observed = ReadSet::default();
         (0..10).for_each(|_| observed.merge(replica.observe(listing(&expensive_query()))).unwrap());
         replica.write((1..=entities).map(near_miss));
         matches!(replica.commit(observed, Vec::new()), Outcome::Committed(_))
@@ -66,10 +66,10 @@ fn a_small_commit_cannot_make_a_replica_read_gigabytes() {
         ..delete("User/ada/Message/1")
     };
     assert!(matches!(
-        replica.commit(Observed::default(), (0..500).map(miss).collect()),
+        replica.commit(ReadSet::default(), (0..500).map(miss).collect()),
         Outcome::Committed(_)
     ));
-    assert!(refusal(replica.commit(Observed::default(), (0..600).map(miss).collect())).contains("512 MiB"));
+    assert!(refusal(replica.commit(ReadSet::default(), (0..600).map(miss).collect())).contains("512 MiB"));
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn an_entry_that_has_done_enough_postpones_the_rest_and_they_apply_once_later() 
     let mut replica = mailbox("", 0);
     replica.write((1..=10).map(large));
     let edit = |n: u64| {
-        txn(100 + n, Observed::default(), vec![increment(&format!("User/ada/Message/{}", n % 10 + 1), "n")])
+        txn(100 + n, ReadSet::default(), vec![increment(&format!("User/ada/Message/{}", n % 10 + 1), "n")])
     };
     let all: Vec<_> = (0..40).map(edit).collect();
     let decided = replica.try_apply(&all).iter().flatten().count();
@@ -91,7 +91,7 @@ fn a_quick_apply_stops_before_an_expensive_entry_and_a_long_one_after_it() {
     let mut replica = mailbox("", 0);
     replica.write([large(1)]);
     let writes = [message(2), increment("User/ada/Message/1", "n"), message(3)];
-    let entry = |(write, n)| Entry { txns: [txn(n, Observed::default(), vec![write])].into(), readers: None };
+    let entry = |(write, n)| Entry { txns: [txn(n, ReadSet::default(), vec![write])].into(), readers: None };
     let entries: Vec<_> = writes.into_iter().zip(100..).map(entry).collect();
     let count = |entries, effort| {
         quorate_entity::apply(&replica, &replica.catalog, Slot(9), entries, effort, &mut Default::default())
@@ -164,7 +164,7 @@ fn deleted_entities_are_not_free_to_try_queries_on() {
     let mut replica = mailbox("", 0);
     let path = |n| format!("User/ada/Doc/{n}");
     replica.write((1..=1000).map(|n| upsert(&path(n), &[])));
-    let mut observed = Observed::default();
+    let mut observed = ReadSet::default();
     for n in 0..3000 {
         let asked = query("User/ada", "Doc", vec![filter(&format!("p{n}"), Op::Equal, int(1))], &[]);
         observed.merge(replica.observe(listing(&asked))).unwrap();
@@ -181,10 +181,10 @@ fn a_small_commit_that_edits_many_nested_values_is_not_quick() {
     for (content, expected) in [(filler(10_000), true), (array(vec![nested; 50]), false)] {
         let (mut replica, write) = (Replica::default(), upsert("User/ada", &[("content", content)]));
         let masked = pb::Mutation { property_mask: mask(&["content"]), ..write.clone() };
-        assert_eq!(is_quick(&replica, txn(8, Observed::default(), vec![masked])), expected);
+        assert_eq!(is_quick(&replica, txn(8, ReadSet::default(), vec![masked])), expected);
         replica.write([write]);
         assert_eq!(
-            is_quick(&replica, txn(9, Observed::default(), vec![increment("User/ada", "n")])),
+            is_quick(&replica, txn(9, ReadSet::default(), vec![increment("User/ada", "n")])),
             expected
         );
     }
@@ -197,7 +197,7 @@ fn cancellations_that_recall_large_outcomes_are_not_quick_and_an_entry_holds_few
     let stamps = pb::Mutation { property_transforms: vec![now; 500], ..upsert("User/ada", &[]) };
     let (mut replica, mut cancellations) = (Replica::default(), Vec::new());
     for n in 0..12 {
-        replica.apply(&[txn_at(n, START, Observed::default(), vec![stamps.clone(); 200])]);
+        replica.apply(&[txn_at(n, START, ReadSet::default(), vec![stamps.clone(); 200])]);
         cancellations.push(Commit::cancel(id(n), START).into_txn());
     }
     assert!(!is_quick(&replica, cancellations[0].clone()));
@@ -206,7 +206,7 @@ fn cancellations_that_recall_large_outcomes_are_not_quick_and_an_entry_holds_few
     assert!(matches!(replica.apply(&cancellations[11..])[0], Outcome::Committed(_)));
 
     replica.cost.take();
-    replica.apply(&[txn_at(99, START + 3600 * SECOND, Observed::default(), Vec::new())]);
+    replica.apply(&[txn_at(99, START + 3600 * SECOND, ReadSet::default(), Vec::new())]);
     assert!(replica.cost.take().scanned <= 2, "one transaction read them all to forget them");
 }
 
@@ -236,6 +236,6 @@ fn nested_values_count_towards_what_a_commit_may_rewrite() {
     let one = transform("User/ada", "content", TransformType::RemoveAllFromArray(Default::default()));
     let many =
         pb::Mutation { property_transforms: vec![one.property_transforms[0].clone(); 100], ..one.clone() };
-    assert!(refusal(replica.commit(Observed::default(), vec![many])).contains("16000000 values"));
+    assert!(refusal(replica.commit(ReadSet::default(), vec![many])).contains("16000000 values"));
     replica.write([one]);
 }

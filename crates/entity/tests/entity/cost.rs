@@ -1,6 +1,6 @@
 //! What the common operations cost, counted in rows and bytes, which no busy machine can disturb.
 
-use quorate_entity::{Observed, pb};
+use quorate_entity::{ReadSet, pb};
 
 use crate::build::*;
 use crate::replica::{Cost, Replica, SECOND, START, listing, lookup, txn_at};
@@ -68,7 +68,7 @@ fn a_lookup_is_one_get() {
 #[test]
 fn flagging_a_message_in_a_quiet_group_touches_only_the_head_the_entities_and_one_index_row() {
     let mut replica = mailbox(BY_FOLDER, 5);
-    replica.apply(&[txn_at(50, START + 3600 * SECOND, Observed::default(), vec![message(1)])]);
+    replica.apply(&[txn_at(50, START + 3600 * SECOND, ReadSet::default(), vec![message(1)])]);
     let observed = replica.observe(lookup(&["User/ada", "User/ada/Message/1"]));
     let writes = vec![upsert("User/ada", &[("unread", int(1))]), message(1)];
     let data: usize = writes.iter().map(prost::Message::encoded_len).sum();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use prost::Message;
 use quorate_entity::pb::mutation::Operation;
-use quorate_entity::{Meter, Observed, Outcome, Read, Signal, describe, pb};
+use quorate_entity::{Meter, Outcome, Read, ReadSet, Signal, describe, pb};
 
 use crate::build::{aggregation, int, mutation, scope};
 use crate::replica::{Replica, follow, listing, txn};
@@ -43,7 +43,7 @@ impl World {
         let mut world = World { rng, entities: BTreeMap::new(), replicas, txns: 0 };
         // The larger group takes several steps to index.
         let writes = world.writes(if seed.is_multiple_of(2) { 900 } else { 60 });
-        world.apply(vec![(Observed::default(), writes)]);
+        world.apply(vec![(ReadSet::default(), writes)]);
         world
     }
 
@@ -62,7 +62,7 @@ impl World {
     }
 
     /// Applies the transactions as one slot. All replicas must agree on their outcomes.
-    fn apply(&mut self, work: Vec<(Observed, Vec<pb::Mutation>)>) -> Vec<Outcome> {
+    fn apply(&mut self, work: Vec<(ReadSet, Vec<pb::Mutation>)>) -> Vec<Outcome> {
         let numbered = work.into_iter().zip(self.txns..);
         let txns: Vec<_> =
             numbered.map(|((observed, writes), number)| txn(number, observed, writes)).collect();
@@ -203,7 +203,7 @@ impl World {
         let now = self.entities.iter().filter(|(name, _)| written(name)).map(|(_, entity)| entity);
         let overlaps = !naive::evaluate(touched.values().chain(now), query, true).is_empty();
 
-        let outcomes = self.apply(vec![(Observed::default(), writes), (observed, Vec::new())]);
+        let outcomes = self.apply(vec![(ReadSet::default(), writes), (observed, Vec::new())]);
         let aborted = matches!(outcomes[1], Outcome::Aborted { .. });
         let after = pb::QueryResultBatch {
             snapshot_version: before.snapshot_version,

@@ -5,7 +5,7 @@ use fastrand::Rng;
 use prost::Message;
 use quorate_entity::pb::aggregation_query::aggregation::{Count, Operator};
 use quorate_entity::pb::mutation::Operation;
-use quorate_entity::{Meter, Observed, Outcome, Read, Signal, Window, pb};
+use quorate_entity::{Meter, Outcome, Read, ReadSet, Signal, Window, pb};
 use quorate_protocol::{Effort, Entry, Slot};
 
 use crate::build::{aggregation, mutation, scope};
@@ -14,7 +14,7 @@ use crate::replica::{Replica, listing, txn};
 
 /// An open transaction, and a way to ask again for what it was told.
 struct Open {
-    observed: Observed,
+    observed: ReadSet,
     read: Read,
     answer: Vec<u8>,
 }
@@ -95,7 +95,7 @@ fn a_transaction_commits_only_if_its_read_would_be_the_same_and_every_replica_ag
                 // Now and then the stamps leap, which trims the record.
                 number += if rng.u8(..100) == 0 { 200_000 } else { 1 };
                 let count = if rng.u8(..40) == 0 { rng.usize(..700) } else { rng.usize(..3) };
-                let mut observed = Observed::default();
+                let mut observed = ReadSet::default();
                 is_same.push(None);
                 if open.len() > 12 || rng.u8(..4) == 0 {
                     let (begun, is_listing) = open.swap_remove(rng.usize(..open.len()));

@@ -3,7 +3,7 @@
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy as Detection, Operation};
 use quorate_entity::pb::property_transform::TransformType::{self, *};
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Mutation, Observed, Outcome, Read, pb, timestamp};
+use quorate_entity::{Mutation, Outcome, Read, ReadSet, pb, timestamp};
 
 use crate::build::*;
 use crate::replica::{Replica, START, lookup};
@@ -19,10 +19,10 @@ fn a_failed_mutation_undoes_those_before_it() {
     let mut replica = Replica::default();
     replica.write([upsert(ADA, &[])]);
     let note = || upsert("User/ada/Note/1", &[]);
-    let outcome = replica.commit(Observed::default(), vec![note(), insert(ADA, &[])]);
+    let outcome = replica.commit(ReadSet::default(), vec![note(), insert(ADA, &[])]);
     assert_eq!(outcome, Outcome::AlreadyExists { key: ADA.into() });
     let update = mutation(Operation::Update(entity("User/ada/Note/2", &[])));
-    let outcome = replica.commit(Observed::default(), vec![note(), update]);
+    let outcome = replica.commit(ReadSet::default(), vec![note(), update]);
     assert_eq!(outcome, Outcome::NotFound { key: "User/ada/Note/2".into() });
     assert_eq!(replica.entity("User/ada/Note/1"), None);
 }
@@ -33,7 +33,7 @@ fn an_allocated_id_never_overwrites() {
     assert_eq!(allocated, Some(key("User/ada/Note/5")));
     let mut replica = Replica::default();
     replica.write([upsert("User/ada/Note", &[])]);
-    let again = replica.commit(Observed::default(), vec![upsert("User/ada/Note", &[])]);
+    let again = replica.commit(ReadSet::default(), vec![upsert("User/ada/Note", &[])]);
     assert!(matches!(again, Outcome::AlreadyExists { .. }));
 }
 
@@ -68,7 +68,7 @@ fn a_stale_base_version_skips_its_mutation_or_fails_the_commit() {
         (true, new, false)
     );
     let fatal = pb::Mutation { conflict_resolution_strategy: 3, ..based_on(old, delete(ADA)) };
-    assert_eq!(replica.commit(Observed::default(), vec![fatal]), Outcome::Conflict { key: ADA.into() });
+    assert_eq!(replica.commit(ReadSet::default(), vec![fatal]), Outcome::Conflict { key: ADA.into() });
 
     let by_time = Some(Detection::UpdateTime(timestamp(new as u64)));
     replica.write([pb::Mutation { conflict_detection_strategy: by_time, ..delete(ADA) }]);
@@ -160,7 +160,7 @@ fn a_small_commit_cannot_make_the_replicas_rewrite_gigabytes() {
     replica.write([upsert(ADA, &[("body", filler(1_000_000))])]);
     replica.write(vec![increment(ADA, "n"); 60]);
     assert!(matches!(
-        replica.commit(Observed::default(), vec![increment(ADA, "n"); 10_000]),
+        replica.commit(ReadSet::default(), vec![increment(ADA, "n"); 10_000]),
         Outcome::Invalid(_)
     ));
 }
@@ -171,5 +171,5 @@ fn a_transform_cannot_grow_an_entity_past_the_limit() {
     replica.write([upsert(ADA, &[("body", filler(1_000_000))])]);
     let append =
         transform(ADA, "list", AppendMissingElements(pb::ArrayValue { values: vec![filler(100_000)] }));
-    assert!(matches!(replica.commit(Observed::default(), vec![append]), Outcome::Invalid(_)));
+    assert!(matches!(replica.commit(ReadSet::default(), vec![append]), Outcome::Invalid(_)));
 }

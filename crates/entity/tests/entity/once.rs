@@ -1,6 +1,6 @@
 //! A transaction takes effect at most once, whatever the clocks say.
 
-use quorate_entity::{Commit, Observed, Outcome};
+use quorate_entity::{Commit, Outcome, ReadSet};
 use quorate_protocol::{Effort, Entry, Slot, Txn};
 
 use crate::build::*;
@@ -8,7 +8,7 @@ use crate::cost::{BY_FOLDER, mailbox, message, newest};
 use crate::replica::{Replica, SECOND, START, id, txn, txn_at};
 
 fn count(number: u64, seconds: u64) -> Txn {
-    txn_at(number, START + seconds * SECOND, Observed::default(), vec![increment("User/ada", "n")])
+    txn_at(number, START + seconds * SECOND, ReadSet::default(), vec![increment("User/ada", "n")])
 }
 
 fn total(replica: &Replica) -> Option<quorate_entity::pb::Value> {
@@ -29,7 +29,7 @@ fn a_copy_gets_the_first_outcome_in_the_same_slot_or_much_later() {
 fn a_refusal_stands_even_once_the_transaction_could_commit() {
     let mut replica = Replica::default();
     replica.write([upsert("User/ada", &[])]);
-    let copy = [txn_at(9, START, Observed::default(), vec![insert("User/ada", &[])])];
+    let copy = [txn_at(9, START, ReadSet::default(), vec![insert("User/ada", &[])])];
     let refusal = replica.apply(&copy);
     replica.write([delete("User/ada")]);
     assert_eq!(replica.apply(&copy), refusal);
@@ -142,7 +142,7 @@ fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
 /// It would be stored as it is, and every replica would then fail to index it or to read it.
 #[test]
 fn a_garbled_entity_is_refused_unless_it_can_be_read() {
-    let (replica, whole) = (mailbox(BY_FOLDER, 1), txn(7, Observed::default(), vec![message(2)]));
+    let (replica, whole) = (mailbox(BY_FOLDER, 1), txn(7, ReadSet::default(), vec![message(2)]));
     for (at, bit) in (0..whole.body.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
         let (mut replica, mut body) = (replica.clone(), whole.body.to_vec());
         body[at] ^= 1 << bit;

@@ -85,7 +85,7 @@ fn every_kind_of_long_read_is_counted_and_stops_when_it_is_told() {
         let asked = Cell::new(0);
         let leaves_at_the_third_look =
             || if asked.replace(asked.get() + 1) < 2 { Signal::Proceed } else { Signal::Abandon };
-        let meter = Meter::new(Meter::MOST_WORK, &leaves_at_the_third_look);
+        let meter = Meter::new(Meter::MAX_WORK, &leaves_at_the_third_look);
         assert_eq!(stopped(&meter), Some(Stopped::Abandoned), "{name}");
         assert!(meter.spent() < 4 << 20, "{name} went on to {}", meter.spent());
     }
@@ -121,7 +121,7 @@ fn a_mailbox_of_a_hundred_thousand_messages_is_within_the_budget_with_or_without
         // A transaction's read costs the most.
         let read = read.observing();
         let answer =
-            |replica: &Replica| replica.metered(&read, &Meter::allowing(Meter::MOST_WORK)).expect(name).body;
+            |replica: &Replica| replica.metered(&read, &Meter::allowing(Meter::MAX_WORK)).expect(name).body;
         assert_eq!(answer(&replicas[0]), answer(&replicas[1]), "{name}");
     }
 }

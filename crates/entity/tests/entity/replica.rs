@@ -7,7 +7,7 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_entity::pb::query_result_batch::MoreResultsType;
 use quorate_entity::{
-    Catalog, Commit, Committed, Corrupt, Index, MemoryRows, Meter, Mutation, Observed, Outcome, Read, Reply,
+    Catalog, Commit, Committed, Corrupt, Index, MemoryRows, Meter, Mutation, Outcome, Read, ReadSet, Reply,
     Rows, Unanswered, Visit, pb,
 };
 use quorate_protocol::{Effort, Entry, Slot, Txn, TxnId};
@@ -67,13 +67,13 @@ pub fn id(number: u64) -> TxnId {
     TxnId(u128::from(number).to_be_bytes())
 }
 
-pub fn txn_at(number: u64, stamp: u64, observed: Observed, mutations: Vec<pb::Mutation>) -> Txn {
+pub fn txn_at(number: u64, stamp: u64, observed: ReadSet, mutations: Vec<pb::Mutation>) -> Txn {
     let mutations = mutations.into_iter().map(|mutation| Mutation::new(scope(), mutation, || 77).unwrap());
     Commit::new(id(number), stamp, stamp, observed, mutations.collect()).into_txn()
 }
 
 /// Transactions are numbered, and come a millisecond apart.
-pub fn txn(number: u64, observed: Observed, mutations: Vec<pb::Mutation>) -> Txn {
+pub fn txn(number: u64, observed: ReadSet, mutations: Vec<pb::Mutation>) -> Txn {
     txn_at(number, START + number * 1000, observed, mutations)
 }
 
@@ -116,12 +116,12 @@ impl Replica {
             .collect()
     }
 
-    pub fn commit(&mut self, observed: Observed, mutations: Vec<pb::Mutation>) -> Outcome {
+    pub fn commit(&mut self, observed: ReadSet, mutations: Vec<pb::Mutation>) -> Outcome {
         self.apply(&[txn(self.applied.0, observed, mutations)]).remove(0)
     }
 
     pub fn write(&mut self, mutations: impl IntoIterator<Item = pb::Mutation>) -> Committed {
-        match self.commit(Observed::default(), mutations.into_iter().collect()) {
+        match self.commit(ReadSet::default(), mutations.into_iter().collect()) {
             Outcome::Committed(committed) => committed,
             refusal => panic!("{refusal:?}"),
         }
@@ -149,7 +149,7 @@ impl Replica {
         quorate_entity::read_metered(self, self.applied, read, meter).unwrap()
     }
 
-    pub fn observe(&self, read: Read) -> Observed {
+    pub fn observe(&self, read: Read) -> ReadSet {
         self.read(&read.observing()).observed
     }
 

@@ -1,12 +1,12 @@
 //! Only a real overlap aborts, and every real overlap does.
 
-use quorate_entity::{Observed, Outcome, pb};
+use quorate_entity::{Outcome, ReadSet, pb};
 
 use crate::build::*;
 use crate::cost::{mailbox, message, newest};
 use crate::replica::{Replica, listing, lookup, txn};
 
-fn aborts(mut replica: Replica, observed: Observed, meanwhile: pb::Mutation) -> bool {
+fn aborts(mut replica: Replica, observed: ReadSet, meanwhile: pb::Mutation) -> bool {
     replica.write([meanwhile]);
     matches!(replica.commit(observed, vec![upsert("User/ada/Note/1", &[])]), Outcome::Aborted { .. })
 }
@@ -88,7 +88,7 @@ fn reads_that_saw_two_states_of_one_key_cannot_commit() {
 
 #[test]
 fn footprints_overlap_wherever_a_write_can_change_a_read() {
-    let writes = txn(1, Observed::default(), vec![message(1)]).writes;
+    let writes = txn(1, ReadSet::default(), vec![message(1)]).writes;
     let of_kind = |kind| listing(&query("User/ada", kind, vec![], &[]));
     assert!(
         [lookup(&["User/ada/Message/1"]), of_kind("Message"), of_kind("")]

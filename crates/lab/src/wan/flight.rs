@@ -21,7 +21,7 @@ const LOOK_AHEAD: Duration = Duration::from_millis(2);
 /// What Linux adds to the round trip before it sends a lone packet again.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 /// Linux doubles the timeout many more times. Stopping here lets a connection outlive any loss.
-const MOST_DOUBLINGS: u32 = 4;
+const MAX_DOUBLINGS: u32 = 4;
 
 /// A region's capped link in one direction. Connections take short turns on it, first come first
 /// served, and each queues little more than one: so they share it equally.
@@ -150,7 +150,7 @@ impl<'a> Flight<'a> {
 
 impl Burst {
     fn resend_after_timeout(&mut self, path: &Path) {
-        self.arrives += (2 * path.delay + RETRANSMISSION_TIMEOUT) * (1 << self.resent.min(MOST_DOUBLINGS));
+        self.arrives += (2 * path.delay + RETRANSMISSION_TIMEOUT) * (1 << self.resent.min(MAX_DOUBLINGS));
         self.resent += 1;
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_protocol::Seat;
+use quorate_protocol::RegionId;
 use quorate_storage::{Error, Store};
 use rand::seq::IteratorRandom;
 
@@ -27,7 +27,7 @@ const CONTACTS_ASKED: usize = 10;
 const MEMBERS_ASKED: usize = 2;
 
 /// A node's map and the addresses that it knows, its region, and the arrivals that it knows of.
-type Directions = ((Bytes, Addresses), Seat, Arrivals);
+type Directions = ((Bytes, Addresses), RegionId, Arrivals);
 
 /// What [`save_addresses`] last stored.
 pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
@@ -55,7 +55,7 @@ impl Node {
 
     /// The answer to a member that is searching for others.
     pub(crate) fn directions(&self) -> Directions {
-        (self.whereabouts(), self.id.seat, self.peers.arrivals())
+        (self.whereabouts(), self.id.region, self.peers.arrivals())
     }
 
     /// Searches for the members that do not answer, and saves what is learnt.
@@ -97,7 +97,8 @@ impl Node {
         let present = present.choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
         let mut sources =
             self.config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
-        sources.extend(present.into_iter().map(|member| (self.peers.address(member), Some(member.id.seat))));
+        sources
+            .extend(present.into_iter().map(|member| (self.peers.address(member), Some(member.id.region))));
 
         // Each source is followed up by itself, so that one that is silent delays no other.
         let hints = parking_lot::Mutex::new(BTreeSet::new());
@@ -107,7 +108,7 @@ impl Node {
                 let addresses = advertised.iter().chain(known.get(&member.id));
                 let others = addresses.filter(|&address| *address != self.peers.address(member));
                 let untried = others.filter(|&address| hints.lock().insert(address.clone()));
-                fresh.extend(untried.map(|address| (address.clone(), member.id.seat)));
+                fresh.extend(untried.map(|address| (address.clone(), member.id.region)));
             }
             join_all(fresh.iter().map(|(address, seat)| self.locate(address, Some(*seat)))).await;
         };
@@ -120,11 +121,11 @@ impl Node {
     }
 
     /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
-    async fn locate(&self, address: &str, region: Option<Seat>) -> Option<Addresses> {
+    async fn locate(&self, address: &str, region: Option<RegionId>) -> Option<Addresses> {
         let dialed = self.transport.locate(address, region).await.ok()?;
         let ((map, addresses), witness, arrivals): Directions = dialed.answer().await.ok()?;
         self.adopt_encoded(&map).await;
-        self.peers.hear_of_arrivals(self.id.seat, witness, &arrivals);
+        self.peers.hear_of_arrivals(self.id.region, witness, &arrivals);
         Some(addresses)
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_protocol::{NodeId, Seat, SeatState, Shard, Standing, Table};
+use quorate_protocol::{NodeId, RegionId, ReplicaState, ReplicaStatus, Shard, Table};
 use serde::{Deserialize, Serialize};
 
 use crate::questions::Question;
@@ -18,7 +18,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// What one node has of each shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
-    pub(super) seats: BTreeMap<Shard, SeatState>,
+    pub(super) seats: BTreeMap<Shard, ReplicaState>,
     /// The incarnations that each of those seats has recorded.
     pub(super) tables: BTreeMap<Shard, Table>,
     /// It keeps a damaged store in its data folder. That is looked for only if a seat needs a salvage.
@@ -34,19 +34,19 @@ impl Census {
         self.0.contains_key(&node)
     }
 
-    pub fn seat(&self, node: NodeId, shard: Shard) -> Option<&SeatState> {
+    pub fn seat(&self, node: NodeId, shard: Shard) -> Option<&ReplicaState> {
         self.0.get(&node)?.seats.get(&shard)
     }
 
     /// Every node that has something of the shard.
-    pub fn seats(&self, shard: Shard) -> impl Iterator<Item = (NodeId, &SeatState)> {
+    pub fn seats(&self, shard: Shard) -> impl Iterator<Item = (NodeId, &ReplicaState)> {
         self.0.iter().filter_map(move |(&node, holdings)| Some((node, holdings.seats.get(&shard)?)))
     }
 
     /// Whether a node that the map names for the seat, and has not retired, is in good standing there.
-    pub fn is_good(&self, map: &ClusterMap, shard: Shard, seat: Seat) -> bool {
+    pub fn is_good(&self, map: &ClusterMap, shard: Shard, seat: RegionId) -> bool {
         let mut occupants = map.occupants(shard, seat).filter(|&node| !map.is_retired(node));
-        occupants.any(|node| self.seat(node, shard).is_some_and(|seat| seat.standing == Standing::Good))
+        occupants.any(|node| self.seat(node, shard).is_some_and(|seat| seat.standing == ReplicaStatus::Good))
     }
 }
 
@@ -54,7 +54,7 @@ impl Node {
     /// `None` if its disk has failed.
     pub(crate) fn holdings(&self) -> Option<Holdings> {
         let shards = self.map().shards();
-        let seats: BTreeMap<Shard, SeatState> =
+        let seats: BTreeMap<Shard, ReplicaState> =
             self.driver.look(|host, _| shards.filter_map(|shard| Some((shard, host.seat(shard)?))).collect());
         let tables = self
             .driver

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 use std::time::Instant;
 
-use quorate_protocol::{Handover, MAJORITY, NodeId, SEATS, Seat, SeatState};
+use quorate_protocol::{Handover, MAJORITY, NodeId, REGIONS, RegionId, ReplicaState};
 use serde::{Deserialize, Serialize};
 
 use super::census::{Census, SILENT_AFTER};
@@ -85,7 +85,7 @@ impl Node {
         let map = self.map();
         let share = |member: &crate::Member| Share {
             name: member.name.clone(),
-            region: self.config.cluster.regions[member.id.seat.index()].clone(),
+            region: self.config.cluster.regions[member.id.region.index()].clone(),
             address: self.address_of(member),
             role: member.role,
             held: 0,
@@ -95,9 +95,9 @@ impl Node {
         let mut nodes: BTreeMap<NodeId, Share> =
             map.members().map(|member| (member.id, share(member))).collect();
         let mut moves_left = 0;
-        for (shard, seat) in map.shards().flat_map(|shard| Seat::ALL.map(|seat| (shard, seat))) {
+        for (shard, seat) in map.shards().flat_map(|shard| RegionId::ALL.map(|seat| (shard, seat))) {
             let place = map.place(shard, seat);
-            let id = |number| NodeId { seat, number };
+            let id = |number| NodeId { region: seat, number };
             nodes.entry(id(place.holder)).and_modify(|share| share.held += 1);
             nodes.entry(id(place.wanted)).and_modify(|share| share.wanted += 1);
             nodes
@@ -113,12 +113,12 @@ impl ClusterMap {
     /// After an error the map is half changed, and must be dropped.
     pub(super) fn obey(&mut self, command: &Command) -> Result<(), String> {
         let before = self.clone();
-        let regions: BTreeSet<Seat> = match command {
+        let regions: BTreeSet<RegionId> = match command {
             Command::Add { nodes } => self.assign(nodes, Role::Active)?,
             Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
             Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
             Command::Rebuild { node } => self.assign(std::slice::from_ref(node), Role::Absent)?,
-            Command::Rebalance => Seat::ALL.into(),
+            Command::Rebalance => RegionId::ALL.into(),
             Command::Pace { at_once } => {
                 self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
                 BTreeSet::new()
@@ -150,7 +150,7 @@ impl ClusterMap {
     }
 
     /// Changes the role of the nodes, unless they are retired, and returns their regions.
-    fn assign(&mut self, names: &[String], role: Role) -> Result<BTreeSet<Seat>, String> {
+    fn assign(&mut self, names: &[String], role: Role) -> Result<BTreeSet<RegionId>, String> {
         let ids = self.find_all(names)?;
         for (&id, name) in ids.iter().zip(names) {
             if !self.is_retired(id) {
@@ -162,25 +162,25 @@ impl ClusterMap {
                 ));
             }
         }
-        Ok(ids.into_iter().map(|id| id.seat).collect())
+        Ok(ids.into_iter().map(|id| id.region).collect())
     }
 
-    fn replace(&mut self, name: &str, with: Option<&str>) -> Result<Seat, String> {
+    fn replace(&mut self, name: &str, with: Option<&str>) -> Result<RegionId, String> {
         let retired = self.find(name)?;
         let heir = with.map(|name| self.find(name)).transpose()?;
-        if heir.is_some_and(|heir| heir.seat != retired.seat || heir == retired) {
+        if heir.is_some_and(|heir| heir.region != retired.region || heir == retired) {
             return Err(format!("{name} can only be replaced with another node of its own region"));
         }
         self.assign(with.map(String::from).as_slice(), Role::Active)?;
         self.member_mut(retired).role = Role::Retired;
         for shard in self.shards() {
-            let place = self.place_mut(shard, retired.seat);
+            let place = self.place_mut(shard, retired.region);
             place.incoming.take_if(|incoming| *incoming == retired.number);
             if let Some(heir) = heir.filter(|_| place.wanted == retired.number) {
                 place.wanted = heir.number;
             }
         }
-        Ok(retired.seat)
+        Ok(retired.region)
     }
 
     /// Refuses an order that does not fit what the nodes have just said about themselves.
@@ -211,28 +211,28 @@ impl ClusterMap {
         if self.is_retired(id) {
             return Ok(());
         }
-        let is_named = |shard| self.occupants(shard, id.seat).any(|node| node == id);
+        let is_named = |shard| self.occupants(shard, id.region).any(|node| node == id);
         if census.has_answered(id) && self.shards().any(is_named) {
             return Err(format!(
                 "{name} is still running, and holds shards; drain it first, which never weakens a shard"
             ));
         }
         for shard in self.shards() {
-            let is_relied_on = |(_, seat): (NodeId, &SeatState)| {
+            let is_relied_on = |(_, seat): (NodeId, &ReplicaState)| {
                 seat.handover.and_then(Handover::predecessor) == Some(id)
                     || seat.occupant.is_some_and(|it| it.node == id)
             };
             let may_have_a_copy = !census.has_answered(id) || census.seat(id, shard).is_some();
-            let mut successors = self.occupants(shard, id.seat).filter(|&node| node != id);
+            let mut successors = self.occupants(shard, id.region).filter(|&node| node != id);
             let is_succeeded =
                 successors.any(|node| census.seat(node, shard).is_some_and(|it| it.is_confirmed));
             let counts = may_have_a_copy
                 && !is_succeeded
                 && (is_named(shard) || census.seats(shard).any(is_relied_on));
 
-            let doubtful: Vec<Seat> =
-                id.seat.others().filter(|&seat| !census.is_good(self, shard, seat)).collect();
-            if counts && doubtful.len() >= SEATS - MAJORITY {
+            let doubtful: Vec<RegionId> =
+                id.region.others().filter(|&seat| !census.is_good(self, shard, seat)).collect();
+            if counts && doubtful.len() >= REGIONS - MAJORITY {
                 let holders =
                     doubtful.iter().filter_map(|seat| self.member(self.holders(shard)[seat.index()]));
                 let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use quorate_protocol::Seat;
+use quorate_protocol::RegionId;
 
 use super::founding::{CreationAnswer, CreationStep, Plan};
 use crate::Config;
@@ -75,7 +75,7 @@ enum Obstacle {
 impl Creator<'_> {
     /// Asks every founder and seed whether it is empty, and if so has the first founder create the cluster.
     async fn attempt(&self) -> Result<Created, Obstacle> {
-        let founders = self.plan.map.members().map(|it| (Some(&it.name), &it.address, Some(it.id.seat)));
+        let founders = self.plan.map.members().map(|it| (Some(&it.name), &it.address, Some(it.id.region)));
         let nodes = founders.chain(self.seeds.iter().map(|seed| (None, seed, None)));
         let mut answers: FuturesUnordered<_> = nodes
             .map(async |(name, address, seat)| {
@@ -94,7 +94,7 @@ impl Creator<'_> {
             return Err(obstacle);
         }
         let first = self.plan.first_founder();
-        match self.ask(&first.address, Some(first.id.seat), CreationStep::Create).await {
+        match self.ask(&first.address, Some(first.id.region), CreationStep::Create).await {
             CreationAnswer::Member => Ok(Created::Already(first.address.clone())),
             answer => obstacle(&first.name, &first.address, answer).map_or(Ok(Created::Now), Err),
         }
@@ -103,7 +103,7 @@ impl Creator<'_> {
     /// Returns when every founder says that it is a member.
     async fn confirm(&self) {
         let confirmations = self.plan.map.members().map(async |founder| {
-            let ask = || self.ask(&founder.address, Some(founder.id.seat), CreationStep::Survey);
+            let ask = || self.ask(&founder.address, Some(founder.id.region), CreationStep::Survey);
             while !matches!(ask().await, CreationAnswer::Member) {
                 tokio::time::sleep(ASK_EVERY).await;
             }
@@ -111,7 +111,7 @@ impl Creator<'_> {
         futures_util::future::join_all(confirmations).await;
     }
 
-    async fn ask(&self, address: &str, region: Option<Seat>, step: CreationStep) -> CreationAnswer {
+    async fn ask(&self, address: &str, region: Option<RegionId>, step: CreationStep) -> CreationAnswer {
         let purpose = Purpose::Create(step, self.plan.digest);
         let answer = async { self.transport.dial_address(address, region, purpose).await?.answer().await };
         answer.await.unwrap_or_else(|error| match refusal(&error) {

@@ -51,7 +51,7 @@ impl Directory {
     }
 
     pub fn first_choice(&self, shard: Shard, me: NodeId) -> NodeId {
-        self.map.borrow().occupants(shard, me.seat).next().unwrap_or(me)
+        self.map.borrow().occupants(shard, me.region).next().unwrap_or(me)
     }
 }
 
@@ -104,7 +104,7 @@ impl Node {
 
 #[cfg(test)]
 mod tests {
-    use quorate_protocol::Seat;
+    use quorate_protocol::RegionId;
 
     use crate::Role;
     use crate::cluster::testing::{cluster, enrol};
@@ -118,7 +118,7 @@ mod tests {
             change(&mut later);
             later.can_follow(&ours)
         };
-        assert!(follows(|map| drop(enrol(map, &Seat::ALL, 2..3))));
+        assert!(follows(|map| drop(enrol(map, &RegionId::ALL, 2..3))));
         assert!(!follows(|map| map.members[0][1].role = Role::Spare));
         assert!(!follows(|map| map.members[0][1].name = "another".into()));
         assert!(!follows(|map| drop(map.members[0].pop())));

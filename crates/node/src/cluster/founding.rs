@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use quorate_entity::Catalog;
-use quorate_protocol::{Batch, NodeId, Record, SEATS, Saved, Seat, SeatRecord, Stamp};
+use quorate_protocol::{Batch, NodeId, REGIONS, Record, RegionId, ReplicaRecord, Saved, Stamp};
 use quorate_storage::{Error, Store};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub struct Creation {
     /// Random, so that two clusters that are created from the same files never mix.
     pub cluster: u128,
     /// The founders' tickets, by region and then by number.
-    pub(super) tickets: [Vec<Ticket>; SEATS],
+    pub(super) tickets: [Vec<Ticket>; REGIONS],
 }
 
 /// What a node can be asked while a cluster is created.
@@ -87,13 +87,13 @@ impl Plan {
         if cluster.founders.is_empty() {
             return Err(format!("the configuration of {} lists no `founders`", config.name));
         }
-        let mut members: [Vec<Member>; SEATS] = Default::default();
+        let mut members: [Vec<Member>; REGIONS] = Default::default();
         for founder in &cluster.founders {
             let seat = cluster.seat(&founder.region)?;
             let region = &mut members[seat.index()];
             let number = u16::try_from(region.len()).map_err(|_| "there are too many founders")?;
             let (name, address) = (founder.name.clone(), founder.address.clone());
-            region.push(Member { id: NodeId { seat, number }, name, address, role: Role::Active });
+            region.push(Member { id: NodeId { region: seat, number }, name, address, role: Role::Active });
         }
         let catalog = config.indexes.as_ref().map(|path| {
             let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
@@ -116,7 +116,7 @@ impl Plan {
         let mut map = self.map.clone();
         map.creation.cluster = rand::random();
         for (member, ticket) in self.map.members().zip(tickets) {
-            map.creation.tickets[member.id.seat.index()].push(ticket);
+            map.creation.tickets[member.id.region.index()].push(ticket);
         }
         map.encode()
     }
@@ -135,21 +135,22 @@ pub fn found_seats(
     saved: &mut Saved,
 ) -> Result<(), StartError> {
     let founders = &map.creation.tickets;
-    let Some(enlisted) = founders[me.seat.index()].get(usize::from(me.number)) else { return Ok(()) };
+    let Some(enlisted) = founders[me.region.index()].get(usize::from(me.number)) else { return Ok(()) };
     if enlisted.disk != ticket.disk || saved.stamp != Stamp::default() || !saved.seats.is_empty() {
         return Ok(());
     }
     let shards = map.shards().count() as u16;
     for shard in map.shards() {
-        let holder = |seat: Seat| first_holder(shard, shards, founders[seat.index()].len());
-        let holders = Seat::ALL.map(|seat| NodeId { seat, number: holder(seat) });
+        let holder = |seat: RegionId| first_holder(shard, shards, founders[seat.index()].len());
+        let holders = RegionId::ALL.map(|seat| NodeId { region: seat, number: holder(seat) });
         if holders.contains(&me) {
-            saved.seats.push((shard, SeatRecord::founding(holders)));
+            saved.seats.push((shard, ReplicaRecord::founding(holders)));
         }
     }
     saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
-    let records = saved.seats.iter().map(|(shard, seat)| Record::Seat(*shard, seat.clone())).collect();
-    store.write(&[Batch { records, stamp: saved.stamp }])?;
+    let records = saved.seats.iter().map(|(shard, seat)| Record::Replica(*shard, seat.clone())).collect();
+    store.append(Default::default(), Batch { records, stamp: saved.stamp });
+    store.sync()?;
     saved.counter = (*enlisted == ticket).then_some(saved.stamp);
     if let Some(stamp) = saved.counter {
         counter.raise(stamp)?;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use quorate_protocol::{NodeId, SEATS, Seat};
+use quorate_protocol::{NodeId, REGIONS, RegionId};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
@@ -49,11 +49,11 @@ impl Node {
             let neighbours: BTreeSet<NodeId> = self.neighbours(&map).chain(watched.iter().copied()).collect();
             let round_trips = join_all(neighbours.iter().map(|&peer| self.exchange_news(peer))).await;
 
-            let (mut distances, mut silent) = ([None; SEATS], Silence::new());
+            let (mut distances, mut silent) = ([None; REGIONS], Silence::new());
             let second_passed = counted.elapsed() >= EVERY;
             for (peer, round_trip) in neighbours.into_iter().zip(round_trips) {
                 match round_trip {
-                    Some(_) => distances[peer.seat.index()] = round_trip,
+                    Some(_) => distances[peer.region.index()] = round_trip,
                     None => drop(
                         silent.insert(peer, silence.get(&peer).unwrap_or(&0) + usize::from(second_passed)),
                     ),
@@ -77,7 +77,7 @@ impl Node {
             tokio::time::sleep(EVERY).await;
             if self.clock.lacks_readings() {
                 let map = self.map();
-                for seat in self.id.seat.others() {
+                for seat in self.id.region.others() {
                     let (node, peer) =
                         (self.clone(), active(&map, seat).into_iter().choose(&mut rand::rng()));
                     tokio::spawn(async move { node.exchange_news(peer?).await });
@@ -95,8 +95,8 @@ impl Node {
             self.calls.observe(peer, asked.elapsed());
         }
         let round_trip = self.calls.round_trip(peer)?;
-        if peer.seat != self.id.seat {
-            self.clock.observe(peer.seat, news.clock, exchange_began..=clock::now());
+        if peer.region != self.id.region {
+            self.clock.observe(peer.region, news.clock, exchange_began..=clock::now());
         }
         let (ours, deadline) = (self.map(), Instant::now() + PATIENCE);
         if news.map_version < ours.version {
@@ -109,12 +109,12 @@ impl Node {
 
     fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
         let mut neighbours = self.driver.look(|host, _| host.peers());
-        let home = active(map, self.id.seat);
+        let home = active(map, self.id.region);
         let rank = home.binary_search(&self.id).unwrap_or(usize::from(self.id.number) % home.len().max(1));
         let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
         neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
-        for seat in self.id.seat.others() {
-            if !neighbours.iter().any(|peer| peer.seat == seat && !map.is_gone(*peer)) {
+        for seat in self.id.region.others() {
+            if !neighbours.iter().any(|peer| peer.region == seat && !map.is_gone(*peer)) {
                 let abroad = active(map, seat);
                 neighbours.extend(abroad.get(rank % abroad.len().max(1)));
             }
@@ -124,7 +124,7 @@ impl Node {
 
     /// The next nodes in the region's ring that have shards, up to the first that answered.
     fn watched(&self, map: &ClusterMap, silence: &Silence) -> Vec<NodeId> {
-        let places = map.shards().map(|shard| map.place(shard, self.id.seat));
+        let places = map.shards().map(|shard| map.place(shard, self.id.region));
         let numbers: BTreeSet<u16> =
             places.flat_map(|place| [place.holder, place.rightful(), place.wanted]).collect();
         let (before, after) = (numbers.range(..self.id.number), numbers.range(self.id.number..));
@@ -156,7 +156,7 @@ impl Node {
             return;
         };
         let Some(judge) =
-            self.neighbours(&map).find(|peer| peer.seat != self.id.seat && !silence.contains_key(peer))
+            self.neighbours(&map).find(|peer| peer.region != self.id.region && !silence.contains_key(peer))
         else {
             return;
         };
@@ -174,6 +174,6 @@ impl Node {
     }
 }
 
-fn active(map: &ClusterMap, seat: Seat) -> Vec<NodeId> {
+fn active(map: &ClusterMap, seat: RegionId) -> Vec<NodeId> {
     map.region(seat).iter().filter(|member| member.role == Role::Active).map(|member| member.id).collect()
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_protocol::{NodeId, Seat};
+use quorate_protocol::{NodeId, RegionId};
 use serde::{Deserialize, Serialize};
 
 use crate::net::frame::Connection;
@@ -26,7 +26,12 @@ pub(super) enum Admission {
 
 impl Node {
     /// Answers a process that asks to join in the region `seat`.
-    pub(crate) async fn welcome(self: Arc<Self>, mut connection: Connection, caller: Identity, seat: Seat) {
+    pub(crate) async fn welcome(
+        self: Arc<Self>,
+        mut connection: Connection,
+        caller: Identity,
+        seat: RegionId,
+    ) {
         let admission = match self.enrol(&caller, seat).await {
             Ok(()) => {
                 let (map, addresses) = self.whereabouts();
@@ -38,7 +43,7 @@ impl Node {
         let _ = connection.send(&admission).await;
     }
 
-    async fn enrol(&self, caller: &Identity, seat: Seat) -> Result<(), Error> {
+    async fn enrol(&self, caller: &Identity, seat: RegionId) -> Result<(), Error> {
         let address = caller.addresses.first().ok_or_else(|| Error::refusal("the node gave no address"))?;
         let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, seat, address);
         if self.map().named(&caller.name).is_none() {
@@ -54,7 +59,7 @@ impl Node {
 
 impl ClusterMap {
     /// Adds a new name as a spare. For a known name it changes nothing, and only checks that it may return.
-    pub(super) fn enrol(&mut self, name: &str, seat: Seat, address: &str) -> Result<(), String> {
+    pub(super) fn enrol(&mut self, name: &str, seat: RegionId, address: &str) -> Result<(), String> {
         // A certificate is valid for its name in any case, so names must differ by more than that.
         let known = self.members().find(|member| member.name.eq_ignore_ascii_case(name));
         match known.cloned() {
@@ -63,14 +68,14 @@ impl ClusterMap {
                 "{name} differs from the member {} only in case; choose another name",
                 member.name
             )),
-            Some(member) if member.id.seat != seat => {
+            Some(member) if member.id.region != seat => {
                 Err(format!("{name} is a node of another region; choose another name"))
             }
             Some(_) => Ok(()),
             None => {
                 let region = &mut self.members[seat.index()];
                 let number = u16::try_from(region.len()).map_err(|_| "the region has used up its numbers")?;
-                let id = NodeId { seat, number };
+                let id = NodeId { region: seat, number };
                 region.push(Member { id, name: name.into(), address: address.into(), role: Role::Spare });
                 Ok(())
             }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_entity::Catalog;
-use quorate_protocol::{NodeId, SEATS, Seat, Shard};
+use quorate_protocol::{NodeId, REGIONS, RegionId, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::founding::Creation;
@@ -20,8 +20,8 @@ pub struct ClusterMap {
     /// for about a lease, so this decides how much of the region's traffic notices.
     pub(super) moves_at_once: u16,
     /// By region, then by number. Nobody is ever removed, so a number keeps its meaning.
-    pub(super) members: [Vec<Member>; SEATS],
-    pub(super) places: Vec<[Place; SEATS]>,
+    pub(super) members: [Vec<Member>; REGIONS],
+    pub(super) places: Vec<[Place; REGIONS]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,7 +80,7 @@ impl Place {
 
 impl ClusterMap {
     /// Every region must have a member. Ranges are equal, so regions of one size are aligned.
-    pub(super) fn new(members: [Vec<Member>; SEATS], shards: u16, catalog: Catalog) -> ClusterMap {
+    pub(super) fn new(members: [Vec<Member>; REGIONS], shards: u16, catalog: Catalog) -> ClusterMap {
         let place = |shard: u16, nodes: usize| {
             let holder = first_holder(Shard(shard), shards, nodes);
             Place { holder, incoming: None, wanted: holder }
@@ -95,12 +95,12 @@ impl ClusterMap {
         self.members.iter().flatten()
     }
 
-    pub fn region(&self, seat: Seat) -> &[Member] {
+    pub fn region(&self, seat: RegionId) -> &[Member] {
         &self.members[seat.index()]
     }
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {
-        self.region(id.seat).get(usize::from(id.number))
+        self.region(id.region).get(usize::from(id.number))
     }
 
     pub fn named(&self, name: &str) -> Option<&Member> {
@@ -111,21 +111,21 @@ impl ClusterMap {
         (0..self.places.len() as u16).map(Shard)
     }
 
-    pub fn place(&self, shard: Shard, seat: Seat) -> Place {
+    pub fn place(&self, shard: Shard, seat: RegionId) -> Place {
         self.places[usize::from(shard.0)][seat.index()]
     }
 
-    pub fn holders(&self, shard: Shard) -> [NodeId; SEATS] {
-        Seat::ALL.map(|seat| NodeId { seat, number: self.place(shard, seat).holder })
+    pub fn holders(&self, shard: Shard) -> [NodeId; REGIONS] {
+        RegionId::ALL.map(|seat| NodeId { region: seat, number: self.place(shard, seat).holder })
     }
 
     /// The nodes that may be able to serve a seat, the likelier first.
-    pub(crate) fn occupants(&self, shard: Shard, seat: Seat) -> impl Iterator<Item = NodeId> + use<> {
+    pub(crate) fn occupants(&self, shard: Shard, seat: RegionId) -> impl Iterator<Item = NodeId> + use<> {
         let Place { holder, incoming, .. } = self.place(shard, seat);
         let incoming = incoming.filter(|&incoming| incoming != holder);
-        let holder_is_gone = incoming.is_some() && self.is_gone(NodeId { seat, number: holder });
+        let holder_is_gone = incoming.is_some() && self.is_gone(NodeId { region: seat, number: holder });
         let numbers = if holder_is_gone { [incoming, Some(holder)] } else { [Some(holder), incoming] };
-        numbers.into_iter().flatten().map(move |number| NodeId { seat, number })
+        numbers.into_iter().flatten().map(move |number| NodeId { region: seat, number })
     }
 
     /// Whether an operator has retired the node. Once that is so, it is so in every later map.
@@ -139,10 +139,10 @@ impl ClusterMap {
     }
 
     pub(super) fn member_mut(&mut self, id: NodeId) -> &mut Member {
-        &mut self.members[id.seat.index()][usize::from(id.number)]
+        &mut self.members[id.region.index()][usize::from(id.number)]
     }
 
-    pub(super) fn place_mut(&mut self, shard: Shard, seat: Seat) -> &mut Place {
+    pub(super) fn place_mut(&mut self, shard: Shard, seat: RegionId) -> &mut Place {
         &mut self.places[usize::from(shard.0)][seat.index()]
     }
 
@@ -159,11 +159,11 @@ impl ClusterMap {
     }
 
     fn is_coherent(&self) -> bool {
-        Seat::ALL.into_iter().all(|seat| {
+        RegionId::ALL.into_iter().all(|seat| {
             let region = self.region(seat);
             let known = |number: u16| usize::from(number) < region.len();
             let numbered = |(number, member): (usize, &Member)| {
-                member.id.seat == seat && usize::from(member.id.number) == number
+                member.id.region == seat && usize::from(member.id.number) == number
             };
             region.iter().enumerate().all(numbered)
                 && self.shards().map(|shard| self.place(shard, seat)).all(|place| {

@@ -26,7 +26,7 @@ impl Node {
                 [place.holder, place.rightful(), place.wanted].contains(&self.id.number)
                     && !place.is_settled_at(self.id.number)
             };
-            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.id.seat)));
+            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.id.region)));
             tokio::time::sleep(if is_moving { EVERY } else { 5 * EVERY }).await;
         }
     }
@@ -77,7 +77,7 @@ impl Node {
 
     /// Deletes those of the shards whose holder says that it has the seat, and is in good standing.
     async fn leave(&self, map: &ClusterMap, shards: &[Shard]) {
-        let holder = |shard: Shard| map.holders(shard)[self.id.seat.index()];
+        let holder = |shard: Shard| map.holders(shard)[self.id.region.index()];
         let holders: BTreeSet<NodeId> = shards.iter().map(|&shard| holder(shard)).collect();
         let census = self.census(holders, SUCCESSORS_ANSWER_WITHIN).await;
         for &shard in shards {
@@ -92,7 +92,7 @@ impl Node {
     /// map that may be stale is enough to displace a retired node, since no later map can bring that one back.
     fn help_the_map_back(&self) {
         let (map, shard) = (self.map(), self.shard_of(SYSTEM_GROUP));
-        if map.heir(shard, self.id.seat) == self.id {
+        if map.heir(shard, self.id.region) == self.id {
             self.driver.act(|host, now| {
                 let seat = host.seat(shard);
                 let mandate = match map.mandate(shard, self.id, seat.as_ref()) {

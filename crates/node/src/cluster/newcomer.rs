@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use quorate_protocol::Seat;
+use quorate_protocol::RegionId;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -26,7 +26,7 @@ const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a founder that has handed in its ticket waits for the first map, before it asks for one.
 const LONGEST_CREATION: Duration = Duration::from_secs(5);
 /// Steps of a creation that may wait for their turn. Any more are dropped, and their callers ask again.
-const MOST_WAITING_STEPS: usize = 64;
+const MAX_WAITING_STEPS: usize = 64;
 
 /// Returns a map in which this node is a member, with the members' latest addresses.
 pub async fn await_membership(
@@ -39,8 +39,8 @@ pub async fn await_membership(
         return Err("set `advertise` to the peer address at which other nodes can dial this one".into());
     }
     let (seat, transport) = (config.cluster.seat(&config.region)?, Arc::new(Transport::new(config, None)?));
-    let newcomer = Newcomer { config, seat, ticket, transport: transport.clone(), waiting };
-    let (sender, steps) = mpsc::channel(MOST_WAITING_STEPS);
+    let newcomer = Newcomer { config, region: seat, ticket, transport: transport.clone(), waiting };
+    let (sender, steps) = mpsc::channel(MAX_WAITING_STEPS);
     let serve = move |Accepted { mut connection, from, purpose }| match purpose {
         Purpose::Create(step, digest) => _ = sender.try_send((connection, from.name, step, digest)),
         Purpose::Join { .. } => {
@@ -54,7 +54,7 @@ pub async fn await_membership(
         () = transport.listen(listener, serve) => unreachable!("listening never ends"),
     };
     let map = ClusterMap::decode(&map, config.cluster.shards)?;
-    if map.named(&config.name).is_none_or(|member| member.id.seat != seat) {
+    if map.named(&config.name).is_none_or(|member| member.id.region != seat) {
         return Err(format!("the cluster's map has no {} in {}", config.name, config.region).into());
     }
     Ok((map, addresses))
@@ -62,7 +62,7 @@ pub async fn await_membership(
 
 struct Newcomer<'a> {
     config: &'a Config,
-    seat: Seat,
+    region: RegionId,
     ticket: Ticket,
     transport: Arc<Transport>,
     waiting: &'a Waiting,
@@ -170,7 +170,7 @@ impl Newcomer<'_> {
         let mut complaints = vec![String::new(); contacts.len()];
         for (index, (address, region)) in contacts.iter().enumerate().cycle() {
             let patience = if complaints[index].is_empty() { FIRST_PATIENCE } else { Duration::MAX };
-            let dial = self.transport.dial_address(address, *region, Purpose::Join { seat: self.seat });
+            let dial = self.transport.dial_address(address, *region, Purpose::Join { seat: self.region });
             let answer = async { timeout(patience, dial).await??.answer().await }.await;
             let why = match answer {
                 Ok(Admission::Map(map, addresses)) => return Ok((map, addresses)),

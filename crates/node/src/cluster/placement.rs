@@ -6,13 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use quorate_protocol::{SEATS, Seat, Shard};
+use quorate_protocol::{REGIONS, RegionId, Shard};
 
 use crate::{ClusterMap, Role};
 
 impl ClusterMap {
     /// Gives the region's active nodes equal shares. `like` is the map whose alignment to follow.
-    pub(super) fn balance(&mut self, seat: Seat, like: &ClusterMap) {
+    pub(super) fn balance(&mut self, seat: RegionId, like: &ClusterMap) {
         let active = self.region(seat).iter().filter(|member| member.role == Role::Active);
         let mut shares: BTreeMap<u16, Vec<Shard>> =
             active.map(|member| (member.id.number, Vec::new())).collect();
@@ -39,10 +39,11 @@ impl ClusterMap {
     }
 
     /// Last come the shards that have not arrived yet, and those that alone need some peer.
-    fn sort_by_attachment(&self, share: &mut [Shard], seat: Seat, like: &ClusterMap) {
-        let peers =
-            |shard| Seat::ALL.map(|other| if other == seat { 0 } else { like.place(shard, other).wanted });
-        let mut sharing = BTreeMap::<[u16; SEATS], usize>::new();
+    fn sort_by_attachment(&self, share: &mut [Shard], seat: RegionId, like: &ClusterMap) {
+        let peers = |shard| {
+            RegionId::ALL.map(|other| if other == seat { 0 } else { like.place(shard, other).wanted })
+        };
+        let mut sharing = BTreeMap::<[u16; REGIONS], usize>::new();
         share.iter().for_each(|&shard| *sharing.entry(peers(shard)).or_default() += 1);
         share.sort_by_cached_key(|&shard| {
             let place = self.place(shard, seat);
@@ -79,10 +80,10 @@ mod tests {
     #[test]
     fn growing_and_shrinking_move_the_least_possible_and_stay_aligned() {
         let mut map = cluster(2, 256);
-        let nodes = enrol(&mut map, &Seat::ALL, 2..8);
+        let nodes = enrol(&mut map, &RegionId::ALL, 2..8);
         assert_eq!(run(&mut map, Command::Add { nodes }), 5 * 192);
         assert_eq!(most_peers(&map), 4);
-        let nodes = enrol(&mut map, &Seat::ALL, 1..5);
+        let nodes = enrol(&mut map, &RegionId::ALL, 1..5);
         assert_eq!(run(&mut map, Command::Drain { nodes }), 5 * 128);
         assert_eq!(most_peers(&map), 4);
         assert_eq!(run(&mut map, Command::Rebalance), 0);
@@ -92,7 +93,7 @@ mod tests {
     fn growing_one_node_and_one_region_at_a_time_stays_aligned() {
         let mut map = cluster(1, 1024);
         for number in 1..40 {
-            for seat in Seat::ALL {
+            for seat in RegionId::ALL {
                 let nodes = enrol(&mut map, &[seat], number..number + 1);
                 assert_eq!(run(&mut map, Command::Add { nodes }), 1024 / (usize::from(number) + 1));
             }
@@ -102,7 +103,7 @@ mod tests {
 
     #[test]
     fn a_new_node_takes_back_what_a_dead_one_scattered() {
-        let (mut map, seat) = (cluster(200, 4000), Seat::ALL[2]);
+        let (mut map, seat) = (cluster(200, 4000), RegionId::ALL[2]);
         assert_eq!(run(&mut map, Command::Replace { node: name(seat, 77), with: None }), 20);
         assert_eq!(most_peers(&map), 3 + 20);
         let nodes = enrol(&mut map, &[seat], 200..201);
@@ -113,13 +114,13 @@ mod tests {
     #[test]
     fn what_would_endanger_data_is_refused() {
         let mut map = cluster(2, 16);
-        let nodes = enrol(&mut map, &Seat::ALL[..1], 0..2);
+        let nodes = enrol(&mut map, &RegionId::ALL[..1], 0..2);
         assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
 
         // Every node is in good standing, but for the first nodes of three regions, which are silent.
-        let silent = [0, 1, 2].map(|seat| NodeId { seat: Seat::ALL[seat], number: 0 });
+        let silent = [0, 1, 2].map(|seat| NodeId { region: RegionId::ALL[seat], number: 0 });
         let mut replace = |seat: usize, silent: &[NodeId]| {
-            let command = Command::Replace { node: name(Seat::ALL[seat], 0), with: None };
+            let command = Command::Replace { node: name(RegionId::ALL[seat], 0), with: None };
             map.vet(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
         };
         assert!(replace(0, &silent).unwrap_err().contains("last copy"));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_protocol::{Handover, MAJORITY, NodeId, Seat, SeatState, Shard, Standing};
+use quorate_protocol::{Handover, MAJORITY, NodeId, RegionId, ReplicaState, ReplicaStatus, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::census::{Census, SILENT_AFTER};
@@ -122,14 +122,14 @@ impl Node {
 
 impl ClusterMap {
     fn damage(&self, census: &Census, shard_of_map: Shard) -> Damage {
-        let name = |id: NodeId| self.region(id.seat)[usize::from(id.number)].name.clone();
+        let name = |id: NodeId| self.region(id.region)[usize::from(id.number)].name.clone();
         let mut damage = Damage::default();
         for shard in self.shards() {
-            let good = Seat::ALL.into_iter().filter(|&seat| census.is_good(self, shard, seat)).count();
+            let good = RegionId::ALL.into_iter().filter(|&seat| census.is_good(self, shard, seat)).count();
             let named = self.contacts(shard).into_iter();
             let silent: Vec<NodeId> = named.filter(|&node| !census.has_answered(node)).collect();
             let seats = || census.seats(shard).filter(|&(node, _)| self.member(node).is_some());
-            let names = |is: fn(&SeatState) -> bool| {
+            let names = |is: fn(&ReplicaState) -> bool| {
                 seats().filter(|(_, seat)| is(seat)).map(|(node, _)| name(node)).collect()
             };
             if good < MAJORITY && !silent.is_empty() {
@@ -143,13 +143,13 @@ impl ClusterMap {
                         .filter(|(node, _)| census.0[node].has_damaged_store)
                         .map(|(node, _)| name(node))
                         .collect(),
-                    intact: names(|seat| seat.standing == Standing::Good),
+                    intact: names(|seat| seat.standing == ReplicaStatus::Good),
                     unproven: names(|seat| {
-                        seat.standing == Standing::Recovering { blank: false }
+                        seat.standing == ReplicaStatus::Recovering { blank: false }
                             || seat.handover.is_some_and(Handover::has_votes)
                     }),
                 });
-            } else if good + silent.len() < Seat::ALL.len() {
+            } else if good + silent.len() < RegionId::ALL.len() {
                 damage.recovering.push(shard.0);
             }
         }

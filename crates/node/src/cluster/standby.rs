@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{Holder, MAJORITY, NodeId, SEATS, Saved, Seat, Shard, Standing};
+use quorate_protocol::{Holder, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Saved, Shard};
 use serde::{Deserialize, Serialize};
 
 use super::census::{Census, SILENT_AFTER};
@@ -42,22 +42,24 @@ struct Testimony {
 impl Testimony {
     fn gather(map: &ClusterMap, census: &Census, shard: Shard, displaced: NodeId) -> Testimony {
         let remembers = |node| {
-            census.seat(node, shard).is_some_and(|it| it.standing != Standing::Recovering { blank: true })
+            census
+                .seat(node, shard)
+                .is_some_and(|it| it.standing != ReplicaStatus::Recovering { blank: true })
         };
-        let others = || displaced.seat.others();
+        let others = || displaced.region.others();
         let tables = census.0.values().filter_map(|holdings| holdings.tables.get(&shard));
         Testimony {
             shard,
             good: others().filter(|&seat| census.is_good(map, shard, seat)).count(),
             witnesses: others().filter(|&seat| remembers(map.holders(shard)[seat.index()])).count(),
-            newest: tables.filter_map(|table| table[displaced.seat.index()]).max(),
+            newest: tables.filter_map(|table| table[displaced.region.index()]).max(),
         }
     }
 
     /// Whether the other process has never voted in the shard, given the incarnation on this node's own disk.
     /// Before it could, it had to record a newer one at a majority of seats, and one of the witnesses is among those.
     fn shows_no_votes(&self, own: Option<Holder>) -> bool {
-        self.witnesses >= SEATS - MAJORITY && self.newest <= own
+        self.witnesses >= REGIONS - MAJORITY && self.newest <= own
     }
 }
 
@@ -68,9 +70,9 @@ impl Node {
         let Some(member) = map.named(&caller.name) else { return };
         let mut vacancy: Vacancy = None;
         if self.transport.check_sole(member, &self.address_of(member), caller.process).await.is_ok() {
-            let is_named = |&shard: &Shard| map.occupants(shard, member.id.seat).any(|it| it == member.id);
+            let is_named = |&shard: &Shard| map.occupants(shard, member.id.region).any(|it| it == member.id);
             let shards: Vec<Shard> = map.shards().filter(is_named).collect();
-            let seats = shards.iter().flat_map(|&shard| member.id.seat.others().map(move |it| (shard, it)));
+            let seats = shards.iter().flat_map(|&shard| member.id.region.others().map(move |it| (shard, it)));
             let nodes = seats.flat_map(|(shard, seat)| map.occupants(shard, seat));
             let nodes: BTreeSet<NodeId> = nodes.filter(|&node| !map.is_retired(node)).collect();
             let census = self.census(nodes, SILENT_AFTER).await;
@@ -97,7 +99,7 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
     let (seat, (known, _)) = (config.cluster.seat(&config.region)?, load_addresses(&store)?);
     let members = map.members().filter(|it| it.name != config.name && !map.is_retired(it.id));
     let mut contacts = config.contacts();
-    contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.seat))));
+    contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))));
 
     let transport = Arc::new(Transport::new(config, None)?);
     let mut vacant_since = None;
@@ -137,6 +139,6 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
     std::future::pending().await
 }
 
-fn own_incarnation(saved: &Saved, shard: Shard, seat: Seat) -> Option<Holder> {
+fn own_incarnation(saved: &Saved, shard: Shard, seat: RegionId) -> Option<Holder> {
     saved.seats.iter().find(|(it, _)| *it == shard)?.1.table[seat.index()]
 }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use prost::Message;
 use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, value::ValueType};
-use quorate_entity::{Catalog, Commit, Invalid, Mutation, Observed, Outcome, Read, Scope};
+use quorate_entity::{Catalog, Commit, Invalid, Mutation, Outcome, Read, ReadSet, Scope};
 use quorate_protocol::{GroupId, TxnId};
 
 use crate::{ClusterMap, Consistency, Error, Fare, Node, Pinning};
@@ -102,7 +102,7 @@ impl Node {
 
     /// The current map, and whether the store has it. After a salvage of the map's shard, the store may have
     /// lost changes that this node already knew of. The next change then writes them back.
-    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, Observed, bool), Error> {
+    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, ReadSet, bool), Error> {
         let known = self.map();
         let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
         let read = read.observing();

@@ -1,34 +1,34 @@
 //! Maps for tests.
 
-use quorate_protocol::{NodeId, Seat, SeatState, Standing};
+use quorate_protocol::{NodeId, RegionId, ReplicaState, ReplicaStatus};
 
 use super::census::{Census, Holdings};
 use crate::{ClusterMap, Member, Role};
 
-pub fn name(seat: Seat, number: u16) -> String {
+pub fn name(seat: RegionId, number: u16) -> String {
     format!("n{}-{number}", seat.index())
 }
 
 pub fn cluster(nodes: u16, shards: u16) -> ClusterMap {
     let member = |seat, number| Member {
-        id: NodeId { seat, number },
+        id: NodeId { region: seat, number },
         name: name(seat, number),
         address: "h:1".into(),
         role: Role::Active,
     };
-    let members = Seat::ALL.map(|seat| (0..nodes).map(|number| member(seat, number)).collect());
+    let members = RegionId::ALL.map(|seat| (0..nodes).map(|number| member(seat, number)).collect());
     ClusterMap::new(members, shards, Default::default())
 }
 
-pub fn enrol(map: &mut ClusterMap, seats: &[Seat], numbers: std::ops::Range<u16>) -> Vec<String> {
+pub fn enrol(map: &mut ClusterMap, seats: &[RegionId], numbers: std::ops::Range<u16>) -> Vec<String> {
     let nodes = seats.iter().flat_map(|&seat| numbers.clone().map(move |number| (name(seat, number), seat)));
     nodes.inspect(|(name, seat)| map.enrol(name, *seat, "h:1").unwrap()).map(|(name, _)| name).collect()
 }
 
 /// The census in which every member but the silent ones is in good standing in the seats that it holds.
 pub(super) fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
-    let good = SeatState {
-        standing: Standing::Good,
+    let good = ReplicaState {
+        standing: ReplicaStatus::Good,
         handover: None,
         occupant: None,
         is_confirmed: true,

@@ -21,7 +21,7 @@ const NAP: Duration = Duration::from_millis(4);
 /// Threads that each write one small group mostly wait for each other. But all that share a write end with
 /// the last, so an apply that somebody waits for shares one only when there is a backlog.
 const BACKLOG: Duration = Duration::from_micros(500);
-const MOST_TOGETHER: usize = 8;
+const MAX_TOGETHER: usize = 8;
 /// A thread that has worked, and then been idle this long, hands over to a new one. It may have filled the
 /// store's cache, and the allocator lets no other thread reuse that memory while it lives. journal/coming-back.md
 const RETIRE_AFTER: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ impl Jobs {
         let (first, late) = self.pool.take()?;
         self.delay.observe(late);
         let may_share = |job: &Job| job.is_small_write() && (job.can_wait() || late > BACKLOG);
-        let room = if may_share(&first) { MOST_TOGETHER - 1 } else { 0 };
+        let room = if may_share(&first) { MAX_TOGETHER - 1 } else { 0 };
         let more = from_fn(|| self.pool.take_if(may_share)).map(|(job, _)| job);
         Some(once(first).chain(more.take(room)).collect())
     }

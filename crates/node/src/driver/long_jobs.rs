@@ -26,11 +26,11 @@ const BEHIND_AFTER: Duration = Duration::from_secs(1);
 /// A tenant may use this much time at once before it is held to its share.
 const BURST: Duration = Duration::from_millis(500);
 /// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
-const LEAST_SURCHARGE: f64 = 2.0;
+const MIN_SURCHARGE: f64 = 2.0;
 /// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
 /// charged once more for each so much time that it takes, up to the most.
 const SURCHARGE_STEP: Duration = Duration::from_millis(25);
-const MOST_SURCHARGE: f64 = 8.0;
+const MAX_SURCHARGE: f64 = 8.0;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 /// The queue of long jobs. A group has at most one job in it.
@@ -110,7 +110,7 @@ impl<J> LongJobs<J> {
 
 /// What a tenant is charged for a job that took this much processor time.
 fn price(work: Duration) -> Duration {
-    work.mul_f64((LEAST_SURCHARGE + work.div_duration_f64(SURCHARGE_STEP)).min(MOST_SURCHARGE))
+    work.mul_f64((MIN_SURCHARGE + work.div_duration_f64(SURCHARGE_STEP)).min(MAX_SURCHARGE))
 }
 
 impl Driver {

@@ -8,7 +8,6 @@ mod counter;
 mod jobs;
 mod long_jobs;
 mod threads;
-mod warm;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,12 +19,11 @@ use jobs::Jobs;
 use long_jobs::LongJobs;
 use parking_lot::{Condvar, Mutex};
 use quorate_protocol::{
-    Answer, Done, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, SEATS, Seats, Shard, Ticket,
+    Answer, Done, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, REGIONS, RegionSet, Shard, Ticket,
 };
 use quorate_storage::Store;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot, watch};
-use warm::Warm;
 
 use crate::beat::Beat;
 use crate::clock;
@@ -143,7 +141,7 @@ impl Driver {
         });
         match asked {
             Asked::Answered(answer) => answer,
-            Asked::Waiting(answer) => answer.await.unwrap_or(Answer::Unavailable { silent: Seats::NONE }),
+            Asked::Waiting(answer) => answer.await.unwrap_or(Answer::Unavailable { silent: RegionSet::NONE }),
         }
     }
 
@@ -195,9 +193,9 @@ impl Driver {
 
     /// Bytes that wait to be sent, to the region that completes the least congested majority.
     pub fn majority_backlog(&self) -> usize {
-        let mut backlogs = [None; SEATS];
+        let mut backlogs = [None; REGIONS];
         for session in self.core.lock().sessions.values() {
-            let backlog = &mut backlogs[session.peer.seat.index()];
+            let backlog = &mut backlogs[session.peer.region.index()];
             *backlog = Some(session.stream.backlog()).max(*backlog);
         }
         backlogs.sort_unstable();
@@ -264,7 +262,7 @@ impl Driver {
                 self.long_jobs.add(tenant, job, std::time::Instant::now());
             } else if job.is_background() {
                 self.background.add(job);
-            } else if let Some(Ok(done)) = job.is_load().then(|| job.clone().run(&Warm(&self.store))) {
+            } else if let Some(Ok(done)) = job.is_load().then(|| job.clone().run(&self.store.cached())) {
                 loaded.push(done);
             } else {
                 self.foreground.add(job);

@@ -11,7 +11,7 @@ use super::{Counter, Driver};
 use crate::clock;
 
 /// More of them queue for the store's one writer, and together get less done.
-const MOST_JOB_THREADS: usize = 4;
+const MAX_JOB_THREADS: usize = 4;
 /// A sync costs several times what a packet does.
 const BEATS_PER_SYNC: u32 = 2;
 
@@ -20,9 +20,9 @@ impl Driver {
     pub fn start(self: &Arc<Self>, counter: Counter, width: usize) -> io::Result<()> {
         let driver = self.clone();
         Builder::new().name("quorate-writer".into()).spawn(move || driver.write(&counter))?;
-        self.staff("quorate-jobs", (2 * width).min(MOST_JOB_THREADS), |driver| &driver.foreground)?;
-        self.staff("quorate-bulk", width.min(MOST_JOB_THREADS), |driver| &driver.background)?;
-        self.start_long_jobs(width.div_ceil(MOST_JOB_THREADS).min(2))?;
+        self.staff("quorate-jobs", (2 * width).min(MAX_JOB_THREADS), |driver| &driver.foreground)?;
+        self.staff("quorate-bulk", width.min(MAX_JOB_THREADS), |driver| &driver.background)?;
+        self.start_long_jobs(width.div_ceil(MAX_JOB_THREADS).min(2))?;
         tokio::spawn(self.clone().keep_time());
         Ok(())
     }
@@ -38,7 +38,8 @@ impl Driver {
             let batch = self.next_batch();
             let stamp = batch.stamp;
             let began = Instant::now();
-            let written = self.store.write(&[batch]);
+            self.store.append(Default::default(), batch);
+            let written = self.store.sync().map(drop);
             let took = began.elapsed();
             syncs.observe(took.as_secs_f64());
             self.sync_delay.observe(took);

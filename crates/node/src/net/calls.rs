@@ -25,7 +25,7 @@ use super::frame::{Connection, Inbox, Outbox, decode};
 use super::handshake::{Dialed, Purpose, Transport};
 use super::responder::{Header, PING};
 use crate::cluster::Directory;
-use crate::request::Miss;
+use crate::request::AttemptError;
 
 const PING_EVERY: Duration = Duration::from_millis(100);
 /// Two round trips are added to this.
@@ -85,16 +85,19 @@ impl Calls {
         question: &impl Serialize,
         size: usize,
         deadline: Instant,
-    ) -> Result<A, Miss> {
-        let line =
-            self.channel(peer, size > LARGE_CALL).line().await.ok_or(Miss::Unreachable { sent: false })?;
+    ) -> Result<A, AttemptError> {
+        let line = self
+            .channel(peer, size > LARGE_CALL)
+            .line()
+            .await
+            .ok_or(AttemptError::Unreachable { sent: false })?;
         if line.outbox.backlog() > LARGEST_BACKLOG {
-            return Err(Miss::Overloaded);
+            return Err(AttemptError::Overloaded);
         }
-        let (call, answer) = line.begin().ok_or(Miss::Unreachable { sent: false })?;
+        let (call, answer) = line.begin().ok_or(AttemptError::Unreachable { sent: false })?;
         let patience = deadline.saturating_duration_since(Instant::now());
         line.outbox.send(&(Header { id: call.id, patience }, question));
-        let lost = Miss::Unreachable { sent: true };
+        let lost = AttemptError::Unreachable { sent: true };
         decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)?
     }
 
@@ -168,7 +171,7 @@ impl Calls {
 
     /// Attempts overlap, and the first to succeed wins.
     async fn connect(&self, peer: NodeId, channel: &Channel) -> Dialed {
-        let patience = if peer.seat == self.me.seat { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
+        let patience = if peer.region == self.me.region { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
         let (mut dials, attempts) = (JoinSet::new(), Arc::new(Attempts::default()));
         let mut waited = Duration::ZERO;
         loop {

@@ -17,7 +17,7 @@ pub const COPY_EVERY: Duration = Duration::from_millis(10);
 /// Each message is in this many successive copies, since the connections for those stall too.
 const COPIES_OF_EACH: usize = 2;
 /// Copies that may wait for a gap before them to be filled. That is a second's worth.
-const MOST_EARLY: usize = 100;
+const MAX_EARLY: usize = 100;
 /// Of the last 32 readings. One alone is often a retransmission that was not needed.
 const LOSSY_READINGS: u32 = 3;
 
@@ -92,7 +92,7 @@ impl<M> Merge<M> {
     pub fn add_copy(&mut self, Excerpt { first, messages }: Excerpt<M>) {
         if first <= self.delivered {
             self.take(first, messages);
-        } else if self.early.len() < MOST_EARLY {
+        } else if self.early.len() < MAX_EARLY {
             self.early.insert(first, messages);
         }
     }
@@ -175,7 +175,7 @@ mod tests {
                     17 => recent.forget(),
                     _ => delivered.extend(merge.drain()),
                 }
-                assert!(merge.early.len() <= MOST_EARLY);
+                assert!(merge.early.len() <= MAX_EARLY);
             }
             (merge.streamed..recent.sent).for_each(|message| merge.add_original(message));
             delivered.extend(merge.drain());

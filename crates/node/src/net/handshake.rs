@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use async_task::Task;
-use quorate_protocol::{NodeId, Seat};
+use quorate_protocol::{NodeId, RegionId};
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,7 +33,7 @@ const PREAMBLE: [u8; 8] = *b"quorate\x05";
 /// Four round trips to a region that is very slow.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
-const MOST_UNFINISHED: usize = 1024;
+const MAX_UNFINISHED: usize = 1024;
 /// Of one core, for all who have not yet said who they are.
 const SHARE_FOR_STRANGERS: f64 = 0.5;
 
@@ -52,7 +52,7 @@ pub enum Purpose {
     Create(CreationStep, [u8; 32]),
     /// The caller has an empty disk, and asks who it is.
     Join {
-        seat: Seat,
+        seat: RegionId,
     },
     /// Another process has taken the caller's place, and the caller asks whether it is gone.
     Return,
@@ -114,7 +114,7 @@ pub struct Accepted {
 
 pub struct Transport {
     me: Identity,
-    seat: Seat,
+    region: RegionId,
     /// `None` while this process is no member of a cluster.
     peers: Option<Arc<Peers>>,
     shape: Shape,
@@ -158,7 +158,7 @@ impl Transport {
                 process: rand::random(),
                 addresses: config.own_addresses(),
             },
-            seat: cluster.seat(&config.region).map_err(io::Error::other)?,
+            region: cluster.seat(&config.region).map_err(io::Error::other)?,
             peers,
             shape: Shape {
                 id: cluster.id.clone(),
@@ -189,7 +189,7 @@ impl Transport {
         }
         let address = self.address(member);
         let dialing = async {
-            let socket = self.connect(&address, Some(member.id.seat)).await?;
+            let socket = self.connect(&address, Some(member.id.region)).await?;
             let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
             self.call(socket, &address, Some(member), purpose).await.map(Some)
         };
@@ -204,7 +204,7 @@ impl Transport {
     pub async fn dial_address(
         self: &Arc<Self>,
         address: &str,
-        region: Option<Seat>,
+        region: Option<RegionId>,
         purpose: Purpose,
     ) -> io::Result<Dialed> {
         let dialing = async { self.call(self.connect(address, region).await?, address, None, purpose).await };
@@ -234,7 +234,7 @@ impl Transport {
                 continue;
             }
             unfinished.retain(|handshake| !handshake.is_finished());
-            if unfinished.len() >= MOST_UNFINISHED {
+            if unfinished.len() >= MAX_UNFINISHED {
                 unfinished.pop_front();
             }
             let (transport, serve) = (self.clone(), serve.clone());
@@ -257,8 +257,8 @@ impl Transport {
         self.peers.as_ref().map_or_else(|| member.address.clone(), |peers| peers.address(member))
     }
 
-    async fn connect(&self, address: &str, region: Option<Seat>) -> io::Result<TcpStream> {
-        let abroad = region.is_some_and(|region| region != self.seat);
+    async fn connect(&self, address: &str, region: Option<RegionId>) -> io::Result<TcpStream> {
+        let abroad = region.is_some_and(|region| region != self.region);
         socket::connect(address, self.proxy.filter(|_| abroad)).await
     }
 

@@ -125,7 +125,7 @@ impl Links {
 
     /// Makes this connection the stream of a new session, unless there is one that works.
     pub async fn offer(self: Arc<Self>, peer: NodeId, mut connection: Connection, dialed: bool) {
-        let we_pick = self.me.seat < peer.seat;
+        let we_pick = self.me.region < peer.region;
         let id = match we_pick {
             true => rand::random(),
             false => match timeout(INSPECT_EVERY * DEAD_AFTER, connection.inbox.next()).await {
@@ -134,7 +134,7 @@ impl Links {
             },
         };
         let mut live = self.live.lock();
-        if peer.seat == self.me.seat
+        if peer.region == self.me.region
             || self.driver.is_halted()
             || live.get(&peer).is_some_and(|link| !link.is_replaceable())
         {

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{MAJORITY, NodeId, Seat};
+use quorate_protocol::{MAJORITY, NodeId, RegionId};
 use tokio::sync::watch;
 
 use super::identity::{Arrival, Identity, Refusal};
@@ -44,7 +44,7 @@ struct Peer {
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
     arrived: Option<Arrival>,
     /// The same, as the nodes of each region last reported it.
-    reported: BTreeMap<Seat, Arrival>,
+    reported: BTreeMap<RegionId, Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -95,8 +95,8 @@ impl Peers {
     ///
     /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
     /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
-    pub fn hear_of_arrivals(&self, me: Seat, witness: Seat, arrivals: &Arrivals) {
-        for (id, peer) in self.peers.lock().iter_mut().filter(|(id, _)| ![me, id.seat].contains(&witness)) {
+    pub fn hear_of_arrivals(&self, me: RegionId, witness: RegionId, arrivals: &Arrivals) {
+        for (id, peer) in self.peers.lock().iter_mut().filter(|(id, _)| ![me, id.region].contains(&witness)) {
             let Some(&arrival) = arrivals.get(id) else { continue };
             peer.reported.insert(witness, arrival);
             let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
@@ -205,7 +205,7 @@ impl Peers {
         refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
         refusals.insert(from, (Instant::now(), refusal.clone()));
         let as_a_copy = refusals.iter().filter(|(_, (_, why))| matches!(why, Refusal::Duplicate { .. }));
-        let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.seat).collect();
+        let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.region).collect();
         match refusal {
             Refusal::Retired { .. } => self.expel(refusal.clone()),
             Refusal::Duplicate { .. } if regions.len() >= MAJORITY => self.expel(refusal.clone()),

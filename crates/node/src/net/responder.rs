@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use super::frame::{Connection, Inbox, Outbox, decode};
-use crate::request::Miss;
+use crate::request::AttemptError;
 
 /// The id of no call. It is echoed at once.
 pub const PING: u64 = 0;
@@ -46,12 +46,12 @@ pub struct Responder {
 }
 
 impl Responder {
-    pub fn send<A: Serialize>(self, answer: Result<A, Miss>) {
+    pub fn send<A: Serialize>(self, answer: Result<A, AttemptError>) {
         self.outbox.send(&(self.id, answer));
     }
 
     /// Sends an answer of about `bytes`, once there is room for it, unless the caller has left by then.
-    pub async fn send_in_turn<A: Serialize>(mut self, bytes: usize, answer: Result<A, Miss>) {
+    pub async fn send_in_turn<A: Serialize>(mut self, bytes: usize, answer: Result<A, AttemptError>) {
         while bytes > LARGE_ANSWER && self.outbox.backlog() > SHORT_BACKLOG {
             if self.unless_abandoned(tokio::time::sleep(LOOK_EVERY)).await.is_none() {
                 return;

@@ -5,17 +5,17 @@
 
 use std::io;
 
-use quorate_protocol::{Goods, Message, NodeId};
+use quorate_protocol::{Fetched, Message, NodeId};
 
 /// For the stream, whose pages are small.
 pub fn vet(peer: NodeId, mut message: Message) -> Message {
     let Message::Supply { goods, .. } = &mut message else { return message };
     let mut refused = None;
     for (group, goods) in goods {
-        if let Goods::Page { page, .. } = goods
+        if let Fetched::Page { page, .. } = goods
             && let Err(error) = quorate_storage::vet_page(page)
         {
-            *goods = Goods::Nothing;
+            *goods = Fetched::Nothing;
             refused = Some((*group, error));
         }
     }
@@ -29,7 +29,7 @@ pub fn vet(peer: NodeId, mut message: Message) -> Message {
 pub async fn vet_aside(peer: NodeId, message: Message) -> io::Result<Message> {
     match &message {
         Message::Supply { goods, .. }
-            if goods.iter().any(|(_, goods)| matches!(goods, Goods::Page { .. })) =>
+            if goods.iter().any(|(_, goods)| matches!(goods, Fetched::Page { .. })) =>
         {
             Ok(tokio::task::spawn_blocking(move || vet(peer, message)).await?)
         }

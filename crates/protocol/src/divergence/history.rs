@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rules::Rule;
-use crate::{Digest, MAJORITY, SEATS, Seat, Seats, Slot};
+use crate::{Digest, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
 
 /// What one replica knows about how its copy of a group came to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ pub enum Stop {
     /// Such a majority disagrees with this copy from that slot on.
     Outvoted(Slot),
     /// An operator has chosen the copy of that seat.
-    Overruled(Seat),
+    Overruled(RegionId),
 }
 
 impl Stop {
@@ -83,13 +83,15 @@ impl History {
 
 /// The accounts that one round of questions has gathered, by seat. Silence counts for nothing.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Accounts(pub [Option<Account>; SEATS]);
+pub(super) struct Accounts(pub [Option<Account>; REGIONS]);
 
 impl Accounts {
     /// A copy that an operator has overruled is no evidence any more.
-    fn all(&self) -> impl Iterator<Item = (Seat, &Account)> {
-        let all =
-            Seat::ALL.into_iter().zip(&self.0).filter_map(|(seat, account)| Some((seat, account.as_ref()?)));
+    fn all(&self) -> impl Iterator<Item = (RegionId, &Account)> {
+        let all = RegionId::ALL
+            .into_iter()
+            .zip(&self.0)
+            .filter_map(|(seat, account)| Some((seat, account.as_ref()?)));
         all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(_))))
     }
 
@@ -139,11 +141,11 @@ impl Accounts {
         let agrees = |Account { history, stop }: &Account| {
             !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
         };
-        self.all().filter(|(_, account)| agrees(account)).count() == SEATS
+        self.all().filter(|(_, account)| agrees(account)).count() == REGIONS
     }
 
     /// The seats that serve the group from a copy which nothing speaks against.
-    pub fn sound(&self) -> Seats {
+    pub fn sound(&self) -> RegionSet {
         let is_sound = |account: &Account| account.stop.is_none() && self.refute(&account.history).is_none();
         self.all().filter(|(_, account)| is_sound(account)).map(|(seat, _)| seat).collect()
     }

@@ -27,7 +27,7 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::replica::Replica;
 use crate::report::Event;
-use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, Notice, Record, Seats, Seq, Slot};
+use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, Notice, Record, RegionSet, Seq, Slot};
 
 /// A round ends with the answers that have come by then.
 const ROUND: Duration = Duration::from_millis(900);
@@ -50,7 +50,7 @@ struct Dispute {
     /// The batch that makes `stop` durable.
     saved_by: Seq,
     /// The seats that this replica may take a state from, in place of its own.
-    sources: Seats,
+    sources: RegionSet,
     round: Option<Round>,
     /// When the last round began.
     asked: Instant,
@@ -95,8 +95,8 @@ impl Disputes {
     }
 
     /// The seats whose state may replace this replica's. It is empty unless a repair is under way.
-    pub fn sources(&self, group: GroupId) -> Seats {
-        self.open.get(&group).map_or(Seats::NONE, |dispute| dispute.sources)
+    pub fn sources(&self, group: GroupId) -> RegionSet {
+        self.open.get(&group).map_or(RegionSet::NONE, |dispute| dispute.sources)
     }
 
     pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {
@@ -136,7 +136,7 @@ impl Env {
         dispute.round = None;
         if !replica.is_good() {
             // A recovery waits until the group has caught up, which it does not during a repair.
-            dispute.sources = Seats::NONE;
+            dispute.sources = RegionSet::NONE;
             return;
         }
         let (token, may_repair) = (self.random.draw(), dispute.stop.is_some_and(Stop::is_condemned));
@@ -174,7 +174,7 @@ impl Env {
     ) {
         let round = self.disputes.open.get_mut(&group).and_then(|dispute| dispute.round.as_mut());
         if let Some(round) = round.filter(|round| round.token == token) {
-            round.accounts.0[from.seat.index()] = Some(account);
+            round.accounts.0[from.region.index()] = Some(account);
             self.rule(replica, group, false);
         }
     }
@@ -184,8 +184,8 @@ impl Env {
     fn rule(&mut self, replica: &Replica, group: GroupId, is_time_up: bool) {
         let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
         let Some(Round { accounts, may_repair, .. }) = &dispute.round else { return };
-        let Some(Account { history: own, .. }) = &accounts.0[self.me.seat.index()] else { return };
-        let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.seat.index()].is_some());
+        let Some(Account { history: own, .. }) = &accounts.0[self.me.region.index()] else { return };
+        let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.region.index()].is_some());
         let stop = match (dispute.stop, accounts.refute(own)) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
@@ -223,7 +223,7 @@ impl Env {
         }
         if stop.is_some() {
             let dispute = self.disputes.open.entry(group).or_default();
-            (dispute.stop, dispute.saved_by, dispute.sources) = (stop, self.writer.open(), Seats::NONE);
+            (dispute.stop, dispute.saved_by, dispute.sources) = (stop, self.writer.open(), RegionSet::NONE);
             if before.is_none() {
                 self.count(Event::GroupStopped);
             }

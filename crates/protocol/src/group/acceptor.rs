@@ -7,7 +7,7 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote};
-use crate::{Ballot, Entry, GroupMessage, Lane, Message, NodeId, Record, Seats, Slot, Stored, Vote};
+use crate::{Ballot, Entry, GroupMessage, Lane, Message, NodeId, Record, RegionSet, Slot, Stored, Vote};
 
 /// A disk this far behind is given no more votes, which would only pile up in memory.
 const STALLED_DISK: Duration = Duration::from_secs(2);
@@ -45,7 +45,7 @@ impl Group {
     }
 
     /// Casts a vote, or repeats one. A leader's vote asks the seats in `asking` for theirs.
-    pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<Seats>) {
+    pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<RegionSet>) {
         assert!(vote.ballot >= self.state.pledge.promise, "a vote must keep the promise");
         let own = OwnVote {
             group: self.id,
@@ -110,7 +110,7 @@ impl Group {
 
     pub(super) fn save_pledge(&mut self, cx: &mut Cx) {
         self.state.written = cx.env.writer.open();
-        cx.env.writer.write(cx.now(), Record::Pledge(self.id, self.state.pledge));
+        cx.env.writer.write(cx.now(), Record::AcceptorState(self.id, self.state.pledge));
     }
 
     /// A refusal binds this seat to nothing, so it need not wait for the disk.

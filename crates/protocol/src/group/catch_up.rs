@@ -11,7 +11,7 @@ use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Fork, Goods, Instant, Message, Need, NodeId, Page, SEATS, Seats, Slot, Stop, Want};
+use crate::{FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionSet, Slot, Stop};
 
 /// Votes should have released a slot well within this.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -19,7 +19,7 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing, they are asked no more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
-const PEERS: u32 = SEATS as u32 - 1;
+const PEERS: u32 = REGIONS as u32 - 1;
 /// A recovering seat has asked every peer several times by then.
 const LAST_RESORT_AFTER: u32 = 4 * PEERS;
 
@@ -32,14 +32,14 @@ pub(super) struct CatchUp {
     /// A peer that has said that it is further on.
     hint: Option<NodeId>,
     /// Seats that have left a fetch unanswered since the last progress. Their hints are ignored.
-    mute: Seats,
+    mute: RegionSet,
     transfer: Option<Transfer>,
     /// Waits for the disk.
     page: Option<Box<Page>>,
     /// The sender of the last page had stopped the group.
     is_disputed: bool,
     /// While this seat's copy is being replaced: the seats that have a sound one.
-    repair_sources: Seats,
+    repair_sources: RegionSet,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,21 +63,21 @@ impl CatchUp {
     }
 
     pub fn is_repairing(&self) -> bool {
-        self.repair_sources != Seats::NONE
+        self.repair_sources != RegionSet::NONE
     }
 
     /// A repair begins and ends with nothing under way, since it takes pages that catching up would not.
-    pub fn repair_from(&mut self, sources: Seats) {
-        let peer = self.transfer.as_ref().map(|transfer| transfer.peer.seat);
+    pub fn repair_from(&mut self, sources: RegionSet) {
+        let peer = self.transfer.as_ref().map(|transfer| transfer.peer.region);
         let has_lost_source = self.is_repairing() && peer.is_some_and(|seat| !sources.contains(seat));
-        if self.is_repairing() != (sources != Seats::NONE) || has_lost_source {
+        if self.is_repairing() != (sources != RegionSet::NONE) || has_lost_source {
             *self = CatchUp { is_disputed: self.is_disputed, ..CatchUp::default() };
         }
         self.repair_sources = sources;
     }
 
     fn may_ask(&self, peer: NodeId) -> bool {
-        !self.is_repairing() || self.repair_sources.contains(peer.seat)
+        !self.is_repairing() || self.repair_sources.contains(peer.region)
     }
 }
 
@@ -93,7 +93,7 @@ impl Group {
         self.progressed = cx.now();
         self.proposer.note_progress(cx.now());
         self.catch_up.misses = 0;
-        self.catch_up.mute = Seats::NONE;
+        self.catch_up.mute = RegionSet::NONE;
         self.catch_up.not_before = Instant::default();
         let least = self.least_useful_state();
         self.catch_up.transfer.take_if(|transfer| transfer.upto < least);
@@ -163,7 +163,7 @@ impl Group {
             misses if misses >= LAST_RESORT_AFTER && !cx.replica.is_good() => Need::LastResort,
             _ => Need::CatchUp,
         };
-        let want = Want { group: self.id, after: self.learner.released.applied, page, need };
+        let want = FetchItem { group: self.id, after: self.learner.released.applied, page, need };
         self.catch_up.asked = Some(Asked { peer, at: cx.now(), background });
         if background {
             cx.env.backlog.want(peer, want);
@@ -184,7 +184,7 @@ impl Group {
             return true;
         }
         self.catch_up.asked = None;
-        self.catch_up.mute = self.catch_up.mute.with(asked.peer.seat);
+        self.catch_up.mute = self.catch_up.mute.with(asked.peer.region);
         self.catch_up.misses += 1;
         false
     }
@@ -195,7 +195,7 @@ impl Group {
         let hint = catch_up
             .hint
             .take()
-            .filter(|&peer| cx.env.is_reachable(peer) && !catch_up.mute.contains(peer.seat))
+            .filter(|&peer| cx.env.is_reachable(peer) && !catch_up.mute.contains(peer.region))
             .filter(|&peer| catch_up.may_ask(peer));
         catch_up.transfer.as_ref().map(|transfer| transfer.peer).or(hint).or_else(|| {
             let mut sources = cx.replica.sources(cx.env);
@@ -204,10 +204,10 @@ impl Group {
         })
     }
 
-    pub(super) fn on_goods(&mut self, cx: &mut Cx, peer: NodeId, goods: Goods) {
+    pub(super) fn on_goods(&mut self, cx: &mut Cx, peer: NodeId, goods: Fetched) {
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
         match goods {
-            Goods::Entries { promise, after, entries } => {
+            Fetched::Entries { promise, after, entries } => {
                 self.adopt_promise(cx, promise);
                 let released = self.learner.released.applied;
                 for entry in
@@ -220,7 +220,7 @@ impl Group {
                     self.note_progress(cx);
                 }
             }
-            Goods::Page { promise, page, disputed } => {
+            Fetched::Page { promise, page, disputed } => {
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
                 if self.catch_up.is_repairing() && is_useless {
@@ -229,8 +229,8 @@ impl Group {
                     self.on_page(cx, peer, page, disputed);
                 }
             }
-            Goods::Nothing => self.note_miss(cx, was_asked),
-            Goods::Later => {}
+            Fetched::Nothing => self.note_miss(cx, was_asked),
+            Fetched::Later => {}
         }
     }
 

@@ -8,12 +8,12 @@ use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Record, SEATS,
-    Seat, Seats, Slot, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, REGIONS,
+    Record, RegionId, RegionSet, Slot, Vote,
 };
 
 /// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
-const MOST_SLOTS: usize = 1024;
+const MAX_SLOTS: usize = 1024;
 /// Nor does a seat take on more slots while released entries of this size wait to be applied.
 const MAX_READY_BYTES: usize = 32 << 20;
 /// An apply seldom gets through more entries than this, so it is offered no more.
@@ -50,7 +50,7 @@ struct Tally {
     ballot: Ballot,
     entry: Option<Entry>,
     /// For each seat that has voted: when its grant to each seat runs out.
-    votes: [Option<[Instant; SEATS]>; SEATS],
+    votes: [Option<[Instant; REGIONS]>; REGIONS],
     /// It has had a majority, and waited for a reader.
     waiting_since: Option<Instant>,
 }
@@ -59,7 +59,7 @@ impl Instance {
     fn tally(&mut self, ballot: Ballot) -> &mut Tally {
         let index = self.tallies.iter().position(|tally| tally.ballot == ballot).unwrap_or_else(|| {
             self.tallies.reserve_exact(1);
-            self.tallies.push(Tally { ballot, entry: None, votes: [None; SEATS], waiting_since: None });
+            self.tallies.push(Tally { ballot, entry: None, votes: [None; REGIONS], waiting_since: None });
             self.tallies.len() - 1
         });
         &mut self.tallies[index]
@@ -71,13 +71,13 @@ impl Instance {
 }
 
 impl Tally {
-    fn voters(&self) -> Seats {
-        Seats::ALL.iter().filter(|seat| self.votes[seat.index()].is_some()).collect()
+    fn voters(&self) -> RegionSet {
+        RegionSet::ALL.iter().filter(|seat| self.votes[seat.index()].is_some()).collect()
     }
 
     /// A lease needs grants from two of the reader's four peers, so it cannot outlast those of any
     /// three. A grant that they gave after voting reached the reader behind that vote.
-    fn has_outlasted(&self, reader: Seat, now: Instant) -> bool {
+    fn has_outlasted(&self, reader: RegionId, now: Instant) -> bool {
         self.votes.iter().flatten().filter(|expiries| expiries[reader.index()] <= now).count() >= MAJORITY
     }
 }
@@ -105,7 +105,7 @@ impl Learner {
         if slot <= self.released.applied {
             return None;
         }
-        let is_full = self.slots.len() >= MOST_SLOTS || self.is_backlogged();
+        let is_full = self.slots.len() >= MAX_SLOTS || self.is_backlogged();
         if is_full && self.slots.last_key_value().is_none_or(|(&last, _)| last < slot) {
             self.hear_say(slot);
             return None;
@@ -116,7 +116,7 @@ impl Learner {
 
     /// Whether the disk is so far behind that more entries would only pile up in memory.
     pub fn is_backlogged(&self) -> bool {
-        self.ready_bytes >= MAX_READY_BYTES || self.ready.len() >= 4 * MOST_SLOTS
+        self.ready_bytes >= MAX_READY_BYTES || self.ready.len() >= 4 * MAX_SLOTS
     }
 
     /// Whether released entries are with the disk, or wait for a thread there.
@@ -124,7 +124,7 @@ impl Learner {
         self.is_writing && !self.ready.is_empty()
     }
 
-    pub fn count(&mut self, now: Instant, voter: Seat, slot: Slot, ballot: Ballot, grants: Grants) {
+    pub fn count(&mut self, now: Instant, voter: RegionId, slot: Slot, ballot: Ballot, grants: Grants) {
         if let Some(instance) = self.instance(slot) {
             instance.tally(ballot).votes[voter.index()].get_or_insert_with(|| grants.expiries(now));
         }
@@ -162,12 +162,12 @@ impl Learner {
         self.slots.values().filter_map(|instance| instance.entry(instance.own?)).map(Entry::size).sum()
     }
 
-    pub fn voters(&self, slot: Slot, ballot: Ballot) -> Seats {
+    pub fn voters(&self, slot: Slot, ballot: Ballot) -> RegionSet {
         let mut tallies = self.slots.get(&slot).into_iter().flat_map(|instance| &instance.tallies);
-        tallies.find(|tally| tally.ballot == ballot).map_or(Seats::NONE, Tally::voters)
+        tallies.find(|tally| tally.ballot == ballot).map_or(RegionSet::NONE, Tally::voters)
     }
 
-    pub fn forget_votes(&mut self, seats: Seats) {
+    pub fn forget_votes(&mut self, seats: RegionSet) {
         for tally in self.slots.values_mut().flat_map(|instance| &mut instance.tallies) {
             seats.iter().for_each(|seat| tally.votes[seat.index()] = None);
         }
@@ -180,7 +180,7 @@ impl Learner {
     }
 
     /// The last slot after `applied` whose entry could change the answer to that read, or end the seat's right to a lease.
-    pub fn last_relevant(&self, applied: Slot, seat: Seat, footprint: &Footprint) -> Slot {
+    pub fn last_relevant(&self, applied: Slot, seat: RegionId, footprint: &Footprint) -> Slot {
         let is_harmless = |tally: &Tally| match &tally.entry {
             Some(entry) => {
                 entry.readers.is_none_or(|readers| readers.contains(seat))
@@ -260,7 +260,7 @@ impl Group {
                 cx.env.count(Event::WaitOut);
                 // Only the leader's wait is a client's wait. Once it has been outbid, a healthy reader must refuse it.
                 // Script: placement/a_reader_that_outbids_a_long_apply_keeps_its_lease
-                let is_leader = tally.ballot.seat == cx.seat() && tally.ballot >= self.state.leader;
+                let is_leader = tally.ballot.region == cx.seat() && tally.ballot >= self.state.leader;
                 while let Some(reader) = absent.next().filter(|_| is_leader) {
                     cx.replica.holder(reader).into_iter().for_each(|node| cx.env.shun(node));
                 }
@@ -270,7 +270,7 @@ impl Group {
     }
 
     /// The readers that hold up the next slot and whose votes are unlikely to get here, and its ballot.
-    pub(super) fn silent_readers(&self, cx: &Cx) -> Option<(Ballot, Seats)> {
+    pub(super) fn silent_readers(&self, cx: &Cx) -> Option<(Ballot, RegionSet)> {
         let Head { applied, readers } = self.learner.released;
         let tally = self
             .learner
@@ -279,15 +279,16 @@ impl Group {
             .tallies
             .iter()
             .find(|tally| tally.waiting_since.is_some())?;
-        let is_silent = |&seat: &Seat| tally.votes[seat.index()].is_none() && cx.healthy_peer(seat).is_none();
-        let silent: Seats = readers.without(cx.seat()).iter().filter(is_silent).collect();
-        (silent != Seats::NONE).then_some((tally.ballot, silent))
+        let is_silent =
+            |&seat: &RegionId| tally.votes[seat.index()].is_none() && cx.healthy_peer(seat).is_none();
+        let silent: RegionSet = readers.without(cx.seat()).iter().filter(is_silent).collect();
+        (silent != RegionSet::NONE).then_some((tally.ballot, silent))
     }
 
     /// A leader that takes a peer's word in place of a reader's vote has waited for that reader too.
     /// Script: traps/16_reader_that_the_leader_cannot_hear
     pub(super) fn shun_silent_readers(&self, cx: &mut Cx) {
-        if let Some((_, silent)) = self.silent_readers(cx).filter(|(ballot, _)| ballot.seat == cx.seat()) {
+        if let Some((_, silent)) = self.silent_readers(cx).filter(|(ballot, _)| ballot.region == cx.seat()) {
             silent.iter().filter_map(|reader| cx.replica.holder(reader)).for_each(|node| cx.env.shun(node));
         }
     }
@@ -349,7 +350,7 @@ impl Group {
         }
         self.note_applied(cx, outcomes.len());
         // Most stale groups will not be used for hours, and each Prepare costs every peer a load and a write.
-        if self.state.leader.seat != cx.seat() && !self.is_background(cx) {
+        if self.state.leader.region != cx.seat() && !self.is_background(cx) {
             self.lead_again(cx);
         }
         for (id, outcome) in outcomes {

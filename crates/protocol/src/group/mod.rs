@@ -25,8 +25,8 @@ use crate::context::Cx;
 use crate::job::Change;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Footprint, Freshness, Goods, Grants, GroupId, GroupMessage, Head, HotGroup, Instant, NodeId,
-    Pledge, Seats, Seq, Slot, Standing, Stored, Ticket, Txn,
+    AcceptorState, Ballot, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head, HotGroup,
+    Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -46,7 +46,7 @@ pub(crate) enum Input {
     Mark(Slot),
     /// What a peer holds of the group, for recovery.
     Copy(Stored),
-    Goods(NodeId, Goods),
+    Fetched(NodeId, Fetched),
     Written(Change),
     /// Time has passed, or a barrier has.
     Poll,
@@ -65,7 +65,7 @@ impl Input {
 /// All that there is to a group in which nothing is under way.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Resting {
-    pledge: Pledge,
+    pledge: AcceptorState,
     head: Head,
     /// The highest ballot heard of. Its seat is taken to lead.
     leader: Ballot,
@@ -158,14 +158,14 @@ impl Group {
     }
 
     fn is_leading(&self, cx: &Cx) -> bool {
-        let Pledge { promise, leading, .. } = self.state.pledge;
+        let AcceptorState { promise, leading, .. } = self.state.pledge;
         let is_own =
             promise.incarnation == cx.replica.incarnation(cx.seat()) || Rule::RecoveryEndsLeadership.is_off();
         let has_prepared =
             leading || (Rule::LeadOnlyAfterPrepare.is_off() && !self.proposer.is_campaigning());
         has_prepared
             && is_own
-            && promise.seat == cx.seat()
+            && promise.region == cx.seat()
             && promise == self.state.leader
             && promise.round > 0
     }
@@ -185,7 +185,7 @@ impl Group {
             }
             Input::Mark(slot) => self.learner.hear_say(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
-            Input::Goods(peer, goods) => self.on_goods(cx, peer, goods),
+            Input::Fetched(peer, goods) => self.on_goods(cx, peer, goods),
             Input::Written(change) => self.on_written(cx, change),
             Input::Message(..) | Input::Copy(_) | Input::Poll => {}
         }
@@ -199,7 +199,7 @@ impl Group {
             }
             GroupMessage::Vote { slot, ballot, grants, entry } => {
                 self.hear_ballot(cx, ballot);
-                self.learner.count(cx.now(), peer.seat, slot, ballot, grants);
+                self.learner.count(cx.now(), peer.region, slot, ballot, grants);
                 if let Some(entry) = entry {
                     self.on_accept(cx, peer, slot, ballot, entry);
                 }
@@ -219,7 +219,7 @@ impl Group {
                 self.on_fill(cx, peer, slot);
             }
             GroupMessage::Interest { reads, for_update } => {
-                self.on_interest(cx, peer.seat, reads, for_update)
+                self.on_interest(cx, peer.region, reads, for_update)
             }
             GroupMessage::Turn => self.on_turn(cx, peer),
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
@@ -236,7 +236,7 @@ impl Group {
 
     /// Does all that has become possible. It runs after every input, so it must be cheap when that is nothing.
     pub fn advance(&mut self, cx: &mut Cx) {
-        if cx.replica.standing == Standing::Superseded {
+        if cx.replica.standing == ReplicaStatus::Superseded {
             return;
         }
         let is_review = self.next_review <= cx.now();
@@ -278,7 +278,7 @@ impl Group {
     }
 
     /// Those seats have new holders, or, if this seat is among them, it has a new standing.
-    pub fn forget(&mut self, cx: &mut Cx, seats: Seats) {
+    pub fn forget(&mut self, cx: &mut Cx, seats: RegionSet) {
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(seats);
             self.proposer.forget_promises(seats);
@@ -296,7 +296,7 @@ impl Group {
         usage.is_hot(now).then(|| HotGroup {
             group: self.id,
             waiting: self.queue.len(),
-            leader: leader.seat,
+            leader: leader.region,
             readers: head.readers,
         })
     }

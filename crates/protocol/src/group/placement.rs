@@ -10,7 +10,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
-    Ballot, Freshness, GroupMessage, Instant, Lane, MAJORITY, Message, ReaderPolicy, SEATS, Seat, Seats,
+    Ballot, Freshness, GroupMessage, Instant, Lane, MAJORITY, Message, REGIONS, ReaderPolicy, RegionId,
+    RegionSet,
 };
 
 /// A seat reports after three plain reads, where a read for update counts as half of one.
@@ -30,13 +31,13 @@ pub(super) struct Usage {
     /// This seat's reads since its last report: plain, and for update.
     unreported: (u8, u8),
     /// What having each seat as a reader would have saved, less what it would have cost.
-    credit_ms: [i16; SEATS],
-    silence: [u8; SEATS],
+    credit_ms: [i16; REGIONS],
+    silence: [u8; REGIONS],
     /// Where recent writes came from.
-    writes: [u32; SEATS],
+    writes: [u32; REGIONS],
     halved: Instant,
     /// Reads for update from one seat that is not a reader, with nothing else between them.
-    streak: (Seat, u8),
+    streak: (RegionId, u8),
     window: (Instant, u16),
     hot_until: Instant,
     next_invite: Instant,
@@ -60,7 +61,7 @@ impl Usage {
         };
     }
 
-    fn hear_from(&mut self, seat: Seat, requests: u8) {
+    fn hear_from(&mut self, seat: RegionId, requests: u8) {
         self.silence = self.silence.map(|silence| silence.saturating_add(requests));
         self.silence[seat.index()] = 0;
         self.streak.1 = 0;
@@ -68,13 +69,13 @@ impl Usage {
 }
 
 /// The round trip to the nearest majority.
-fn floor_ms(mut round_trips: [u16; SEATS]) -> u16 {
+fn floor_ms(mut round_trips: [u16; REGIONS]) -> u16 {
     round_trips.sort_unstable();
     round_trips[MAJORITY - 1]
 }
 
 /// That seat's round trips to all five, if it is healthy.
-fn round_trips_of(cx: &Cx, seat: Seat) -> Option<[u16; SEATS]> {
+fn round_trips_of(cx: &Cx, seat: RegionId) -> Option<[u16; REGIONS]> {
     if seat == cx.seat() {
         return Some(cx.env.round_trips_ms());
     }
@@ -93,16 +94,16 @@ impl Group {
             return;
         }
         let (reads, for_update) = std::mem::take(&mut self.state.usage.unreported);
-        if leader.seat == cx.seat() {
-            self.on_interest(cx, leader.seat, reads, for_update);
-        } else if let Some(peer) = cx.healthy_peer(leader.seat) {
+        if leader.region == cx.seat() {
+            self.on_interest(cx, leader.region, reads, for_update);
+        } else if let Some(peer) = cx.healthy_peer(leader.region) {
             cx.tell(peer, self.id, GroupMessage::Interest { reads, for_update });
         }
     }
 
     /// Deliveries read for update too, and come from anywhere. So such reads alone show where the user
     /// is only if they come from a reader, or in a long run from one place. In a hot group, runs are only retries.
-    pub(super) fn on_interest(&mut self, cx: &Cx, seat: Seat, reads: u8, for_update: u8) {
+    pub(super) fn on_interest(&mut self, cx: &Cx, seat: RegionId, reads: u8, for_update: u8) {
         let is_reader = self.planned_readers().contains(seat);
         let usage = &mut self.state.usage;
         usage.has_changed = true;
@@ -122,7 +123,7 @@ impl Group {
         }
     }
 
-    pub(super) fn note_write(&mut self, cx: &Cx, origin: Seat) {
+    pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
         let readers = self.planned_readers();
         let usage = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
@@ -160,26 +161,26 @@ impl Group {
     }
 
     /// The readers as they will be once all that this seat has proposed is released.
-    fn planned_readers(&self) -> Seats {
+    fn planned_readers(&self) -> RegionSet {
         let ((slot, readers), released) = (self.proposer.last_readers, self.learner.released);
         if slot > released.applied { readers } else { released.readers }
     }
 
-    pub(super) fn first_readers(&self, cx: &Cx, origin: Seat) -> Seats {
+    pub(super) fn first_readers(&self, cx: &Cx, origin: RegionId) -> RegionSet {
         match cx.env.settings.readers {
-            ReaderPolicy::Adaptive => Seats::NONE.with(origin),
-            ReaderPolicy::All => Seats::ALL,
-            ReaderPolicy::None => Seats::NONE,
+            ReaderPolicy::Adaptive => RegionSet::NONE.with(origin),
+            ReaderPolicy::All => RegionSet::ALL,
+            ReaderPolicy::None => RegionSet::NONE,
         }
     }
 
-    fn wanted_readers(&self, cx: &Cx) -> Seats {
+    fn wanted_readers(&self, cx: &Cx) -> RegionSet {
         if cx.env.settings.readers != ReaderPolicy::Adaptive {
             return self.first_readers(cx, cx.seat());
         }
         let (usage, readers) = (&self.state.usage, self.planned_readers());
         let silent = SILENT * readers.count().saturating_sub(1).max(1) as u8;
-        let is_wanted = |&seat: &Seat| {
+        let is_wanted = |&seat: &RegionId| {
             let credit = usage.credit_ms[seat.index()];
             let pays = if readers.contains(seat) {
                 let is_cut_off = |node| !cx.env.is_reachable(node) && cx.env.is_cut_from(node);
@@ -189,17 +190,18 @@ impl Group {
             };
             (pays && usage.silence[seat.index()] < silent) || (seat == cx.seat() && usage.is_hot(cx.now()))
         };
-        Seats::ALL.iter().filter(is_wanted).collect()
+        RegionSet::ALL.iter().filter(is_wanted).collect()
     }
 
     /// A calm group is led by the reader that writes most.
-    fn leader_for_user(&self, cx: &Cx) -> Option<Seat> {
+    fn leader_for_user(&self, cx: &Cx) -> Option<RegionId> {
         let usage = &self.state.usage;
-        let readers =
-            Some(self.planned_readers()).filter(|&readers| readers != Seats::NONE).unwrap_or(Seats::ALL);
-        let writes = |seat: Seat| usage.writes[seat.index()];
+        let readers = Some(self.planned_readers())
+            .filter(|&readers| readers != RegionSet::NONE)
+            .unwrap_or(RegionSet::ALL);
+        let writes = |seat: RegionId| usage.writes[seat.index()];
         let is_clearly_ahead =
-            |seat: Seat| writes(seat) >= 12 && writes(seat) >= writes(cx.seat()) * 3 / 2 + 4;
+            |seat: RegionId| writes(seat) >= 12 && writes(seat) >= writes(cx.seat()) * 3 / 2 + 4;
         let others = readers.iter().filter(|&seat| cx.healthy_peer(seat).is_some());
         others
             .max_by_key(|&seat| writes(seat))
@@ -207,10 +209,10 @@ impl Group {
     }
 
     /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
-    fn leader_for_crowd(&self, cx: &Cx) -> Option<Seat> {
+    fn leader_for_crowd(&self, cx: &Cx) -> Option<RegionId> {
         let writes = self.state.usage.writes.map(u64::from);
         let total = Some(writes.iter().sum::<u64>()).filter(|&total| total >= HOT_TXNS.into())?;
-        let cost = |seat: Seat| {
+        let cost = |seat: RegionId| {
             let trips = round_trips_of(cx, seat)?;
             let to_leader: u64 =
                 writes.iter().zip(trips).map(|(writes, trip)| writes * u64::from(trip.min(1000)) / 2).sum();
@@ -228,7 +230,7 @@ impl Group {
     pub(super) fn place(&mut self, cx: &mut Cx) {
         let leader = self.state.leader;
         let is_due = self.proposer.readers.is_none() && std::mem::take(&mut self.state.usage.has_changed);
-        if !is_due || leader.round == 0 || leader.seat != cx.seat() {
+        if !is_due || leader.round == 0 || leader.region != cx.seat() {
             return;
         }
         let wanted = self.wanted_readers(cx);

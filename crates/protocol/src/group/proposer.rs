@@ -6,7 +6,9 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, SEATS, Seat, Seats, Slot, Vote};
+use crate::{
+    Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Slot, Vote,
+};
 
 /// A link loses nothing while it is up, but a peer may have declined to answer.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -29,9 +31,9 @@ pub(super) struct Proposer {
     pub fill_to: Slot,
     pub asked_to_fill: Option<Instant>,
     /// Readers to put in the next entry.
-    pub readers: Option<Seats>,
+    pub readers: Option<RegionSet>,
     /// The last slot in which it proposed readers, and those.
-    pub last_readers: (Slot, Seats),
+    pub last_readers: (Slot, RegionSet),
     last_proposal: Instant,
     /// When all that is in flight was last sent.
     sent: Option<Sent>,
@@ -40,7 +42,7 @@ pub(super) struct Proposer {
 #[derive(Clone, Debug)]
 struct Campaign {
     ballot: Ballot,
-    promises: [Option<Promised>; SEATS],
+    promises: [Option<Promised>; REGIONS],
     began: Instant,
     sent: Option<Sent>,
     /// The group has got nowhere, perhaps because a peer promises a slot as applied and cannot send it.
@@ -58,7 +60,7 @@ impl Campaign {
         }
         // A seat whose disk hangs still promises, though it counts as out of reach.
         // Script: health/a_campaign_waits_for_each_seat_in_reach
-        let is_awaited = |seat: Seat| self.promises[seat.index()].is_none();
+        let is_awaited = |seat: RegionId| self.promises[seat.index()].is_none();
         if cx.reachable().without(cx.seat()).iter().any(is_awaited)
             && cx.now().since(self.began) < CHOOSE_WITHIN
         {
@@ -94,12 +96,12 @@ impl Sent {
 }
 
 /// The seats that may lack a request: they have come since it was sent, or have long had time to answer.
-fn due(sent: Option<Sent>, cx: &Cx) -> Seats {
-    let Some(Sent { at, epoch }) = sent else { return Seats::ALL };
+fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
+    let Some(Sent { at, epoch }) = sent else { return RegionSet::ALL };
     let is_due = |&peer: &NodeId| {
-        cx.replica.has_come_since(peer.seat, epoch) || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
+        cx.replica.has_come_since(peer.region, epoch) || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
     };
-    cx.replica.peers().filter(is_due).map(|peer| peer.seat).collect()
+    cx.replica.peers().filter(is_due).map(|peer| peer.region).collect()
 }
 
 impl Proposer {
@@ -121,7 +123,7 @@ impl Proposer {
         }
     }
 
-    pub fn forget_promises(&mut self, seats: Seats) {
+    pub fn forget_promises(&mut self, seats: RegionSet) {
         if let Some(campaign) = &mut self.campaign {
             seats.iter().for_each(|seat| campaign.promises[seat.index()] = None);
         }
@@ -137,10 +139,14 @@ impl Group {
     /// Prepare need not wait for this seat's own promise: its first votes follow that to the disk.
     pub(super) fn campaign(&mut self, cx: &mut Cx) {
         let (old, is_choosy) = (self.state.leader, self.is_stalled(cx));
-        cx.env.count(if old.round > 0 && old.seat != cx.seat() { Event::Takeover } else { Event::Campaign });
+        cx.env.count(if old.round > 0 && old.region != cx.seat() {
+            Event::Takeover
+        } else {
+            Event::Campaign
+        });
         let ballot = Ballot {
             round: old.round.saturating_add(1),
-            seat: cx.seat(),
+            region: cx.seat(),
             incarnation: cx.replica.incarnation(cx.seat()),
         };
         self.state.leader = ballot;
@@ -171,7 +177,7 @@ impl Group {
             return;
         }
         if let Some(campaign) = self.proposer.campaign.as_mut().filter(|campaign| campaign.ballot == ballot) {
-            campaign.promises[peer.seat.index()] = Some(Promised { from: peer, applied, votes });
+            campaign.promises[peer.region.index()] = Some(Promised { from: peer, applied, votes });
         }
     }
 
@@ -181,7 +187,7 @@ impl Group {
             return self.take_office(cx, *campaign);
         }
         let due = due(campaign.sent, cx);
-        if due != Seats::NONE {
+        if due != RegionSet::NONE {
             campaign.sent = Sent::now(cx);
             for seat in due.iter().filter(|seat| campaign.promises[seat.index()].is_none()) {
                 if let Some(peer) = cx.replica.peer(seat) {
@@ -260,13 +266,13 @@ impl Group {
             self.proposer.last_readers = (slot, readers);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
-        self.vote(cx, Vote { slot, ballot, entry }, Some(Seats::ALL));
+        self.vote(cx, Vote { slot, ballot, entry }, Some(RegionSet::ALL));
     }
 
     /// Asks again for the votes that unreleased slots lack.
     pub(super) fn resend(&mut self, cx: &mut Cx) {
         let due = due(self.proposer.sent, cx);
-        if due == Seats::NONE {
+        if due == RegionSet::NONE {
             return;
         }
         self.proposer.sent = Sent::now(cx);

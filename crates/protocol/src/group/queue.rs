@@ -11,7 +11,8 @@ use super::route::Route;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::{
-    Answer, Ballot, Entry, GroupId, GroupMessage, Instant, Message, NodeId, Seat, Slot, Ticket, Txn, TxnId,
+    Answer, Ballot, Entry, GroupId, GroupMessage, Instant, Message, NodeId, RegionId, Slot, Ticket, Txn,
+    TxnId,
 };
 
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -88,8 +89,8 @@ impl Queue {
 }
 
 impl Pending {
-    fn origin(&self, here: Seat) -> Seat {
-        if let Asker::Peer(peer, _) = self.askers[0] { peer.seat } else { here }
+    fn origin(&self, here: RegionId) -> RegionId {
+        if let Asker::Peer(peer, _) = self.askers[0] { peer.region } else { here }
     }
 }
 
@@ -193,7 +194,7 @@ impl Group {
                 _ if ballot < leader => true,
                 // A leader that has lost its majority hands on what it has proposed.
                 Place::Slot(slot) => {
-                    slot <= applied || (ballot.seat == cx.seat() && matches!(route, Route::Via(_)))
+                    slot <= applied || (ballot.region == cx.seat() && matches!(route, Route::Via(_)))
                 }
                 Place::Peer(peer, at) => {
                     route != Route::Via(peer)
@@ -212,7 +213,7 @@ impl Group {
         let leader = self.state.leader;
         self.proposer.readers = None;
         while let Some(pending) = self.queue.next_unsent(|_| true) {
-            cx.env.count(if peer.seat == leader.seat { Event::Forwarded } else { Event::Relayed });
+            cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
             pending.sent = Some((leader, Place::Peer(peer, cx.now())));
             let lane = cx.env.lane_for(pending.txn.body.len());
@@ -239,7 +240,7 @@ impl Group {
     }
 
     /// The transactions of the next entry, and the region that the first of them came from.
-    pub(super) fn take_batch(&mut self, cx: &Cx) -> (Vec<Txn>, Seat) {
+    pub(super) fn take_batch(&mut self, cx: &Cx) -> (Vec<Txn>, RegionId) {
         let (mut txns, mut bytes, mut first) = (Vec::<Txn>::new(), 0, None);
         let turn = self.state.turns.current(cx.now());
         while txns.len() < cx.env.settings.batch

@@ -36,7 +36,7 @@ impl Group {
         let leader = self.state.leader;
         if may_campaign && self.is_stalled(cx) && fitter().is_none() {
             Route::Campaign
-        } else if leader.round > 0 && leader.seat != cx.seat() {
+        } else if leader.round > 0 && leader.region != cx.seat() {
             self.route_to_leader(cx, is_well).unwrap_or(campaign)
         } else if let Some(peer) = fitter() {
             Route::Via(peer)
@@ -58,10 +58,10 @@ impl Group {
     /// the user's next write finds its leader at home.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
         let (leader, readers) = (self.state.leader, self.learner.released.readers);
-        let is_lost = if leader.seat == cx.seat() {
+        let is_lost = if leader.region == cx.seat() {
             leader.incarnation < cx.replica.incarnation(cx.seat())
         } else {
-            let is_stand_in = !readers.contains(leader.seat) && !self.state.usage.is_hot(cx.now());
+            let is_stand_in = !readers.contains(leader.region) && !self.state.usage.is_hot(cx.now());
             readers.contains(cx.seat()) && is_stand_in && cx.replica.is_leased(cx.env)
         };
         let is_settled = self.learner.heard <= self.learner.released.applied;
@@ -84,7 +84,7 @@ impl Group {
 
     /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
     fn route_to_leader(&self, cx: &Cx, is_well: bool) -> Option<Route> {
-        let seat = self.state.leader.seat;
+        let seat = self.state.leader.region;
         if let Some(leader) = cx.healthy_peer(seat) {
             return Some(Route::Via(leader));
         }

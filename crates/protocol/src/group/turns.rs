@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
-use crate::{GroupMessage, Instant, NodeId, Seat, Seats};
+use crate::{GroupMessage, Instant, NodeId, RegionId, RegionSet};
 
 /// For the slots in flight to be released, and for the client between its read and its commit.
 const SLACK: Duration = Duration::from_millis(60);
@@ -22,10 +22,10 @@ pub(super) struct Turns {
     tries: u8,
     losses: u8,
     /// At the leader: whose turn it is, until when, and when the next may begin.
-    seat: Seat,
+    region: RegionId,
     until: Instant,
     next: Instant,
-    served: Seats,
+    served: RegionSet,
 }
 
 impl Turns {
@@ -41,8 +41,8 @@ impl Turns {
     }
 
     /// The only seat whose transactions may be proposed now, if any.
-    pub fn current(&self, now: Instant) -> Option<Seat> {
-        (now < self.until).then_some(self.seat)
+    pub fn current(&self, now: Instant) -> Option<RegionId> {
+        (now < self.until).then_some(self.region)
     }
 }
 
@@ -52,24 +52,24 @@ impl Group {
     pub(super) fn ask_for_turn(&mut self, cx: &mut Cx) -> Option<NodeId> {
         let Turns { tries, losses, .. } = self.state.turns;
         let leader =
-            cx.healthy_peer(self.state.leader.seat).filter(|_| losses >= 2 && 2 * losses >= tries)?;
+            cx.healthy_peer(self.state.leader.region).filter(|_| losses >= 2 && 2 * losses >= tries)?;
         (self.state.turns.tries, self.state.turns.losses) = (0, 0);
         cx.tell(leader, self.id, GroupMessage::Turn);
         Some(leader)
     }
 
     pub(super) fn on_turn(&mut self, cx: &mut Cx, peer: NodeId) {
-        let Some(round_trip) = cx.env.links.round_trip(cx.now(), peer.seat) else { return };
+        let Some(round_trip) = cx.env.links.round_trip(cx.now(), peer.region) else { return };
         let (now, is_leading, turns) = (cx.now(), self.is_leading(cx), &mut self.state.turns);
         // Near regions ask most often, so one that has had its turn lets the others go first.
         if now.since(turns.next) > LONGEST_TURN {
-            turns.served = Seats::NONE;
+            turns.served = RegionSet::NONE;
         }
-        if is_leading && turns.next <= now && !turns.served.contains(peer.seat) {
+        if is_leading && turns.next <= now && !turns.served.contains(peer.region) {
             cx.env.count(Event::Turn);
             let span = (round_trip + SLACK).min(LONGEST_TURN);
-            (turns.seat, turns.until, turns.next) = (peer.seat, now + span, now + span * SHARE);
-            turns.served = turns.served.with(peer.seat);
+            (turns.region, turns.until, turns.next) = (peer.region, now + span, now + span * SHARE);
+            turns.served = turns.served.with(peer.region);
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::context::Env;
 use crate::group::Input;
 use crate::job::Work;
 use crate::replica::Replica;
-use crate::{GroupId, Instant, Lane, Message, NodeId, Seats, SlotDigest, Stop};
+use crate::{GroupId, Instant, Lane, Message, NodeId, RegionSet, SlotDigest, Stop};
 
 /// Digests leave once a second, or as soon as this many wait, so that sending them is always quick.
 const MAX_UNSENT: usize = 256;
@@ -54,14 +54,14 @@ impl Host {
 
     /// An operator chooses this node's copy of the group. Each peer keeps its own aside, and takes this one.
     /// Returns the seats that were told, or `None` if this seat is not in good standing.
-    pub fn overrule(&mut self, now: Instant, group: GroupId) -> Option<Seats> {
+    pub fn overrule(&mut self, now: Instant, group: GroupId) -> Option<RegionSet> {
         self.begin(now);
         let mut told = None;
         self.with_dispute(group, |env, replica| {
             if replica.is_good() {
                 env.set_stop(group, None);
                 replica.peers().for_each(|peer| env.send(peer, Message::Overrule(group)));
-                told = Some(replica.peers().map(|peer| peer.seat).collect());
+                told = Some(replica.peers().map(|peer| peer.region).collect());
             }
         });
         self.finish();
@@ -116,7 +116,7 @@ impl Host {
             for digests in digests.chunks(MAX_UNSENT).filter(|_| is_back) {
                 env.send_on(Lane::Bulk, peer, Message::Digests(digests.to_vec()));
             }
-            !is_back && replicas.values().any(|replica| replica.holder(peer.seat) == Some(peer))
+            !is_back && replicas.values().any(|replica| replica.holder(peer.region) == Some(peer))
         });
     }
 
@@ -148,7 +148,7 @@ impl Host {
         act: impl FnOnce(&mut Env, &Replica),
     ) {
         self.with_dispute(group, |env, replica| {
-            if replica.peer(peer.seat) == Some(peer) {
+            if replica.peer(peer.region) == Some(peer) {
                 act(env, replica);
             }
         });

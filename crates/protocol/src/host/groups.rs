@@ -3,17 +3,19 @@
 use rustc_hash::FxHashMap;
 
 use super::Host;
-use super::seats::LEAST_WINDOW;
+use super::seats::MIN_WINDOW;
 use crate::cache::Cache;
 use crate::context::Cx;
 use crate::group::{Group, Input};
 use crate::job::{Change, Work, Written};
 use crate::report::Event;
-use crate::{Answer, GroupId, GroupMessage, Instant, NodeId, Report, Seats, Shard, Slot, Standing, Stored};
+use crate::{
+    Answer, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot, Stored,
+};
 
 /// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
 const TURN_SECONDS: usize = 600;
-const MOST_POLLED: usize = 1024;
+const MAX_POLLED: usize = 1024;
 /// Without a few, nodes that are full of different groups could wait for each other for ever.
 const OVER_LIMIT_PER_POLL: usize = 4;
 const HOT_REPORTED: usize = 10;
@@ -97,7 +99,8 @@ impl Host {
         if !replica.barriers.is_empty() {
             self.at_barrier.insert(shard);
         }
-        let is_dropped = replica.standing == Standing::Superseded && group.is_on_disk(env.writer.synced());
+        let is_dropped =
+            replica.standing == ReplicaStatus::Superseded && group.is_on_disk(env.writer.synced());
         match (group.rest(), woken) {
             (None, Some(group)) => drop(groups.busy.insert(id, Box::new(group))),
             (None, None) if is_dropped => {
@@ -161,7 +164,7 @@ impl Host {
     /// what it hears, and catches up later. Peers send again what they still need.
     pub(super) fn hear(&mut self, peer: NodeId, id: GroupId, message: GroupMessage) {
         let shard = id.shard(self.env.settings.shards);
-        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.seat) == Some(peer));
+        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.region) == Some(peer));
         let Some(replica) = replica else { return };
         replica.heard_news = true;
         let Groups { busy, loading, over_limit, .. } = &mut self.groups;
@@ -176,7 +179,7 @@ impl Host {
         self.env.count(Event::Swamped);
         if let GroupMessage::Vote { slot, .. } = message {
             replica.marks.add(id, slot);
-            replica.least_window = replica.least_window.max(LEAST_WINDOW);
+            replica.least_window = replica.least_window.max(MIN_WINDOW);
             self.restless.insert(shard);
         }
     }
@@ -194,9 +197,9 @@ impl Host {
             }
         }
         for mut due in [with_clients, without] {
-            if due.len() > MOST_POLLED {
-                due.select_nth_unstable(MOST_POLLED);
-                due.truncate(MOST_POLLED);
+            if due.len() > MAX_POLLED {
+                due.select_nth_unstable(MAX_POLLED);
+                due.truncate(MAX_POLLED);
             }
             due.into_iter().for_each(|(_, id)| self.enter(id, Input::Poll));
         }
@@ -204,7 +207,8 @@ impl Host {
 
     /// Makes a shard's groups forget what they have heard from seats that have changed hands.
     pub(super) fn forget_replaced(&mut self, shard: Shard) {
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.replaced != Seats::NONE)
+        let Some(replica) =
+            self.replicas.get_mut(&shard).filter(|replica| replica.replaced != RegionSet::NONE)
         else {
             return;
         };
@@ -214,7 +218,7 @@ impl Host {
             group.forget(&mut cx, seats);
         }
         for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
-            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if seats.contains(peer.seat)));
+            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if seats.contains(peer.region)));
         }
     }
 

@@ -21,9 +21,9 @@ use crate::report::{Counts, Event};
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
-    Answer, Batch, Done, Footprint, Freshness, Goods, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
-    LinkReport, Message, NodeId, Output, Report, Saved, Seat, Seq, Settings, Shard, Standing, Stop, Ticket,
-    Txn,
+    Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
+    LinkReport, Message, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard, Stop,
+    Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -90,8 +90,8 @@ impl Host {
             chores_due: now + CHORES_EVERY,
         };
         for (shard, mut record) in saved.seats {
-            if record.standing == Standing::Good && !is_fresh {
-                record.standing = Standing::Recovering { blank: false };
+            if record.standing == ReplicaStatus::Good && !is_fresh {
+                record.standing = ReplicaStatus::Recovering { blank: false };
             }
             host.replicas.insert(shard, Replica::new(&mut host.env, shard, record));
             host.restless.insert(shard);
@@ -109,7 +109,7 @@ impl Host {
 
     /// A session has begun. Nothing that was output before this call may be sent in it.
     pub fn link_up(&mut self, now: Instant, peer: NodeId) {
-        assert!(peer.seat != self.env.me.seat, "links are between regions");
+        assert!(peer.region != self.env.me.region, "links are between regions");
         self.link_down(now, peer);
         self.env.links.up(now, peer);
         self.replicas.values().for_each(|replica| replica.link_up(&mut self.env, peer));
@@ -152,15 +152,14 @@ impl Host {
             Message::History { group, token, account } => self.hear_dispute(peer, group, |env, replica| {
                 env.on_account(replica, group, peer, token, account)
             }),
-            Message::Overrule(group) => {
-                self.hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.seat))))
-            }
+            Message::Overrule(group) => self
+                .hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.region)))),
             Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
             Message::Supply { goods, background } => {
                 self.env.backlog.on_supply(now, peer, size_of_all(&goods), background);
                 for (group, goods) in goods {
                     if self.groups.is_busy(group) {
-                        self.enter(group, Input::Goods(peer, goods));
+                        self.enter(group, Input::Fetched(peer, goods));
                     }
                 }
             }
@@ -332,7 +331,7 @@ impl Host {
     }
 
     /// The round trip to a node of that region, if one can be heard.
-    pub fn round_trip(&self, now: Instant, seat: Seat) -> Option<Duration> {
+    pub fn round_trip(&self, now: Instant, seat: RegionId) -> Option<Duration> {
         self.env.links.round_trip(now, seat)
     }
 
@@ -391,7 +390,7 @@ impl Host {
         for peer in replica.peers() {
             let mut entry = request
                 .as_ref()
-                .filter(|(_, seats)| seats.contains(peer.seat))
+                .filter(|(_, seats)| seats.contains(peer.region))
                 .map(|(entry, _)| entry.clone());
             if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
                 env.count(Event::LargeEntry);
@@ -409,6 +408,6 @@ impl Host {
     }
 }
 
-fn size_of_all(goods: &[(GroupId, Goods)]) -> usize {
+fn size_of_all(goods: &[(GroupId, Fetched)]) -> usize {
     goods.iter().map(|(_, goods)| goods.size()).sum()
 }

@@ -7,16 +7,17 @@ use crate::context::Env;
 use crate::group::Input;
 use crate::replica::{PageBudget, Replica};
 use crate::{
-    GroupId, Instant, Mandate, NodeId, Record, SEATS, SeatRecord, SeatState, Shard, Slot, Standing, Table,
+    GroupId, Instant, Mandate, NodeId, REGIONS, Record, ReplicaRecord, ReplicaState, ReplicaStatus, Shard,
+    Slot, Table,
 };
 
 /// Keeps one call short, however large the window is.
 const ADMITTED_PER_POLL: usize = 1024;
 /// A node recovers, and makes up for votes that it dropped, even if the operator has turned catch-up off.
-pub(super) const LEAST_WINDOW: usize = 16;
+pub(super) const MIN_WINDOW: usize = 16;
 
 impl Host {
-    pub fn standing(&self, shard: Shard) -> Option<Standing> {
+    pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
         self.replicas.get(&shard).map(|replica| replica.standing)
     }
 
@@ -25,12 +26,12 @@ impl Host {
     }
 
     /// `None` if this node has nothing of the shard.
-    pub fn seat(&self, shard: Shard) -> Option<SeatState> {
+    pub fn seat(&self, shard: Shard) -> Option<ReplicaState> {
         self.replicas.get(&shard).map(|replica| replica.state(&self.env))
     }
 
     /// Makes a seat that this node has, in any standing, known to the nodes that the shard map names.
-    pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; SEATS]) {
+    pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS]) {
         self.begin(now);
         self.replicas.entry(shard).and_modify(|replica| replica.introduce(&mut self.env, nodes));
         self.finish();
@@ -50,14 +51,14 @@ impl Host {
 
     /// Recovers into this region's seat of a shard, unless it is in good standing there already.
     /// `nodes` is the shard map's row, and says whom to ask.
-    pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; SEATS], mandate: Mandate) {
+    pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS], mandate: Mandate) {
         self.begin(now);
-        let blank = SeatRecord {
-            standing: Standing::Recovering { blank: true },
+        let blank = ReplicaRecord {
+            standing: ReplicaStatus::Recovering { blank: true },
             handover: None,
-            table: [None; SEATS],
+            table: [None; REGIONS],
             salvage: None,
-            cursors: [None; SEATS],
+            cursors: [None; REGIONS],
         };
         self.replicas.entry(shard).or_insert_with(|| Replica::new(&mut self.env, shard, blank));
         self.with_replica(shard, |replica, env| replica.acquire(env, nodes, mandate));
@@ -70,7 +71,7 @@ impl Host {
         self.begin(now);
         match self.standing(shard) {
             None => return true,
-            Some(Standing::Good) => return false,
+            Some(ReplicaStatus::Good) => return false,
             Some(_) => self.with_replica(shard, Replica::leave),
         }
         let shards = self.env.settings.shards;
@@ -109,7 +110,7 @@ impl Host {
         let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_good()) else {
             return false;
         };
-        replica.least_window = self.env.settings.demand_window.max(LEAST_WINDOW);
+        replica.least_window = self.env.settings.demand_window.max(MIN_WINDOW);
         self.restless.insert(shard);
         replica.stale_groups(&self.env) > 0 || replica.awaits_summaries(&self.env)
     }
@@ -185,7 +186,7 @@ impl Host {
         if replica.marks.is_empty() {
             replica.least_window = 0;
         }
-        let least = if replica.is_good() { replica.least_window } else { LEAST_WINDOW };
+        let least = if replica.is_good() { replica.least_window } else { MIN_WINDOW };
         if self.env.backlog.admitted.len() >= self.env.settings.catch_up_window.max(least) {
             None
         } else if let Some((group, stored)) = replica.copies.pop_front() {

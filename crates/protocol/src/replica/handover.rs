@@ -7,7 +7,7 @@ use super::quorum::{Counted, Obstacle};
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, NodeId, SEATS, Standing};
+use crate::{Claim, Handover, NodeId, REGIONS, ReplicaStatus};
 
 impl Claim {
     /// The node that has the votes which this one still lacks.
@@ -33,7 +33,7 @@ impl Replica {
 
     /// Forgets a predecessor that nobody must wait for any more: one that has been written off, or one that
     /// only a disk from before the end of the move remembers. A rebuild never forgets one.
-    pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
+    pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: [NodeId; REGIONS], mandate: Mandate) {
         if self.handover == Some(Handover::Left) && matches!(mandate, Mandate::Replace(_)) {
             // The seat counts as a lost disk from now on, and this node is to fill it.
             self.set_handover(env, None);
@@ -101,7 +101,10 @@ impl Replica {
                 return Ok(chain[first..].iter().any(|node| self.claims[node].has_votes()));
             } else if claim.has_votes() {
                 counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });
-            } else if !matches!(claim.standing, Standing::Superseded | Standing::Recovering { blank: true }) {
+            } else if !matches!(
+                claim.standing,
+                ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }
+            ) {
                 // It has yet to hear that it is superseded, and could still gain votes.
                 return Err(Obstacle::SilentPredecessor);
             }

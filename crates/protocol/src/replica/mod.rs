@@ -24,14 +24,14 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
     Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, MAJORITY,
-    Message, NodeId, Notice, Record, SEATS, Salvage, Scope, Seat, SeatRecord, SeatReport, SeatState, Seats,
-    Seq, Shard, ShardMessage, Standing, Stored, Survey, Table,
+    Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord, ReplicaReport,
+    ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Survey, Table,
 };
 
 #[derive(Clone, Debug)]
 pub(crate) struct Replica {
     pub shard: Shard,
-    pub standing: Standing,
+    pub standing: ReplicaStatus,
     handover: Option<Handover>,
     pub table: Table,
     salvage: Option<Salvage>,
@@ -42,17 +42,17 @@ pub(crate) struct Replica {
     pub has_been_doubled: bool,
     life: u64,
     /// The shard map's row. It says whom to ask while the table is empty or out of date.
-    hints: Option<[NodeId; SEATS]>,
+    hints: Option<[NodeId; REGIONS]>,
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
-    streams: [Stream; SEATS],
+    streams: [Stream; REGIONS],
     /// Rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each seat may have a grant from this node.
     former_grants: BTreeMap<NodeId, Instant>,
     /// The last write that recorded a vote here.
     pub touched: Seq,
-    saved_cursors: [Option<Cursor>; SEATS],
+    saved_cursors: [Option<Cursor>; REGIONS],
     checkpoint: Option<Checkpoint>,
     /// A vote or a summary has come since the last checkpoint.
     pub heard_news: bool,
@@ -66,11 +66,11 @@ pub(crate) struct Replica {
     pub barriers: VecDeque<(u64, GroupId)>,
     recovery: Option<Recovery>,
     /// Seats whose holder has changed, so that groups must forget what they heard from it.
-    pub replaced: Seats,
+    pub replaced: RegionSet,
 }
 
 impl Replica {
-    pub fn new(env: &mut Env, shard: Shard, record: SeatRecord) -> Replica {
+    pub fn new(env: &mut Env, shard: Shard, record: ReplicaRecord) -> Replica {
         let mut replica = Replica {
             shard,
             standing: record.standing,
@@ -94,9 +94,9 @@ impl Replica {
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
             recovery: None,
-            replaced: Seats::NONE,
+            replaced: RegionSet::NONE,
         };
-        if let Standing::Recovering { .. } = record.standing {
+        if let ReplicaStatus::Recovering { .. } = record.standing {
             replica.recovery = Some(Recovery::new(env, Mandate::Resume));
         }
         replica.save(env);
@@ -104,20 +104,20 @@ impl Replica {
     }
 
     pub fn is_good(&self) -> bool {
-        self.standing == Standing::Good
+        self.standing == ReplicaStatus::Good
     }
 
     /// The incarnation in that seat, as far as this node knows.
-    pub fn incarnation(&self, seat: Seat) -> Incarnation {
+    pub fn incarnation(&self, seat: RegionId) -> Incarnation {
         self.table[seat.index()].map(|holder| holder.incarnation).unwrap_or_default()
     }
 
-    pub fn holder(&self, seat: Seat) -> Option<NodeId> {
+    pub fn holder(&self, seat: RegionId) -> Option<NodeId> {
         self.table[seat.index()].map(|holder| holder.node)
     }
 
     /// The node whose votes count for that seat: linked, in good standing and not superseded.
-    pub fn peer(&self, seat: Seat) -> Option<NodeId> {
+    pub fn peer(&self, seat: RegionId) -> Option<NodeId> {
         self.streams[seat.index()].peer()
     }
 
@@ -134,18 +134,18 @@ impl Replica {
     pub fn contacts(&self, me: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let holders = self.table.iter().flatten().map(|holder| holder.node);
         let others = self.hints.iter().flatten().copied().chain(self.predecessors());
-        holders.chain(others).filter(move |node| node.seat != me.seat)
+        holders.chain(others).filter(move |node| node.region != me.region)
     }
 
     /// The nodes that may have released entries, the likeliest to answer soon first.
     pub fn sources(&self, env: &Env) -> Vec<NodeId> {
         let claims = self.claims.iter().filter(|&(&node, claim)| {
-            claim.standing != Standing::Superseded || self.is_predecessor(node, claim)
+            claim.standing != ReplicaStatus::Superseded || self.is_predecessor(node, claim)
         });
         let mut sources: Vec<_> = claims.filter(|(node, _)| env.is_reachable(**node)).collect();
         sources.sort_by_key(|&(&node, claim)| {
             let round_trip = env.links.get(node).and_then(|link| link.round_trip());
-            (claim.standing != Standing::Good, !env.is_healthy(node), round_trip)
+            (claim.standing != ReplicaStatus::Good, !env.is_healthy(node), round_trip)
         });
         sources.into_iter().map(|(&node, _)| node).collect()
     }
@@ -157,8 +157,8 @@ impl Replica {
         Grants::new(now, |seat| self.granted_until(env, seat).max(forgotten))
     }
 
-    fn granted_until(&self, env: &Env, seat: Seat) -> Instant {
-        let former = self.former_grants.iter().filter(|(node, _)| node.seat == seat);
+    fn granted_until(&self, env: &Env, seat: RegionId) -> Instant {
+        let former = self.former_grants.iter().filter(|(node, _)| node.region == seat);
         let former = former.map(|(&node, &until)| until.min(self.usable_until(env, node)));
         former.chain(self.holder(seat).map(|node| self.usable_until(env, node))).max().unwrap_or_default()
     }
@@ -168,7 +168,7 @@ impl Replica {
     fn usable_until(&self, env: &Env, node: NodeId) -> Instant {
         let Some(link) = env.links.get(node) else { return Instant::default() };
         match self.claims.get(&node) {
-            Some(claim) if claim.standing != Standing::Good => link.lease.granted_in_earlier_sessions(),
+            Some(claim) if claim.standing != ReplicaStatus::Good => link.lease.granted_in_earlier_sessions(),
             _ => link.lease.granted_until(),
         }
     }
@@ -210,10 +210,10 @@ impl Replica {
             return;
         }
         let table = claim.table;
-        let (theirs, ours) = (table[env.me.seat.index()], self.table[env.me.seat.index()]);
+        let (theirs, ours) = (table[env.me.region.index()], self.table[env.me.region.index()]);
         self.has_been_doubled |= theirs > ours
             && theirs.is_some_and(|holder| holder.node == env.me)
-            && matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
+            && matches!(self.standing, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.merge(env, table);
@@ -226,9 +226,9 @@ impl Replica {
 
     /// Takes the newer holder of each seat, and says so before it says anything else.
     fn merge(&mut self, env: &mut Env, table: Table) {
-        let newer: Seats =
-            Seats::ALL.iter().filter(|seat| table[seat.index()] > self.table[seat.index()]).collect();
-        if newer == Seats::NONE {
+        let newer: RegionSet =
+            RegionSet::ALL.iter().filter(|seat| table[seat.index()] > self.table[seat.index()]).collect();
+        if newer == RegionSet::NONE {
             return;
         }
         for seat in newer.iter() {
@@ -238,48 +238,49 @@ impl Replica {
             self.replaced = self.replaced.with(seat);
         }
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
-        if is_settled && newer.contains(env.me.seat) && !Rule::StopWhenSuperseded.is_off() {
+        if is_settled && newer.contains(env.me.region) && !Rule::StopWhenSuperseded.is_off() {
             self.give_way(env);
         }
         // An attempt that this node has forgotten may have drawn the higher incarnation. Nobody else will come.
-        let is_named = newer.contains(env.me.seat) && self.holder(env.me.seat) == Some(env.me);
-        if is_named && self.standing == Standing::Superseded {
+        let is_named = newer.contains(env.me.region) && self.holder(env.me.region) == Some(env.me);
+        if is_named && self.standing == ReplicaStatus::Superseded {
             return self.revive(env, Mandate::Resume, !is_settled);
         }
         self.save(env);
-        if !Rule::TableFirst.is_off() || newer.contains(env.me.seat) {
+        if !Rule::TableFirst.is_off() || newer.contains(env.me.region) {
             self.announce(env);
         }
     }
 
     fn give_way(&mut self, env: &mut Env) {
-        let is_whole = matches!(self.standing, Standing::Good | Standing::Recovering { blank: false });
+        let is_whole =
+            matches!(self.standing, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
         let handover = if is_whole { Some(Handover::Left) } else { self.handover };
-        self.stand(env, Standing::Superseded, handover);
+        self.stand(env, ReplicaStatus::Superseded, handover);
     }
 
-    fn stand(&mut self, env: &mut Env, standing: Standing, handover: Option<Handover>) {
-        if standing == Standing::Superseded {
+    fn stand(&mut self, env: &mut Env, standing: ReplicaStatus, handover: Option<Handover>) {
+        if standing == ReplicaStatus::Superseded {
             env.count(Event::Superseded);
             self.recovery = None;
             self.streams = Default::default();
-            self.saved_cursors = [None; SEATS];
+            self.saved_cursors = [None; REGIONS];
             self.checkpoint = None;
             self.barriers.clear();
             self.drop_goals(env);
         }
         (self.standing, self.handover) = (standing, handover);
-        self.replaced = self.replaced.with(env.me.seat);
+        self.replaced = self.replaced.with(env.me.region);
         self.save(env);
         self.announce(env);
         self.choose_peers(env);
-        env.out.notices.push(Notice::Standing { shard: self.shard, standing });
+        env.out.notices.push(Notice::ReplicaStatus { shard: self.shard, standing });
     }
 
     /// Tells the peers that this node is about to delete the shard.
     pub fn leave(&mut self, env: &mut Env) {
-        if self.standing != Standing::Superseded {
-            self.stand(env, Standing::Superseded, None);
+        if self.standing != ReplicaStatus::Superseded {
+            self.stand(env, ReplicaStatus::Superseded, None);
         }
         self.set_handover(env, None);
     }
@@ -292,13 +293,13 @@ impl Replica {
 
     /// Whether the node's own idea of its incarnation is the newest that anybody has told us of.
     fn is_current(&self, node: NodeId, claim: &Claim) -> bool {
-        let own = claim.table[node.seat.index()];
+        let own = claim.table[node.region.index()];
         own.is_some_and(|holder| holder.node == node)
-            && (own == self.table[node.seat.index()] || Rule::IgnoreSuperseded.is_off())
+            && (own == self.table[node.region.index()] || Rule::IgnoreSuperseded.is_off())
     }
 
     fn is_good_peer(&self, node: NodeId, claim: &Claim) -> bool {
-        claim.standing == Standing::Good && self.is_current(node, claim)
+        claim.standing == ReplicaStatus::Good && self.is_current(node, claim)
     }
 
     fn claim(&self) -> ShardMessage {
@@ -319,12 +320,12 @@ impl Replica {
 
     fn record(&self) -> Record {
         let (standing, handover) = if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
-            (Standing::Good, None)
+            (ReplicaStatus::Good, None)
         } else {
             (self.standing, self.handover)
         };
         let (table, salvage, cursors) = (self.table, self.salvage, self.saved_cursors);
-        Record::Seat(self.shard, SeatRecord { standing, handover, table, salvage, cursors })
+        Record::Replica(self.shard, ReplicaRecord { standing, handover, table, salvage, cursors })
     }
 
     fn save(&self, env: &mut Env) {
@@ -337,7 +338,7 @@ impl Replica {
             return;
         }
         if let Scope::Summary { since } = survey.scope {
-            if self.peer(peer.seat) != Some(peer) {
+            if self.peer(peer.region) != Some(peer) {
                 return;
             }
             if since.is_some_and(|since| self.touched <= since) {
@@ -363,7 +364,7 @@ impl Replica {
 
     fn is_alive(&self, life: u64) -> bool {
         let has_data =
-            self.standing != Standing::Superseded || self.handover.is_some_and(Handover::has_votes);
+            self.standing != ReplicaStatus::Superseded || self.handover.is_some_and(Handover::has_votes);
         has_data && (life == self.life || Rule::PeerKeepsItsLife.is_off())
     }
 
@@ -387,24 +388,24 @@ impl Replica {
         self.recovery.is_some() || self.pulls().next().is_some() || !self.marks.is_empty()
     }
 
-    pub fn state(&self, env: &Env) -> SeatState {
-        SeatState {
+    pub fn state(&self, env: &Env) -> ReplicaState {
+        ReplicaState {
             standing: self.standing,
             handover: self.handover,
-            occupant: self.table[env.me.seat.index()],
+            occupant: self.table[env.me.region.index()],
             is_confirmed: self.is_good() && self.peers().count() + 1 >= MAJORITY,
             needs_salvage: self.unaccepted_loss(env).is_some(),
             is_obsolete: self.is_obsolete,
         }
     }
 
-    pub fn report(&self, env: &Env) -> SeatReport {
-        SeatReport {
+    pub fn report(&self, env: &Env) -> ReplicaReport {
+        ReplicaReport {
             shard: self.shard,
             standing: self.standing,
             leased: self.is_leased(env),
-            gapless: self.gapless().map(|peer| peer.seat).collect(),
-            good_peers: self.peers().map(|peer| peer.seat).collect(),
+            gapless: self.gapless().map(|peer| peer.region).collect(),
+            good_peers: self.peers().map(|peer| peer.region).collect(),
             stale_groups: self.stale_groups(env),
             waiting_for: self
                 .is_obsolete

@@ -10,7 +10,7 @@ use super::recovery::Recovery;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, Instant, MAJORITY, NodeId, SEATS, Seat, Standing};
+use crate::{Claim, Handover, Instant, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus};
 
 /// A peer that one attempt at recovery relies on.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +29,7 @@ pub(super) struct Counted {
 
 impl Counted {
     pub fn new(node: NodeId, claim: &Claim) -> Counted {
-        let good = claim.standing == Standing::Good;
+        let good = claim.standing == ReplicaStatus::Good;
         let &Claim { life, handover, .. } = claim;
         Counted { node, life, good, handover, is_predecessor: false, recorded: None, interrupted: false }
     }
@@ -77,10 +77,10 @@ impl fmt::Display for Obstacle {
 
 impl Replica {
     /// The node to ask for a seat: its holder, or else one that is recovering into it.
-    pub(super) fn candidate(&self, env: &Env, seat: Seat) -> Option<(NodeId, &Claim)> {
-        let claims = self.claims.iter().filter(|(node, _)| node.seat == seat && env.is_reachable(**node));
+    pub(super) fn candidate(&self, env: &Env, seat: RegionId) -> Option<(NodeId, &Claim)> {
+        let claims = self.claims.iter().filter(|(node, _)| node.region == seat && env.is_reachable(**node));
         let usable = claims.filter(|(node, claim)| {
-            let is_recovering = matches!(claim.standing, Standing::Recovering { .. });
+            let is_recovering = matches!(claim.standing, ReplicaStatus::Recovering { .. });
             // One that waits to move back in is counted only as a predecessor.
             let has_left = claim.handover == Some(Handover::Left) && !self.is_current(**node, claim);
             self.is_good_peer(**node, claim) || (is_recovering && !has_left)
@@ -90,18 +90,18 @@ impl Replica {
 
     /// The peers that an attempt which began now would record its incarnation at, and copy from.
     pub(super) fn choose_counted(&self, env: &Env, recovery: &Recovery) -> Result<Vec<Counted>, Obstacle> {
-        let candidates = env.me.seat.others().filter_map(|seat| self.candidate(env, seat));
+        let candidates = env.me.region.others().filter_map(|seat| self.candidate(env, seat));
         let all: Vec<Counted> = candidates.map(|(node, claim)| Counted::new(node, claim)).collect();
         let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
         let is_fencing_a_live_node =
-            matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.seat) == Some(node));
+            matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.region) == Some(node));
         let is_rebuild =
-            matches!(recovery.mandate, Mandate::Rebuild(_)) && self.holder(env.me.seat) != Some(env.me);
-        if is_fencing_a_live_node && good.len() < SEATS - 1 && !Rule::MoveNeedsFourGood.is_off() {
+            matches!(recovery.mandate, Mandate::Rebuild(_)) && self.holder(env.me.region) != Some(env.me);
+        if is_fencing_a_live_node && good.len() < REGIONS - 1 && !Rule::MoveNeedsFourGood.is_off() {
             Err(Obstacle::MoveLacksPeers { good: good.len() })
         } else if good.len() >= MAJORITY {
             good.sort_by_key(|peer| {
-                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.seat))
+                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.region))
             });
             good.truncate(MAJORITY);
             Ok(good)
@@ -109,7 +109,7 @@ impl Replica {
             Ok(all)
         } else if is_rebuild {
             Err(Obstacle::MovingIn { good: good.len() })
-        } else if all.len() < SEATS - 1 {
+        } else if all.len() < REGIONS - 1 {
             Err(Obstacle::TooFewPeers { answering: all.len(), good: good.len() })
         } else if self.is_moving_in() {
             Err(Obstacle::MovingIn { good: good.len() })
@@ -125,7 +125,7 @@ impl Replica {
         mut counted: Vec<Counted>,
         accepted: Option<&Loss>,
     ) -> Result<Vec<Counted>, Obstacle> {
-        let is_blank = |standing: Standing| standing == Standing::Recovering { blank: true };
+        let is_blank = |standing: ReplicaStatus| standing == ReplicaStatus::Recovering { blank: true };
         let peers: Vec<NodeId> = counted.iter().map(|peer| peer.node).collect();
         let mut blank = usize::from(is_blank(self.standing));
         for peer in peers.into_iter().filter(|peer| is_blank(self.claims[peer].standing)) {

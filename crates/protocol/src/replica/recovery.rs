@@ -14,8 +14,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, SEATS, Scope, Seat, Seq,
-    ShardMessage, Standing,
+    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, REGIONS, RegionId, ReplicaStatus,
+    Scope, Seq, ShardMessage,
 };
 
 #[derive(Clone, Debug)]
@@ -92,7 +92,7 @@ impl Recovery {
 }
 
 impl Replica {
-    pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; SEATS], mandate: Mandate) {
+    pub fn acquire(&mut self, env: &mut Env, nodes: [NodeId; REGIONS], mandate: Mandate) {
         let has_new_hints = self.hints.replace(nodes) != Some(nodes);
         // Script: recovery/a_rebuild_does_not_write_off_the_last_copy
         let mandate = match mandate {
@@ -100,10 +100,10 @@ impl Replica {
             mandate => mandate,
         };
         self.review_predecessor(env, nodes, mandate);
-        let mandate = self.holder(env.me.seat).map_or(mandate, |holder| mandate.against(holder, env.me));
+        let mandate = self.holder(env.me.region).map_or(mandate, |holder| mandate.against(holder, env.me));
         match (&mut self.recovery, self.standing) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
-            (None, Standing::Superseded) if mandate != Mandate::Resume && !self.is_obsolete => {
+            (None, ReplicaStatus::Superseded) if mandate != Mandate::Resume && !self.is_obsolete => {
                 self.revive(env, mandate, true)
             }
             _ => {}
@@ -115,7 +115,7 @@ impl Replica {
 
     /// Tells the nodes that the shard map names where this one stands. Their answers tell a node that has been
     /// away that it is superseded, even if all the peers that it remembers have gone.
-    pub fn introduce(&mut self, env: &mut Env, nodes: [NodeId; SEATS]) {
+    pub fn introduce(&mut self, env: &mut Env, nodes: [NodeId; REGIONS]) {
         if self.hints.replace(nodes) != Some(nodes) {
             self.announce(env);
         }
@@ -132,17 +132,17 @@ impl Replica {
         self.recovery = Some(Recovery::new(env, mandate));
         // A node that is to move back in goes on standing behind the one that took its seat.
         let handover = if mandate.predecessor().is_some() { self.handover } else { self.inheritance() };
-        self.stand(env, Standing::Recovering { blank }, handover);
+        self.stand(env, ReplicaStatus::Recovering { blank }, handover);
     }
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
     pub fn vouch(&mut self, env: &mut Env) -> bool {
-        let is_own = self.standing == Standing::Recovering { blank: false }
-            && self.holder(env.me.seat) == Some(env.me);
+        let is_own = self.standing == ReplicaStatus::Recovering { blank: false }
+            && self.holder(env.me.region) == Some(env.me);
         if is_own {
             self.drop_goals(env);
             let mut recovery = Recovery::new(env, Mandate::Resume);
-            recovery.drawn = self.table[env.me.seat.index()];
+            recovery.drawn = self.table[env.me.region.index()];
             recovery.step = Step::Copying { until: env.now };
             self.recovery = Some(recovery);
         }
@@ -156,9 +156,9 @@ impl Replica {
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
         let expiries = grants.expiries(env.now);
-        let seats = Seat::ALL
+        let seats = RegionId::ALL
             .into_iter()
-            .filter(|&seat| seat == env.me.seat || !Rule::RecoveryWaitsOutAllSeats.is_off());
+            .filter(|&seat| seat == env.me.region || !Rule::RecoveryWaitsOutAllSeats.is_off());
         let last = seats.map(|seat| expiries[seat.index()]).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
         for counted in
@@ -170,7 +170,7 @@ impl Replica {
 
     pub(super) fn advance_recovery(&mut self, env: &mut Env) {
         let Some(mut recovery) = self.recovery.take() else { return };
-        if self.holder(env.me.seat).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
+        if self.holder(env.me.region).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
             return self.give_way(env);
         }
         if !recovery.is_ending() && !self.still_stands(env, &recovery) {
@@ -208,7 +208,7 @@ impl Replica {
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
                 recovery.step = Step::Ending;
-                let is_salvage = recovery.accepted.is_some() && recovery.counted.len() >= SEATS - 1;
+                let is_salvage = recovery.accepted.is_some() && recovery.counted.len() >= REGIONS - 1;
                 if let Some(drawn) = recovery.drawn.filter(|_| is_salvage) {
                     self.complete_salvage(drawn);
                 }
@@ -220,7 +220,9 @@ impl Replica {
     fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Some(&node) = self.sources(env).first() else { return };
         let claim = &self.claims[&node];
-        if claim.standing == Standing::Good && self.standing == (Standing::Recovering { blank: true }) {
+        if claim.standing == ReplicaStatus::Good
+            && self.standing == (ReplicaStatus::Recovering { blank: true })
+        {
             recovery.counted = vec![Counted::new(node, claim)];
             recovery.pull_inventories();
             recovery.step = Step::Warming;
@@ -232,7 +234,7 @@ impl Replica {
 
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Ok(counted) = self.choose_counted(env, recovery) else { return };
-        if let Some(holder) = self.holder(env.me.seat).filter(|&holder| holder != env.me) {
+        if let Some(holder) = self.holder(env.me.region).filter(|&holder| holder != env.me) {
             let handover = recovery
                 .mandate
                 .predecessor()
@@ -243,7 +245,7 @@ impl Replica {
                 return;
             }
         }
-        let Some(counter) = self.incarnation(env.me.seat).counter.checked_add(1) else { return };
+        let Some(counter) = self.incarnation(env.me.region).counter.checked_add(1) else { return };
         env.count(if counted.iter().all(|peer| peer.good) {
             Event::RecoveryFromThree
         } else if counted.iter().any(|peer| peer.is_predecessor) {
@@ -254,7 +256,7 @@ impl Replica {
         let nonce = if Rule::IncarnationNonce.is_off() { 0 } else { env.random.draw() as u32 };
         let mut table = self.table;
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
-        table[env.me.seat.index()] = recovery.drawn;
+        table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
         recovery.counted = counted;
         // It is used up. Two nodes that each held one against the other would fence each other for ever.
@@ -282,18 +284,19 @@ impl Replica {
     /// An attempt stands while its incarnation is the newest, and its peers are who they were.
     fn still_stands(&self, env: &Env, recovery: &Recovery) -> bool {
         let is_unchanged = |peer: &Counted| {
-            let is_chosen = || self.candidate(env, peer.node.seat).is_none_or(|(node, _)| node == peer.node);
+            let is_chosen =
+                || self.candidate(env, peer.node.region).is_none_or(|(node, _)| node == peer.node);
             !peer.interrupted
                 && self.claim_of(peer).is_some_and(|claim| match claim.standing {
                     _ if peer.is_predecessor => {
                         claim.handover == peer.handover && self.is_predecessor(peer.node, claim)
                     }
-                    Standing::Superseded => false,
-                    Standing::Good => self.is_current(peer.node, claim),
-                    Standing::Recovering { .. } => claim.handover == peer.handover && is_chosen(),
+                    ReplicaStatus::Superseded => false,
+                    ReplicaStatus::Good => self.is_current(peer.node, claim),
+                    ReplicaStatus::Recovering { .. } => claim.handover == peer.handover && is_chosen(),
                 })
         };
-        recovery.drawn.is_none_or(|drawn| self.table[env.me.seat.index()] == Some(drawn))
+        recovery.drawn.is_none_or(|drawn| self.table[env.me.region.index()] == Some(drawn))
             && (Rule::PeerKeepsItsLife.is_off() || recovery.counted.iter().all(is_unchanged))
     }
 
@@ -309,7 +312,7 @@ impl Replica {
         if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
             env.count(Event::Recovered);
             self.has_been_doubled = false;
-            self.stand(env, Standing::Good, None);
+            self.stand(env, ReplicaStatus::Good, None);
         }
     }
 

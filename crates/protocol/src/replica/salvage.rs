@@ -8,7 +8,7 @@
 use super::Replica;
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, Holder, SEATS, Salvage};
+use crate::{Claim, Handover, Holder, REGIONS, Salvage};
 
 /// What an obsolete seat waits for.
 pub(super) const OBSOLETE: &str = "an empty disk: this one is from before a salvage, and may have writes that \
@@ -32,11 +32,11 @@ impl Replica {
         let Some(salvage) = claim.salvage.filter(|it| it.number > number(self.salvage)) else {
             return !self.is_obsolete && number(claim.salvage) == number(self.salvage);
         };
-        let has_recorded = self.table[salvage.by.node.seat.index()] >= Some(salvage.by);
+        let has_recorded = self.table[salvage.by.node.region.index()] >= Some(salvage.by);
         // A node that waits to move in hears of the salvage too, but its first copy was not counted.
         let was_counted =
-            self.holder(env.me.seat) == Some(env.me) || self.handover.is_some_and(Handover::has_votes);
-        if self.table == [None; SEATS] || (has_recorded && was_counted && !self.is_obsolete) {
+            self.holder(env.me.region) == Some(env.me) || self.handover.is_some_and(Handover::has_votes);
+        if self.table == [None; REGIONS] || (has_recorded && was_counted && !self.is_obsolete) {
             self.salvage = Some(salvage);
             self.save(env);
             self.announce(env);

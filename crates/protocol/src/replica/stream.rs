@@ -6,7 +6,7 @@ use crate::context::Env;
 use crate::link::Link;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, SEATS, Scope, Seat, Slot};
+use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, REGIONS, RegionId, Scope, Slot};
 
 /// What this seat has heard from one other.
 #[derive(Clone, Debug, Default)]
@@ -30,7 +30,7 @@ struct Source {
 /// Cursors that may be saved once these groups have applied these slots.
 #[derive(Clone, Debug)]
 pub(super) struct Checkpoint {
-    cursors: [Option<Cursor>; SEATS],
+    cursors: [Option<Cursor>; REGIONS],
     goals: Vec<(GroupId, Slot)>,
 }
 
@@ -67,8 +67,8 @@ impl Stream {
 impl Replica {
     /// Decides, from the claims and the table, whose stream counts for each seat.
     pub(super) fn choose_peers(&mut self, env: &Env) {
-        for seat in env.me.seat.others() {
-            let mut claims = self.claims.iter().filter(|(node, _)| node.seat == seat && self.is_good());
+        for seat in env.me.region.others() {
+            let mut claims = self.claims.iter().filter(|(node, _)| node.region == seat && self.is_good());
             let source =
                 claims.find(|(node, claim)| self.is_good_peer(**node, claim)).map(|(&node, claim)| Source {
                     node,
@@ -85,7 +85,7 @@ impl Replica {
         }
     }
 
-    pub fn has_come_since(&self, seat: Seat, epoch: u64) -> bool {
+    pub fn has_come_since(&self, seat: RegionId, epoch: u64) -> bool {
         self.streams[seat.index()].epoch > epoch
     }
 

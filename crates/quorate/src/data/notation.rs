@@ -13,7 +13,7 @@ use serde_json::{Map, Value as Json, json};
 use crate::output::is_control;
 
 /// Datastore cannot index a longer string or blob.
-const MOST_INDEXED_BYTES: usize = 1500;
+const MAX_INDEXED_BYTES: usize = 1500;
 
 /// `User/ada/Message/42`. Digits are an id, unless they are in double quotes, as a name with a slash must be.
 pub fn parse_key(text: &str, partition: &pb::PartitionId) -> Result<pb::Key> {
@@ -68,8 +68,8 @@ fn from_json(json: Json, partition: &pb::PartitionId) -> Result<pb::Value> {
         Json::Object(fields) => from_object(fields, partition)?,
     };
     let exclude_from_indexes = match &value {
-        ValueType::StringValue(text) => text.len() > MOST_INDEXED_BYTES,
-        ValueType::BlobValue(blob) => blob.len() > MOST_INDEXED_BYTES,
+        ValueType::StringValue(text) => text.len() > MAX_INDEXED_BYTES,
+        ValueType::BlobValue(blob) => blob.len() > MAX_INDEXED_BYTES,
         _ => false,
     };
     Ok(pb::Value { value_type: Some(value), exclude_from_indexes, meaning: 0 })

@@ -7,7 +7,7 @@ use quorate_node::Config;
 
 use crate::output::say;
 
-const MOST_LOSSES_SHOWN: usize = 20;
+const MAX_LOSSES_SHOWN: usize = 20;
 
 /// Put back a store that a node set aside as damaged, with whatever of it can be read.
 ///
@@ -38,11 +38,11 @@ pub fn run(args: &Args) -> Result<()> {
     if !restored.losses.is_empty() {
         say!("These could not be read. Each comes back only if another region has it:")?;
     }
-    for loss in restored.losses.iter().take(MOST_LOSSES_SHOWN) {
+    for loss in restored.losses.iter().take(MAX_LOSSES_SHOWN) {
         say!("  {loss}")?;
     }
-    if restored.losses.len() > MOST_LOSSES_SHOWN {
-        say!("  and {} more", restored.losses.len() - MOST_LOSSES_SHOWN)?;
+    if restored.losses.len() > MAX_LOSSES_SHOWN {
+        say!("  and {} more", restored.losses.len() - MAX_LOSSES_SHOWN)?;
     }
     if let Some(displaced) = restored.displaced {
         say!("The store that was in use is kept in {}.", displaced.display())?;

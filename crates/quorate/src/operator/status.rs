@@ -29,7 +29,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut lines = vec![
         format!("{} shards, as {} sees them", cluster.shards, cluster.via),
         String::new(),
-        "REGION, NODE\tSTANDING\tGOOD SEATS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
+        "REGION, NODE\tSTANDING\tGOOD REGIONS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
     ];
     for region in &cluster.regions {
         lines.push(region_line(region, cluster.shards));

@@ -5,11 +5,11 @@
 //! its answer are one step, since a late answer is the same as a leader that is late to act on it.
 
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, SEATS};
+use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
-const MOST_SLOTS: usize = 2;
-const MOST_BALLOTS: usize = 3;
+const MAX_SLOTS: usize = 2;
+const MAX_BALLOTS: usize = 3;
 
 pub struct Agreement {
     pub without: Option<Rule>,
@@ -25,9 +25,9 @@ type Value = u8;
 struct Acceptor {
     promise: Ballot,
     applied: usize,
-    votes: [Option<(Ballot, Value)>; MOST_SLOTS],
+    votes: [Option<(Ballot, Value)>; MAX_SLOTS],
     /// For each slot, the ballots at which the learners have heard its vote, as bits.
-    heard: [u8; MOST_SLOTS],
+    heard: [u8; MAX_SLOTS],
     /// The ballots whose leaders have counted its promise, as bits.
     counted: u8,
 }
@@ -38,16 +38,16 @@ struct Leader {
     /// The slots that some promise said were decided.
     decided: usize,
     /// While it prepares, the highest vote reported. Afterwards, what it has proposed.
-    values: [Option<(Ballot, Value)>; MOST_SLOTS],
+    values: [Option<(Ballot, Value)>; MAX_SLOTS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     /// Sorted, since they are alike.
-    acceptors: [Acceptor; SEATS],
-    leaders: [Leader; MOST_BALLOTS],
+    acceptors: [Acceptor; REGIONS],
+    leaders: [Leader; MAX_BALLOTS],
     /// The values chosen in each slot, as bits.
-    chosen: [u8; MOST_SLOTS],
+    chosen: [u8; MAX_SLOTS],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -107,10 +107,10 @@ impl Model for Agreement {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        actions.extend((0..SEATS).map(Action::Apply));
+        actions.extend((0..REGIONS).map(Action::Apply));
         for ballot in 1..=self.ballots {
             actions.push(Action::Lead(ballot));
-            for seat in 0..SEATS {
+            for seat in 0..REGIONS {
                 actions.push(Action::Promise(ballot, seat));
                 actions.extend((0..self.slots).map(|slot| Action::Vote { ballot, slot, seat }));
             }

@@ -7,8 +7,8 @@
 
 use stateright::{Model, Property};
 
-const MOST_FOUNDERS: usize = 5;
-const MOST_ATTEMPTS: usize = 3;
+const MAX_FOUNDERS: usize = 5;
+const MAX_ATTEMPTS: usize = 3;
 
 /// A planted bug: one way to get creation wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,7 +45,7 @@ struct Ticket {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Seats {
+enum RegionSet {
     /// They were founded by the process that the first map names, and vote at once.
     Founded,
     /// They hold data, and recover as after a reboot.
@@ -58,7 +58,7 @@ enum Seats {
 struct Disk {
     id: u8,
     map: Option<Attempt>,
-    seats: Option<Seats>,
+    seats: Option<RegionSet>,
     /// Only with witnesses: the founders that this one remembers, as bits.
     witnessed: u8,
 }
@@ -80,9 +80,9 @@ struct Node {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
-    nodes: [Node; MOST_FOUNDERS],
+    nodes: [Node; MAX_FOUNDERS],
     /// The tickets that each attempt has collected.
-    tickets: [[Option<Ticket>; MOST_FOUNDERS]; MOST_ATTEMPTS],
+    tickets: [[Option<Ticket>; MAX_FOUNDERS]; MAX_ATTEMPTS],
     attempts: usize,
     mishaps: u8,
     has_lost_a_disk: bool,
@@ -126,24 +126,24 @@ impl Creation {
         self.bug == Some(bug)
     }
 
-    fn seats(&self, enlisted: Ticket, own: Ticket) -> Seats {
+    fn seats(&self, enlisted: Ticket, own: Ticket) -> RegionSet {
         if enlisted == own || self.has(CreationBug::IgnoreTheTicket) {
-            Seats::Founded
+            RegionSet::Founded
         } else if enlisted.disk != own.disk || self.has(CreationBug::TrustTheProcessAlone) {
-            Seats::Empty
+            RegionSet::Empty
         } else if self.has(CreationBug::TrustTheDiskAlone) {
-            Seats::Founded
+            RegionSet::Founded
         } else {
-            Seats::Doubted
+            RegionSet::Doubted
         }
     }
 }
 
 impl State {
     /// Recovery is checked by its own model. Here it is enough that any seats may vote sooner or later.
-    fn take_seats(&mut self, index: usize, cluster: Attempt, seats: Seats) {
+    fn take_seats(&mut self, index: usize, cluster: Attempt, seats: RegionSet) {
         let node = &mut self.nodes[index];
-        self.has_voted_twice |= seats == Seats::Founded && node.has_voted & (1 << cluster) != 0;
+        self.has_voted_twice |= seats == RegionSet::Founded && node.has_voted & (1 << cluster) != 0;
         node.has_voted |= 1 << cluster;
         node.disk.seats = Some(seats);
     }
@@ -243,7 +243,7 @@ impl Model for Creation {
                 state.nodes[witness].disk.witnessed |= 1 << founder;
                 state.nodes[founder].testimonies |= 1 << witness;
                 if state.nodes[founder].testimonies.count_ones() as usize == self.founders - 2 {
-                    state.take_seats(founder, 0, Seats::Founded);
+                    state.take_seats(founder, 0, RegionSet::Founded);
                 }
             }
             Action::Backup(index) => state.nodes[index].backup = Some(state.nodes[index].disk),
@@ -256,7 +256,10 @@ impl Model for Creation {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        fn seats<'a>(model: &Creation, state: &'a State) -> impl Iterator<Item = Option<Seats>> + use<'a> {
+        fn seats<'a>(
+            model: &Creation,
+            state: &'a State,
+        ) -> impl Iterator<Item = Option<RegionSet>> + use<'a> {
             state.nodes[..model.founders].iter().map(|node| node.disk.seats)
         }
         vec![
@@ -271,17 +274,17 @@ impl Model for Creation {
             Property::always(
                 "while no disk is lost, no founder's seats are empty",
                 |model, state: &State| {
-                    state.has_lost_a_disk || seats(model, state).all(|seats| seats != Some(Seats::Empty))
+                    state.has_lost_a_disk || seats(model, state).all(|seats| seats != Some(RegionSet::Empty))
                 },
             ),
             Property::sometimes("every founder founds its seats", |model, state| {
-                seats(model, state).all(|seats| seats == Some(Seats::Founded))
+                seats(model, state).all(|seats| seats == Some(RegionSet::Founded))
             }),
             Property::sometimes("a wiped founder joins again", |model, state| {
-                seats(model, state).any(|seats| seats == Some(Seats::Empty))
+                seats(model, state).any(|seats| seats == Some(RegionSet::Empty))
             }),
             Property::sometimes("a founder that restarted keeps its seats", |model, state| {
-                seats(model, state).any(|seats| seats == Some(Seats::Doubted))
+                seats(model, state).any(|seats| seats == Some(RegionSet::Doubted))
             }),
         ]
     }

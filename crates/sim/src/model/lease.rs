@@ -6,7 +6,7 @@
 //! as it can: with the next pong, or with the summary after a gap.
 
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, SEATS};
+use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
 const LEASE: u8 = 2;
@@ -34,7 +34,7 @@ struct Grantor {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     /// Sorted, since they are alike.
-    grantors: [Grantor; SEATS - 1],
+    grantors: [Grantor; REGIONS - 1],
     /// Time left until the grants that each slot's votes reported have run out.
     waits: [u8; SLOTS],
     released: u8,

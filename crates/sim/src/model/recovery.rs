@@ -9,7 +9,7 @@
 //! inventory brings no table, since it may overtake one. Any node may try to take its seat at any time.
 
 use quorate_protocol::rules::Rule;
-use quorate_protocol::{MAJORITY, SEATS};
+use quorate_protocol::{MAJORITY, REGIONS};
 use stateright::{Model, Property};
 
 pub struct Recovery {
@@ -40,7 +40,7 @@ struct Holder {
     number: u8,
 }
 
-type Table = [Holder; SEATS];
+type Table = [Holder; REGIONS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Standing {
@@ -79,14 +79,14 @@ struct Attempt {
     /// Those that have started again since they were counted.
     reborn: u8,
     /// What each counted peer in good standing claimed to be.
-    claims: [Option<Holder>; SEATS],
+    claims: [Option<Holder>; REGIONS],
 }
 
 /// The answers gathered for one deed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Tally {
     table: Table,
-    seats: [bool; SEATS],
+    seats: [bool; REGIONS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -95,7 +95,7 @@ pub struct State {
     /// By deed. `None` once it has had a majority.
     tallies: [Option<Tally>; 2],
     /// The seats whose newest node has lost its disk and not recovered since.
-    lost: [bool; SEATS],
+    lost: [bool; REGIONS],
     mishaps: u8,
     draws: u8,
 }
@@ -143,7 +143,7 @@ impl Node {
 impl State {
     /// No mishap strikes the seats from `first` on, so they are alike, and may be put in order.
     fn sort(&mut self, first: usize) {
-        for one in (first..SEATS).flat_map(|_| first..SEATS - 1) {
+        for one in (first..REGIONS).flat_map(|_| first..REGIONS - 1) {
             if self.describe(one) > self.describe(one + 1) {
                 self.swap(one, one + 1);
             }
@@ -211,7 +211,7 @@ impl Recovery {
         let enough = match count {
             MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
             _ => {
-                count == SEATS - 1
+                count == REGIONS - 1
                     && peers.filter(|peer| peer.standing == Standing::Good).count() < MAJORITY
                     && state.nodes[node].predecessor.is_none()
             }
@@ -270,14 +270,14 @@ impl Recovery {
             attempts.for_each(|attempt| attempt.reborn |= attempt.counted & (1 << index));
         }
         state.lost[seat] |= matches!(mishap, Mishap::Wipe | Mishap::Replace);
-        (state.lost.iter().filter(|lost| **lost).count() <= SEATS - MAJORITY).then_some(())
+        (state.lost.iter().filter(|lost| **lost).count() <= REGIONS - MAJORITY).then_some(())
     }
 
     fn act(&self, state: &mut State, deed: Deed, node: usize) -> Option<()> {
         let node = &mut state.nodes[node];
         let tally = state.tallies[deed as usize].as_mut()?;
         node.holds[deed as usize] = true;
-        for seat in (0..SEATS).filter(|seat| self.keeps(Rule::TableFirst) || *seat == node.seat()) {
+        for seat in (0..REGIONS).filter(|seat| self.keeps(Rule::TableFirst) || *seat == node.seat()) {
             if node.table[seat] > tally.table[seat] {
                 tally.table[seat] = node.table[seat];
                 tally.seats[seat] &= !self.keeps(Rule::ForgetSuperseded);
@@ -349,11 +349,11 @@ impl Model for Recovery {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let nodes = (0..SEATS).map(|seat| Node::new(seat, 0, Standing::Good)).collect();
+        let nodes = (0..REGIONS).map(|seat| Node::new(seat, 0, Standing::Good)).collect();
         vec![State {
             nodes,
             tallies: [Some(Tally::default()); 2],
-            lost: [false; SEATS],
+            lost: [false; REGIONS],
             mishaps: 0,
             draws: 0,
         }]

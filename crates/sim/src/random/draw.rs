@@ -1,7 +1,7 @@
 //! Distributions that the parts of a random run share.
 
 use fastrand::Rng;
-use quorate_protocol::{Seat, Seats};
+use quorate_protocol::{RegionId, RegionSet};
 
 use crate::world::Micros;
 
@@ -11,7 +11,7 @@ pub trait Draw {
     /// Each order of magnitude is about as likely as any other.
     fn span(&mut self, least: Micros, most: Micros) -> Micros;
     /// From one to four regions.
-    fn regions(&mut self) -> Seats;
+    fn regions(&mut self) -> RegionSet;
 }
 
 impl Draw for Rng {
@@ -28,8 +28,8 @@ impl Draw for Rng {
         self.u64(top / 2..=top)
     }
 
-    fn regions(&mut self) -> Seats {
-        let mut seats = Seat::ALL;
+    fn regions(&mut self) -> RegionSet {
+        let mut seats = RegionId::ALL;
         self.shuffle(&mut seats);
         seats[..self.usize(1..seats.len())].iter().copied().collect()
     }

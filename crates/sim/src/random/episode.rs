@@ -1,7 +1,7 @@
 //! An episode is a few faults that belong together, and usually their repair.
 
 use fastrand::Rng;
-use quorate_protocol::{Seat, Seats, Shard};
+use quorate_protocol::{RegionId, RegionSet, Shard};
 
 use super::draw::Draw;
 use crate::names::{Node, Nodes};
@@ -59,7 +59,7 @@ impl Episode {
         use Fault::*;
         let random = &mut Rng::with_seed(self.seed);
         let shard = Shard(random.u16(..world.setup.settings.shards));
-        let drawn = world.node_for(shard, random.one_of(&Seat::ALL));
+        let drawn = world.node_for(shard, random.one_of(&RegionId::ALL));
         let node = cued.filter(|_| random.percent(70)).unwrap_or(drawn);
         let (one, some, all) = (Nodes::from(node), Nodes::of_regions(random.regions()), Nodes::ALL);
         let victims = random.one_of(&[one, one, one, one | drawn.into(), one | some, all]);
@@ -115,7 +115,7 @@ impl Episode {
 }
 
 fn bare_majority(random: &mut Rng) -> Vec<Fault> {
-    let mut regions = Seat::ALL.map(|seat| Nodes::of_regions(Seats::NONE.with(seat)));
+    let mut regions = RegionId::ALL.map(|seat| Nodes::of_regions(RegionSet::NONE.with(seat)));
     random.shuffle(&mut regions);
     let mut faults = Vec::from_iter(random.percent(75).then_some(Fault::TimeOut));
     faults.extend([
@@ -140,7 +140,7 @@ fn displace(
     use Fault::*;
     let new = neighbour(random, old);
     let zombie = Nodes::from(old);
-    let island = zombie | Node::new(random.one_of(&Seat::ALL), 0).into();
+    let island = zombie | Node::new(random.one_of(&RegionId::ALL), 0).into();
     let (fall, rise) = random.one_of(&[
         (Crash(zombie), Start(zombie)),
         (Pause(zombie), Resume(zombie)),

@@ -4,7 +4,8 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, MAJORITY, ReaderPolicy, Report, SEATS, Seat, Seats, Settings, Slot, Standing,
+    Answer, Freshness, GroupId, MAJORITY, REGIONS, ReaderPolicy, RegionId, RegionSet, ReplicaStatus, Report,
+    Settings, Slot,
 };
 
 use super::Plan;
@@ -59,7 +60,7 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         operator_due: None,
     };
     if plan.heal_majority_first {
-        let mut seats = Seat::ALL;
+        let mut seats = RegionId::ALL;
         random.shuffle(&mut seats);
         healing.majority(seats[..MAJORITY].iter().copied().collect());
     }
@@ -68,7 +69,7 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
 
 impl Healing<'_> {
     /// The other two regions stay as broken as they are.
-    fn majority(&mut self, seats: Seats) {
+    fn majority(&mut self, seats: RegionSet) {
         self.repair(Nodes::of_regions(seats));
         // Three regions owe progress only while they have all their seats.
         // Nor do they for a group that one of them has stopped, since the witnesses may be among the others.
@@ -94,16 +95,16 @@ impl Healing<'_> {
 
     /// False if late news, of a broken session or a forgotten incarnation, has opened another gap.
     fn settle(&mut self) -> bool {
-        self.wait("recovery", |world| unsettled(world, Seats::ALL).or_else(|| gap(world)));
+        self.wait("recovery", |world| unsettled(world, RegionSet::ALL).or_else(|| gap(world)));
         let settled = self.world.last_survey;
         let groups = self.groups.clone();
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
         }
-        self.serve(Seats::ALL, |_, _| false);
+        self.serve(RegionSet::ALL, |_, _| false);
         let unrest = |world: &World| {
             let unequal = || stopped(world).or_else(|| different(world, &groups));
-            unsettled(world, Seats::ALL)
+            unsettled(world, RegionSet::ALL)
                 .or_else(|| behind(world, &groups))
                 .or_else(unequal)
                 .or_else(|| busy(world))
@@ -136,7 +137,7 @@ impl Healing<'_> {
     /// Only an operator can end a dispute that has no majority, or one that has left no copy to repair from.
     fn choose_copies(&mut self) {
         for group in self.groups.clone() {
-            let holders = Seat::ALL.map(|seat| self.world.node_for(self.world.shard_of(group), seat));
+            let holders = RegionId::ALL.map(|seat| self.world.node_for(self.world.shard_of(group), seat));
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
             let copy = |node: Node| self.world.disk(node).groups.get(&group);
@@ -176,7 +177,7 @@ impl Healing<'_> {
 
     /// Each of these regions commits to every group, and then reads it, unless the group is excused.
     /// Says whether all did.
-    fn serve(&mut self, seats: Seats, excused: impl Fn(&World, GroupId) -> bool) -> bool {
+    fn serve(&mut self, seats: RegionSet, excused: impl Fn(&World, GroupId) -> bool) -> bool {
         let limit = Limit::from_now(self.world);
         let mut open = Vec::new();
         for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
@@ -216,7 +217,7 @@ impl Healing<'_> {
     }
 }
 
-fn unsettled(world: &World, seats: Seats) -> Option<String> {
+fn unsettled(world: &World, seats: RegionSet) -> Option<String> {
     let mut all = world.shards().flat_map(|shard| seats.iter().map(move |seat| (shard, seat)));
     let (shard, seat) = all.find(|(shard, seat)| !world.is_settled(*shard, *seat))?;
     let node = world.node_for(shard, seat);
@@ -232,7 +233,7 @@ fn gap(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
         let mut seats = world.report(node)?.seats.into_iter();
         let seat = seats.find(|seat| {
-            world.node_for(seat.shard, node.seat()) == node && seat.gapless.count() < SEATS - 1
+            world.node_for(seat.shard, node.seat()) == node && seat.gapless.count() < REGIONS - 1
         })?;
         Some(format!("{node} has a gap in {:?}", seat.shard))
     })
@@ -247,13 +248,15 @@ fn unleased(world: &World) -> Option<String> {
     if penalty || settings.readers == ReaderPolicy::None || settings.lease < Settings::default().lease {
         return None;
     }
-    let lacks_one =
-        |report: &Report| report.seats.iter().any(|seat| seat.standing == Standing::Good && !seat.leased);
+    let lacks_one = |report: &Report| {
+        report.seats.iter().any(|seat| seat.standing == ReplicaStatus::Good && !seat.leased)
+    };
     reports.iter().find(|(_, report)| lacks_one(report)).map(|(node, _)| format!("{node} has none"))
 }
 
 fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
-    let holders = |group: GroupId| Seat::ALL.map(|seat| (group, world.node_for(world.shard_of(group), seat)));
+    let holders =
+        |group: GroupId| RegionId::ALL.map(|seat| (group, world.node_for(world.shard_of(group), seat)));
     let is_behind =
         |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
     let (group, node) = groups.iter().copied().flat_map(holders).find(is_behind)?;
@@ -270,7 +273,10 @@ fn stopped(world: &World) -> Option<String> {
 fn different(world: &World, groups: &[GroupId]) -> Option<String> {
     let is_split = |group: &&GroupId| {
         let copy = |seat| world.disk(world.node_for(world.shard_of(**group), seat)).groups.get(group);
-        Seat::ALL.map(|seat| copy(seat).map(|copy| copy.mistake)).windows(2).any(|pair| pair[0] != pair[1])
+        RegionId::ALL
+            .map(|seat| copy(seat).map(|copy| copy.mistake))
+            .windows(2)
+            .any(|pair| pair[0] != pair[1])
     };
     Some(format!("the replicas of group {} differ", group_number(*groups.iter().find(is_split)?)))
 }

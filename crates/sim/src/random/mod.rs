@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::panic::{self, AssertUnwindSafe};
 
-use quorate_protocol::{SEATS, Seat, Shard};
+use quorate_protocol::{REGIONS, RegionId, Shard};
 
 use self::episode::Episode;
 pub use self::plan::Plan;
@@ -52,7 +52,7 @@ impl Plan {
         let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(2));
         let count = if random.u8(..4) == 0 { random.usize(1..4) } else { 0 };
         let mut mistake = |_| {
-            let node = Node::new(Seat::ALL[random.usize(..SEATS)], random.usize(..self.setup.nodes));
+            let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
             (random.u64(..=self.length), vec![Fault::Misapply([node].into_iter().collect())])
         };
         (0..count).map(&mut mistake).collect()

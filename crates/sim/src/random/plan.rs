@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use quorate_protocol::{ReaderPolicy, SEATS, Settings};
+use quorate_protocol::{REGIONS, ReaderPolicy, Settings};
 
 use super::draw::Draw;
 use super::episode::{Episode, Kind};
@@ -69,7 +69,7 @@ fn pace(random: &mut Rng) -> Pace {
     let mut one_way = Pace::steady().one_way;
     if random.percent(60) {
         let most = random.one_of(&[4 * MILLIS, 30 * MILLIS, 80 * MILLIS]);
-        one_way = [(); SEATS].map(|()| [(); SEATS].map(|()| random.span(most / 16, most)));
+        one_way = [(); REGIONS].map(|()| [(); REGIONS].map(|()| random.span(most / 16, most)));
     }
     let (sync, job) = (random.span(200, 20 * MILLIS), random.span(20, 5 * MILLIS));
     Pace { one_way, sync, job, outliers: Some(random.one_of(&[0, 2, 10, 40])) }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use fastrand::Rng;
-use quorate_protocol::{Answer, Freshness, GroupId, Seat, Seats};
+use quorate_protocol::{Answer, Freshness, GroupId, RegionId, RegionSet};
 
 use super::Plan;
 use super::draw::Draw;
@@ -14,8 +14,8 @@ use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Request, SECOND, World};
 /// Those who use one group.
 struct Crowd {
     group: GroupId,
-    writers: Seats,
-    readers: Seats,
+    writers: RegionSet,
+    readers: RegionSet,
     /// The mean time between requests.
     gap: Micros,
     write_percent: u32,
@@ -40,13 +40,13 @@ impl Users {
     pub fn new(plan: &Plan) -> Users {
         let mut random = Rng::with_seed(!plan.setup.seed);
         let crowd = |number| {
-            let home = Seats::NONE.with(random.one_of(&Seat::ALL));
+            let home = RegionSet::NONE.with(random.one_of(&RegionId::ALL));
             let (some, others) = (random.regions(), random.regions());
-            let writers = random.one_of(&[home, home, some, Seats::ALL]);
+            let writers = random.one_of(&[home, home, some, RegionSet::ALL]);
             Crowd {
                 group: names::group(number),
                 writers,
-                readers: random.one_of(&[writers, others, Seats::ALL]),
+                readers: random.one_of(&[writers, others, RegionSet::ALL]),
                 gap: random.span(15 * MILLIS, 1000 * MILLIS) * u64::from(plan.groups),
                 write_percent: random.one_of(&[15, 30, 50, 80]),
                 travel_percent: random.one_of(&[0, 0, 3, 10]),
@@ -78,7 +78,7 @@ impl Users {
             (0..self.crowds.len()).for_each(|index| self.ambush(world, Nodes::ALL, self.crowds[index].group));
         }
         for (_, group, ask) in self.resends.extract_if(.., |(due, ..)| *due <= now).collect::<Vec<_>>() {
-            self.send(world, Seats::ALL, group, ask);
+            self.send(world, RegionSet::ALL, group, ask);
         }
         for reply in mem::take(&mut world.replies) {
             let Request { node, group, ask } = reply.request;
@@ -98,7 +98,7 @@ impl Users {
         crowd.due = world.now()
             + if random.percent(25) { random.span(10, MILLIS) } else { random.u64(1..3 * crowd.gap) };
         if random.percent(crowd.travel_percent) {
-            crowd.writers = Seats::NONE.with(random.one_of(&Seat::ALL));
+            crowd.writers = RegionSet::NONE.with(random.one_of(&RegionId::ALL));
             crowd.readers = crowd.writers;
         }
         let Crowd { group, writers, readers, .. } = *crowd;
@@ -119,7 +119,7 @@ impl Users {
     }
 
     /// Mostly to the node that the map names, but a stale map may name any.
-    fn send(&mut self, world: &mut World, regions: Seats, group: GroupId, ask: Ask) {
+    fn send(&mut self, world: &mut World, regions: RegionSet, group: GroupId, ask: Ask) {
         let seat = regions.iter().nth(self.random.usize(..regions.count())).expect("there is a region");
         let shard = world.shard_of(group);
         let other = Node::new(seat, self.random.usize(..Node::PER_REGION));

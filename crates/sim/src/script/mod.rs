@@ -11,7 +11,7 @@ use std::time::Duration;
 use std::{mem, panic};
 
 use goldenscript::Context;
-use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, Settings, Slot, Standing, Stop};
+use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, ReplicaStatus, Settings, Slot, Stop};
 
 pub use self::shake::Shaken;
 use crate::names::{self, Node, Nodes, letters};
@@ -338,7 +338,7 @@ impl Stage {
         let readers = log.map(|log| log.readers_after(Slot(log.end().0))).unwrap_or_default();
         format!(
             "leader: {}, readers: {}",
-            letters(ballot.iter().map(|ballot| ballot.seat).collect()),
+            letters(ballot.iter().map(|ballot| ballot.region).collect()),
             letters(readers)
         )
     }
@@ -363,14 +363,14 @@ impl Stage {
         let shard = self.world.shard_of(self.group);
         let seat = self.world.report(node)?.seats.into_iter().find(|seat| seat.shard == shard)?;
         Some(match seat.standing {
-            Standing::Good if seat.stale_groups > 0 => {
+            ReplicaStatus::Good if seat.stale_groups > 0 => {
                 format!("{node}: good, stale groups: {}\n", seat.stale_groups)
             }
-            Standing::Good => format!("{node}: good\n"),
-            Standing::Recovering { .. } => {
+            ReplicaStatus::Good => format!("{node}: good\n"),
+            ReplicaStatus::Recovering { .. } => {
                 format!("{node}: waits for {}\n", seat.waiting_for.unwrap_or_default())
             }
-            Standing::Superseded => format!("{node}: superseded\n"),
+            ReplicaStatus::Superseded => format!("{node}: superseded\n"),
         })
     }
 }

@@ -13,7 +13,7 @@ use crate::disk::{Drive, Image};
 use crate::names::{Node, Nodes};
 
 /// A host whose deadline is still due after this many ticks in a row would spin a real core.
-const MOST_IDLE_TICKS: u32 = 200;
+const MAX_IDLE_TICKS: u32 = 200;
 
 pub struct Machine {
     pub clock: Clock,
@@ -246,6 +246,6 @@ impl World {
         self.call(node, Host::tick);
         let process = self.process(node);
         process.idle_ticks = if process.tick_at < now + MILLIS / 100 { process.idle_ticks + 1 } else { 0 };
-        assert!(process.idle_ticks < MOST_IDLE_TICKS, "spin: ticks do not move the deadline of {node}");
+        assert!(process.idle_ticks < MAX_IDLE_TICKS, "spin: ticks do not move the deadline of {node}");
     }
 }

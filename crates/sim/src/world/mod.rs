@@ -14,7 +14,9 @@ mod time;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use quorate_protocol::{Done, GroupId, Job, NodeId, Notice, SEATS, SeatRecord, Settings, Shard, Slot, Stop};
+use quorate_protocol::{
+    Done, GroupId, Job, NodeId, Notice, REGIONS, ReplicaRecord, Settings, Shard, Slot, Stop,
+};
 
 pub use self::clients::{Ask, Reply, Request};
 pub use self::cue::Cue;
@@ -83,7 +85,7 @@ pub struct World {
     machines: Vec<Machine>,
     network: Network,
     /// The shard map, and who really has each seat.
-    placements: Vec<[Placement; SEATS]>,
+    placements: Vec<[Placement; REGIONS]>,
     next_ticket: u64,
     /// Paths taken, by the world and by processes that have ended.
     counts: BTreeMap<String, u64>,
@@ -93,8 +95,8 @@ impl World {
     pub fn new(setup: Setup, trace: bool) -> World {
         let founder = |shard: u16, seat| Node::new(seat, usize::from(shard) % setup.nodes);
         let rows = (0..setup.settings.shards)
-            .map(|shard| quorate_protocol::Seat::ALL.map(|seat| founder(shard, seat)));
-        let rows: Vec<[Node; SEATS]> = rows.collect();
+            .map(|shard| quorate_protocol::RegionId::ALL.map(|seat| founder(shard, seat)));
+        let rows: Vec<[Node; REGIONS]> = rows.collect();
         let mut world = World {
             oracle: Oracle::default(),
             replies: Vec::new(),
@@ -113,7 +115,8 @@ impl World {
         };
         for node in Nodes::ALL.iter() {
             let held = (0..).map(Shard).zip(&rows).filter(|(_, row)| row.contains(&node));
-            let seats = held.map(|(shard, row)| (shard, SeatRecord::founding(row.map(Node::id)))).collect();
+            let seats =
+                held.map(|(shard, row)| (shard, ReplicaRecord::founding(row.map(Node::id)))).collect();
             let clock = world.setup.pace.clock(&mut world.random);
             world.machines.push(Machine::new(node, Image { seats, ..Image::default() }, clock, &world.setup));
         }
@@ -187,7 +190,7 @@ impl World {
         }
     }
 
-    fn ids(&self, shard: Shard) -> [NodeId; SEATS] {
+    fn ids(&self, shard: Shard) -> [NodeId; REGIONS] {
         self.placements[usize::from(shard.0)].each_ref().map(|placement| placement.mapped.id())
     }
 }

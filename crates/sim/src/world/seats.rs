@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use quorate_protocol::{
-    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, Record, SEATS, Seat, Shard, Slot, Standing,
-    Table,
+    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId, ReplicaStatus, Shard,
+    Slot, Table,
 };
 
 use super::{Cue, World};
@@ -59,12 +59,12 @@ impl World {
         group.shard(self.setup.settings.shards)
     }
 
-    fn placement(&mut self, shard: Shard, seat: Seat) -> &mut Placement {
+    fn placement(&mut self, shard: Shard, seat: RegionId) -> &mut Placement {
         &mut self.placements[usize::from(shard.0)][seat.index()]
     }
 
     /// The node that the map names.
-    pub fn node_for(&self, shard: Shard, seat: Seat) -> Node {
+    pub fn node_for(&self, shard: Shard, seat: RegionId) -> Node {
         self.placements[usize::from(shard.0)][seat.index()].mapped
     }
 
@@ -80,30 +80,32 @@ impl World {
     }
 
     /// Whether the node that the map names has the seat, and no other node that it names doubts that.
-    pub fn is_settled(&self, shard: Shard, seat: Seat) -> bool {
+    pub fn is_settled(&self, shard: Shard, seat: RegionId) -> bool {
         let row = &self.placements[usize::from(shard.0)];
         let Placement { mapped, tenant, incarnation, .. } = row[seat.index()];
         let mut holders = row.iter().filter_map(|other| self.host(other.mapped)?.table(shard)?[seat.index()]);
         let standing = self.host(mapped).and_then(|host| host.standing(shard));
-        standing == Some(Standing::Good)
+        standing == Some(ReplicaStatus::Good)
             && mapped == tenant
             && holders.all(|holder| holder.incarnation <= incarnation)
     }
 
     /// Whether another node has been told to take the seat, is still trying to, or has fenced its tenant.
-    fn is_contested(&self, shard: Shard, seat: Seat) -> bool {
+    fn is_contested(&self, shard: Shard, seat: RegionId) -> bool {
         let Placement { mapped, tenant, incarnation, announced, .. } =
             self.placements[usize::from(shard.0)][seat.index()];
         let is_rival = |node: Node| {
             let standing = self.host(node).and_then(|host| host.standing(shard));
-            node.seat() == seat && node != tenant && matches!(standing, Some(Standing::Recovering { .. }))
+            node.seat() == seat
+                && node != tenant
+                && matches!(standing, Some(ReplicaStatus::Recovering { .. }))
         };
         let is_fenced = announced.incarnation > incarnation && announced.node != tenant.id();
         mapped != tenant || is_fenced || Nodes::ALL.iter().any(is_rival)
     }
 
     /// Whether the real map would have a claim on the seat, as it also has while the seat moves back to its tenant.
-    fn is_claimed(&self, shard: Shard, seat: Seat) -> bool {
+    fn is_claimed(&self, shard: Shard, seat: RegionId) -> bool {
         let is_moving = self.placements[usize::from(shard.0)][seat.index()].handing_over;
         self.is_contested(shard, seat) || (is_moving && self.is_vacant(shard, seat))
     }
@@ -122,26 +124,26 @@ impl World {
     }
 
     /// A seat that is changing nodes counts as a lost disk, unless that is one plain move.
-    fn is_lost(&self, shard: Shard, seat: Seat) -> bool {
+    fn is_lost(&self, shard: Shard, seat: RegionId) -> bool {
         !self.placements[usize::from(shard.0)][seat.index()].handing_over && self.is_vacant(shard, seat)
     }
 
-    fn is_vacant(&self, shard: Shard, seat: Seat) -> bool {
+    fn is_vacant(&self, shard: Shard, seat: RegionId) -> bool {
         let Placement { tenant, intact, .. } = self.placements[usize::from(shard.0)][seat.index()];
         let stored = || self.disk(tenant).seats.get(&shard).map(|record| record.standing);
         let standing = self.host(tenant).and_then(|host| host.standing(shard)).or_else(stored);
         let was_fenced =
-            matches!(standing, Some(Standing::Superseded | Standing::Recovering { blank: true }));
+            matches!(standing, Some(ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }));
         !intact || was_fenced || self.is_contested(shard, seat)
     }
 
     /// Whether a shard would be left with at most two lost disks if this seat's were lost too.
-    fn can_spare(&self, shard: Shard, seat: Seat) -> bool {
-        seat.others().filter(|other| self.is_lost(shard, *other)).count() < SEATS - MAJORITY
+    fn can_spare(&self, shard: Shard, seat: RegionId) -> bool {
+        seat.others().filter(|other| self.is_lost(shard, *other)).count() < REGIONS - MAJORITY
     }
 
     /// The map lets a shard move one seat at a time.
-    pub fn may_move(&self, shard: Shard, seat: Seat) -> bool {
+    pub fn may_move(&self, shard: Shard, seat: RegionId) -> bool {
         self.can_spare(shard, seat) && !seat.others().any(|other| self.is_claimed(shard, other))
     }
 
@@ -205,7 +207,7 @@ impl World {
                 let standing = self.process(node).host.standing(shard);
                 let nodes = self.ids(shard);
                 let mapped = self.node_for(shard, node.seat());
-                if mapped == node && standing != Some(Standing::Good) {
+                if mapped == node && standing != Some(ReplicaStatus::Good) {
                     let mandate = self.mandate(shard, node.seat());
                     self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
                 } else if mapped != node
@@ -220,9 +222,9 @@ impl World {
     }
 
     /// A move from a node that no longer has the seat is a replacement: it must not wait for the others.
-    fn mandate(&self, shard: Shard, seat: Seat) -> Mandate {
+    fn mandate(&self, shard: Shard, seat: RegionId) -> Mandate {
         let has_seat = |node: NodeId| {
-            self.host(node.into()).and_then(|host| host.standing(shard)) == Some(Standing::Good)
+            self.host(node.into()).and_then(|host| host.standing(shard)) == Some(ReplicaStatus::Good)
         };
         let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][seat.index()];
         match mandate {
@@ -236,7 +238,7 @@ impl World {
     /// A node that claims good standing from its disk alone is held to that.
     pub(super) fn started(&mut self, node: Node) {
         for shard in self.shards() {
-            let good = self.process(node).host.standing(shard) == Some(Standing::Good);
+            let good = self.process(node).host.standing(shard) == Some(ReplicaStatus::Good);
             let placement = self.placement(shard, node.seat());
             if good && placement.tenant == node && !placement.intact {
                 placement.intact = true;
@@ -248,7 +250,7 @@ impl World {
     /// A record has become durable.
     pub(super) fn recorded(&mut self, node: Node, record: &Record) {
         match record {
-            Record::Seat(shard, record) if record.standing == Standing::Good => {
+            Record::Replica(shard, record) if record.standing == ReplicaStatus::Good => {
                 if let Some(holder) =
                     record.table[node.seat().index()].filter(|holder| holder.node == node.id())
                 {

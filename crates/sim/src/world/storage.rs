@@ -61,7 +61,7 @@ impl World {
         if machine.counter.is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq) {
             machine.counter = Some(*stamp);
             for (id, group) in groups.clone() {
-                self.hold_to(node, &Record::Pledge(id, group.pledge));
+                self.hold_to(node, &Record::AcceptorState(id, group.pledge));
                 group.votes.into_values().for_each(|vote| self.hold_to(node, &Record::Vote(id, vote)));
             }
         }
@@ -81,7 +81,7 @@ impl World {
     fn hold_to(&mut self, node: Node, record: &Record) {
         match record {
             Record::Vote(group, vote) => self.oracle.voted(node, *group, vote),
-            Record::Pledge(group, pledge)
+            Record::AcceptorState(group, pledge)
                 if pledge.leading && Some(&pledge.promise) > self.oracle.leaders.get(group) =>
             {
                 self.oracle.leaders.insert(*group, pledge.promise);

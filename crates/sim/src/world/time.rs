@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use fastrand::Rng;
-use quorate_protocol::{Instant, SEATS};
+use quorate_protocol::{Instant, REGIONS};
 
 pub type Micros = u64;
 pub const MILLIS: Micros = 1000;
@@ -85,7 +85,7 @@ impl Clock {
 /// How long things usually take, and how much that varies.
 #[derive(Clone, Debug)]
 pub struct Pace {
-    pub one_way: [[Micros; SEATS]; SEATS],
+    pub one_way: [[Micros; REGIONS]; REGIONS],
     pub sync: Micros,
     pub job: Micros,
     /// How many delays in a thousand are far longer than usual. With `None`, nothing varies at all.

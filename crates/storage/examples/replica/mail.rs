@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Commit, Mutation, Observed, Read, Scope, pb};
+use quorate_entity::{Commit, Mutation, Read, ReadSet, Scope, pb};
 use quorate_protocol::{Entry, GroupId, Slot, TxnId};
 
 pub const INDEX: &str =
@@ -59,7 +59,7 @@ impl Mailbox {
             Mutation::new(scope(), mutation, || 0).expect("a valid mutation")
         });
         let id = TxnId(fastrand::u128(..).to_be_bytes());
-        let commit = Commit::new(id, now, now, Observed::default(), mutations.collect());
+        let commit = Commit::new(id, now, now, ReadSet::default(), mutations.collect());
         Entry { txns: [commit.into_txn()].into(), readers: None }
     }
 }

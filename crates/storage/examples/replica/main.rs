@@ -14,7 +14,7 @@ use clap::Parser;
 use cpu_time::{ProcessTime, ThreadTime};
 use mail::Mailbox;
 use quorate_entity::Catalog;
-use quorate_protocol::{Batch, Disk, GroupId, Head, Pledge, Record, Shard, Stamp, Vote};
+use quorate_protocol::{AcceptorState, Batch, Disk, GroupId, Head, Record, Shard, Stamp, Vote};
 use quorate_storage::{Options, Reach, Store};
 
 #[global_allocator]
@@ -88,7 +88,7 @@ type Bunch = Vec<(GroupId, Vote)>;
 fn main() -> Result<()> {
     let args = Args::parse();
     mail::INCOMPRESSIBLE.store(args.incompressible, std::sync::atomic::Ordering::Relaxed);
-    let options = Options { shards: 256, cache_bytes: args.cache_mib << 20 };
+    let options = Options { shards: 256, partitions: 1, cache_bytes: args.cache_mib << 20 };
     if args.fill {
         return preload(&args, &Store::open(&args.dir, &options)?.0).map(drop);
     }
@@ -113,7 +113,7 @@ fn preload(args: &Args, store: &Store) -> Result<Vec<Mailbox>> {
         let entry = mailbox.write(user, true, 0, args.keep, 1);
         store.apply(mail::group(user), &[entry], Head { applied: mailbox.slot, ..Head::default() })?;
     }
-    store.write(&[])?;
+    store.sync()?;
     Ok(mailboxes)
 }
 
@@ -192,13 +192,15 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated>
             let mut records: Vec<_> = applied.try_iter().collect();
             for bunch in [first].into_iter().chain(votes.try_iter()) {
                 for (group, vote) in &bunch {
-                    let pledge = Pledge { highest: vote.slot, ..store.load(*group)?.pledge };
-                    records.extend([Record::Pledge(*group, pledge), Record::Vote(*group, vote.clone())]);
+                    let pledge = AcceptorState { highest: vote.slot, ..store.load(*group)?.pledge };
+                    records
+                        .extend([Record::AcceptorState(*group, pledge), Record::Vote(*group, vote.clone())]);
                 }
                 undecided.push_back(bunch);
             }
             let began = Instant::now();
-            store.write(&[Batch { records, stamp: Stamp::default() }])?;
+            store.append(Default::default(), Batch { records, stamp: Stamp::default() });
+            store.sync()?;
             syncs.push(began.elapsed());
             undecided
                 .drain(..undecided.len().saturating_sub(TICKS_TO_CHOOSE))

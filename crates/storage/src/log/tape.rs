@@ -18,7 +18,7 @@ const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
 /// Files are dropped whole, so each takes a small part of the space and of the time.
 const FILE_BYTES: u64 = 8 << 20;
 const FILE_TIME: Duration = Duration::from_secs(5 * 60);
-const MOST_UNWRITTEN_BYTES: u64 = 32 << 20;
+const MAX_UNWRITTEN_BYTES: u64 = 32 << 20;
 
 pub struct Tape {
     folder: PathBuf,
@@ -64,7 +64,7 @@ impl Tape {
     pub fn append(&self, record: Bytes) -> Option<u64> {
         let mut unwritten = self.unwritten.lock();
         let place = unwritten.end;
-        if unwritten.records.front().is_some_and(|(first, _)| place - first > MOST_UNWRITTEN_BYTES) {
+        if unwritten.records.front().is_some_and(|(first, _)| place - first > MAX_UNWRITTEN_BYTES) {
             return None;
         }
         unwritten.end += record.len() as u64;

@@ -23,7 +23,7 @@ use crate::folder::sync_folder;
 use crate::{Error, Result};
 
 /// Commits wait in memory for the next sync, which saves each a system call, until there are this many.
-const MOST_UNWRITTEN_BYTES: usize = 1 << 20;
+const MAX_UNWRITTEN_BYTES: usize = 1 << 20;
 
 /// A place in the write-ahead log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +132,7 @@ impl Wal {
     pub fn append(&self, commit: impl FnOnce(Position, &mut dyn FnMut(&[u8])) -> Result<()>) -> Result<()> {
         let mut input = self.input.lock();
         // A commit does not wait for a sync that is under way. The next commit will look again.
-        if input.unwritten.bytes() > MOST_UNWRITTEN_BYTES
+        if input.unwritten.bytes() > MAX_UNWRITTEN_BYTES
             && let Some(mut output) = self.output.try_lock()
         {
             drop(input);
@@ -197,7 +197,7 @@ impl Wal {
         drop(input);
         let frame = output.spare.seal(self.salt, output.written, output.synced);
         let written = attempt(&mut output.file, |file| file.write_all(frame));
-        output.spare.clear(2 * MOST_UNWRITTEN_BYTES);
+        output.spare.clear(2 * MAX_UNWRITTEN_BYTES);
         written.map(|()| output.written = next)
     }
 }

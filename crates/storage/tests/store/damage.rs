@@ -35,9 +35,9 @@ fn filled_with_syncs(after_each_user: bool) -> (TempDir, Vec<Checksum>) {
 }
 
 fn read_all(dir: &Path) -> Result<(Saved, Vec<Checksum>)> {
-    let (store, saved) = Store::open(dir, &OPTIONS)?;
+    let (store, mut saved) = Store::open(dir, &OPTIONS)?;
     let checksums = (1..=USERS).map(|user| store.view(group(user), Reach::Sweep)?.checksum());
-    Ok((saved, checksums.collect::<Result<_>>()?))
+    Ok((saved.remove(0), checksums.collect::<Result<_>>()?))
 }
 
 fn flip(file: &Path, fraction: f64) {

@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use prost::Message;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Commit, Mutation, Observed, Read, Scope, pb};
+use quorate_entity::{Commit, Mutation, Read, ReadSet, Scope, pb};
 use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Record, Saved, Seq, Slot, Stamp, TxnId};
 use quorate_storage::{Checksum, Options, Reach, Result, Store, View};
 use tempfile::TempDir;
 
-pub const OPTIONS: Options = Options { shards: 4, cache_bytes: 16 << 20 };
+pub const OPTIONS: Options = Options { shards: 4, partitions: 1, cache_bytes: 16 << 20 };
 
 pub struct Fixture {
     pub store: Store,
@@ -28,8 +28,8 @@ impl Fixture {
     }
 
     pub fn open_with(dir: TempDir, options: &Options) -> Fixture {
-        let (store, saved) = Store::open(dir.path(), options).unwrap();
-        Fixture { store, saved, dir }
+        let (store, mut saved) = Store::open(dir.path(), options).unwrap();
+        Fixture { store, saved: saved.remove(0), dir }
     }
 
     pub fn path(&self) -> &Path {
@@ -46,7 +46,8 @@ impl Fixture {
 
     pub fn write(&self, seq: u64, records: Vec<Record>) {
         let stamp = Stamp { seq: Seq(seq), ..Stamp::default() };
-        self.store.write(&[Batch { records, stamp }]).unwrap();
+        self.store.append(Default::default(), Batch { records, stamp });
+        self.store.sync().unwrap();
     }
 
     pub fn apply(&self, user: i64, entry: Entry) {
@@ -93,7 +94,7 @@ pub fn delivery(user: i64, message: i64, size: usize) -> Entry {
     let mutation =
         pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
     let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
-    let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, Observed::default(), mutations);
+    let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, ReadSet::default(), mutations);
     Entry { txns: [commit.into_txn()].into(), readers: None }
 }
 

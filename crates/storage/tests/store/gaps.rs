@@ -149,7 +149,7 @@ fn a_power_cut_that_tears_unsynced_writes_is_only_a_crash() {
         let dir = folder_with(&files);
         for _ in 0..2 {
             let (store, saved) = Store::open(dir.path(), &OPTIONS).unwrap();
-            assert!(saved.stamp.seq == Seq(9) && contents(&store).unwrap() == before, "trial {trial}");
+            assert!(saved[0].stamp.seq == Seq(9) && contents(&store).unwrap() == before, "trial {trial}");
         }
     }
 }

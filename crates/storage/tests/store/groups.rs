@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Pledge, Record, Seat, SeatRecord, Seq, Shard, Slot,
-    Stored, Vote,
+    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Record, RegionId, ReplicaRecord, Seq,
+    Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Error, Options, Reach, Store};
 
@@ -14,11 +14,15 @@ fn vote(slot: u64) -> Vote {
     Vote { slot: Slot(slot), ballot: Ballot::default(), entry: Entry::default() }
 }
 
-fn pledge(highest: u64) -> Pledge {
-    Pledge { highest: Slot(highest), ..Pledge::default() }
+fn pledge(highest: u64) -> AcceptorState {
+    AcceptorState { highest: Slot(highest), ..AcceptorState::default() }
 }
 
-fn scan(store: &Store, (first, last): (GroupId, GroupId), limit: usize) -> Vec<(GroupId, Pledge, Head)> {
+fn scan(
+    store: &Store,
+    (first, last): (GroupId, GroupId),
+    limit: usize,
+) -> Vec<(GroupId, AcceptorState, Head)> {
     let mut found = Vec::new();
     let mut visit = |group, pledge, head| {
         found.push((group, pledge, head));
@@ -31,8 +35,8 @@ fn scan(store: &Store, (first, last): (GroupId, GroupId), limit: usize) -> Vec<(
 #[test]
 fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
     let (disk, ada) = (Fixture::new(), group(1));
-    let seat = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 1 }));
-    let mut records = vec![Record::Pledge(ada, pledge(4)), Record::Seat(Shard(3), seat.clone())];
+    let seat = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 1 }));
+    let mut records = vec![Record::AcceptorState(ada, pledge(4)), Record::Replica(Shard(3), seat.clone())];
     records.extend((1..=4).map(|slot| Record::Vote(ada, vote(slot))));
     records.extend([Record::Vote(group(2), vote(1)), Record::Unvote(ada, Slot(1))]);
     disk.write(7, records);
@@ -56,7 +60,7 @@ fn a_scan_pairs_pledges_with_heads_and_stops_when_told() {
     for (byte, highest, applied) in [(0, 1, 0), (1, 0, 1), (2, 2, 1), (3, 3, 0), (4, 4, 0), (255, 5, 0)] {
         let group = GroupId([byte; 16]);
         if highest > 0 {
-            disk.write(1, vec![Record::Pledge(group, pledge(highest))]);
+            disk.write(1, vec![Record::AcceptorState(group, pledge(highest))]);
         }
         if applied > 0 {
             disk.store.apply(group, &[Entry::default()], head(1)).unwrap();
@@ -137,7 +141,7 @@ fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
         (1..=200).partition(|&user| group(user).shard(OPTIONS.shards) == shard);
     inside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 200_000)));
     outside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 2000)));
-    disk.write(1, vec![Record::Pledge(group(1), pledge(2)), Record::Vote(group(1), vote(2))]);
+    disk.write(1, vec![Record::AcceptorState(group(1), pledge(2)), Record::Vote(group(1), vote(2))]);
     let disk = disk.reopen();
     let before = disk.store.sizes().tables;
 

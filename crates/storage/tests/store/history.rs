@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::{Ballot, Disk, NodeId, Record, Seat, SeatRecord, Shard, Slot, Standing, Stored, Vote};
+use quorate_protocol::{
+    Ballot, Disk, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
+};
 use quorate_storage::{Checksum, Reach, Result, Store};
 use tempfile::TempDir;
 
@@ -40,7 +42,7 @@ impl History {
                 disk.apply(user, delivery(user, step, if step % 4 == 0 { 10 } else { 3000 }));
                 let entry = delivery(user, step, 600);
                 let vote = Vote { slot: Slot(1000 + step as u64), ballot: Ballot::default(), entry };
-                let seat = seat(group(user).shard(OPTIONS.shards), Standing::Good);
+                let seat = seat(group(user).shard(OPTIONS.shards), ReplicaStatus::Good);
                 disk.write(step as u64, vec![Record::Vote(group(user), vote), seat]);
                 history.moments.push(contents(&disk.store).unwrap());
             }
@@ -58,15 +60,15 @@ impl History {
     /// Returns how many steps it has lost.
     pub fn steps_lost(&self, dir: &Path, what: &str) -> Result<usize> {
         let (store, saved) = Store::open(dir, &OPTIONS)?;
-        let step = saved.stamp.seq.0 as usize;
+        let step = saved[0].stamp.seq.0 as usize;
         assert!(contents(&store)? == self.moments[step], "{what}: the store lacks some of step {step}");
         Ok(self.moments.len() - 1 - step)
     }
 }
 
-pub fn seat(shard: Shard, standing: Standing) -> Record {
-    let founding = SeatRecord::founding(Seat::ALL.map(|seat| NodeId { seat, number: 0 }));
-    Record::Seat(shard, SeatRecord { standing, ..founding })
+pub fn seat(shard: Shard, standing: ReplicaStatus) -> Record {
+    let founding = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 0 }));
+    Record::Replica(shard, ReplicaRecord { standing, ..founding })
 }
 
 pub fn contents(store: &Store) -> Result<Contents> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use quorate_protocol::{Disk, Record, Shard, Slot, Standing, Stop};
+use quorate_protocol::{Disk, Record, ReplicaStatus, Shard, Slot, Stop};
 use quorate_storage::{
     Error, IDENTITY, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside,
 };
@@ -12,12 +12,12 @@ use tempfile::TempDir;
 use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
 use crate::history::{Contents, History, contents, folder_with, read_files, seat};
 
-const OLD: Standing = Standing::Recovering { blank: false };
+const OLD: ReplicaStatus = ReplicaStatus::Recovering { blank: false };
 
 /// A store in good standing in every shard, with its rows in tables and its last few steps only in the log.
 fn in_good_standing() -> (TempDir, Contents) {
     let disk = Fixture::open(folder_with(&History::of(1, 12).files()));
-    disk.write(13, (0..OPTIONS.shards).map(|shard| seat(Shard(shard), Standing::Good)).collect());
+    disk.write(13, (0..OPTIONS.shards).map(|shard| seat(Shard(shard), ReplicaStatus::Good)).collect());
     let disk = disk.reopen();
     let held = contents(&disk.store).unwrap();
     (14..20).for_each(|seq| disk.write(seq, Vec::new()));
@@ -101,8 +101,8 @@ fn a_restore_keeps_the_shards_that_the_replacement_has_recovered() {
     let shard_of = |user| group(user).shard(OPTIONS.shards);
     let other = (2..).find(|&user| shard_of(user) != shard_of(1)).unwrap();
     let replacement = Fixture::open(dir);
-    let blank = Standing::Recovering { blank: true };
-    replacement.write(1, vec![seat(shard_of(1), Standing::Good), seat(shard_of(other), blank)]);
+    let blank = ReplicaStatus::Recovering { blank: true };
+    replacement.write(1, vec![seat(shard_of(1), ReplicaStatus::Good), seat(shard_of(other), blank)]);
     (1..=9).for_each(|message| replacement.apply(1, delivery(1, message, 10)));
 
     let (disk, restored) = put_back(replacement.close(), &kept);

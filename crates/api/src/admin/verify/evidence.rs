@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use quorate_protocol::{Seat, Seats, Slot};
+use quorate_protocol::{RegionId, RegionSet, Slot};
 use quorate_storage::Checksum;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -10,31 +10,32 @@ pub enum Conclusion {
     /// Every replica was seen equal to another at some slot, and so on through all of them.
     Same,
     /// Each camp is of replicas that agree at `slot`. The largest comes first.
-    Differs { slot: Slot, in_log: bool, camps: Vec<Seats> },
+    Differs { slot: Slot, in_log: bool, camps: Vec<RegionSet> },
     /// Some replica has not yet been seen at a slot that links it to the rest.
     Open,
 }
 
 #[derive(Default)]
-pub struct Evidence(Vec<(Seat, Checksum)>);
+pub struct Evidence(Vec<(RegionId, Checksum)>);
 
 impl Evidence {
-    pub fn add(&mut self, seat: Seat, checksum: Checksum) {
+    pub fn add(&mut self, seat: RegionId, checksum: Checksum) {
         self.0.push((seat, checksum));
     }
 
     /// The furthest that a replica was seen to have applied.
-    pub fn applied(&self, seat: Seat) -> Slot {
+    pub fn applied(&self, seat: RegionId) -> Slot {
         self.0.iter().filter(|(of, _)| *of == seat).map(|(_, sum)| sum.applied).max().unwrap_or_default()
     }
 
-    pub fn conclusion(&self, replicas: Seats) -> Conclusion {
-        let mut slots = BTreeMap::<Slot, BTreeMap<(u64, u64), Seats>>::new();
+    pub fn conclusion(&self, replicas: RegionSet) -> Conclusion {
+        let mut slots = BTreeMap::<Slot, BTreeMap<(u64, u64), RegionSet>>::new();
         for &(seat, Checksum { applied, log, rows }) in &self.0 {
             let camp = slots.entry(applied).or_default().entry((log, rows)).or_default();
             *camp = camp.with(seat);
         }
-        let witnesses = |camps: &BTreeMap<_, Seats>| camps.values().map(|camp| camp.count()).sum::<usize>();
+        let witnesses =
+            |camps: &BTreeMap<_, RegionSet>| camps.values().map(|camp| camp.count()).sum::<usize>();
         let disputed = slots.iter().filter(|(_, camps)| camps.len() > 1);
         if let Some((&slot, found)) = disputed.max_by_key(|(_, camps)| witnesses(camps)) {
             let in_log = found.keys().zip(found.keys().skip(1)).any(|(one, next)| one.0 != next.0);
@@ -42,7 +43,7 @@ impl Evidence {
             camps.sort_by_key(|camp| std::cmp::Reverse(camp.count()));
             return Conclusion::Differs { slot, in_log, camps };
         }
-        let mut linked: Seats = replicas.iter().take(1).collect();
+        let mut linked: RegionSet = replicas.iter().take(1).collect();
         for _ in replicas.iter() {
             for camp in slots.values().flat_map(BTreeMap::values) {
                 if camp.iter().any(|seat| linked.contains(seat)) {
@@ -62,13 +63,13 @@ mod tests {
     fn conclude(sightings: &[(usize, u64, u64, u64)]) -> Conclusion {
         let mut evidence = Evidence::default();
         for &(seat, slot, log, rows) in sightings {
-            evidence.add(Seat::ALL[seat], Checksum { applied: Slot(slot), log, rows });
+            evidence.add(RegionId::ALL[seat], Checksum { applied: Slot(slot), log, rows });
         }
         evidence.conclusion(seats(&[0, 1, 2]))
     }
 
-    fn seats(numbers: &[usize]) -> Seats {
-        numbers.iter().map(|&number| Seat::ALL[number]).collect()
+    fn seats(numbers: &[usize]) -> RegionSet {
+        numbers.iter().map(|&number| RegionId::ALL[number]).collect()
     }
 
     #[test]

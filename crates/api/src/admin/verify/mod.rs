@@ -14,7 +14,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use quorate_node::Node;
-use quorate_protocol::{GroupId, NodeId, SEATS, Seat, Seats, Shard};
+use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, RegionSet, Shard};
 use quorate_storage::{Checksum, Reach};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -28,8 +28,8 @@ pub use replica::{survey, watch};
 const PATIENCE: Duration = Duration::from_secs(500);
 const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
 /// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
-const MOST_WATCHED: usize = 64;
-const MOST_FINDINGS: usize = 100;
+const MAX_WATCHED: usize = 64;
+const MAX_FINDINGS: usize = 100;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
@@ -65,7 +65,7 @@ impl Verdict {
     fn note(&mut self, finding: Finding) {
         self.findings.push(finding);
         self.findings.sort_by_key(|finding| !finding.different);
-        self.findings.truncate(MOST_FINDINGS);
+        self.findings.truncate(MAX_FINDINGS);
     }
 }
 
@@ -75,7 +75,7 @@ pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Res
         return Err(bad_request(format!("this cluster has only {shards} shards")));
     }
     let holders = node.map().holders(Shard(shard));
-    let mut inquiry = Inquiry { node, holders, replicas: Seats::ALL, verdict: Verdict::default() };
+    let mut inquiry = Inquiry { node, holders, replicas: RegionSet::ALL, verdict: Verdict::default() };
     let (mut first, last) = Shard(shard).bounds(shards);
     loop {
         let through = inquiry.compare_some(first, last).await;
@@ -88,9 +88,9 @@ pub async fn shard(State(node): State<Arc<Node>>, Path(shard): Path<u16>) -> Res
 
 struct Inquiry {
     node: Arc<Node>,
-    holders: [NodeId; SEATS],
+    holders: [NodeId; REGIONS],
     /// Those that have answered every question so far.
-    replicas: Seats,
+    replicas: RegionSet,
     verdict: Verdict,
 }
 
@@ -110,7 +110,7 @@ impl Inquiry {
             if open.is_empty() {
                 return through;
             }
-            let most = if length.is_zero() { usize::MAX } else { MOST_WATCHED };
+            let most = if length.is_zero() { usize::MAX } else { MAX_WATCHED };
             let question = Question::Watch { groups: open.keys().copied().take(most).collect(), length };
             for (seat, seen) in self.ask_all::<Vec<(GroupId, Checksum)>>(&question).await {
                 for (group, checksum) in seen {
@@ -120,7 +120,7 @@ impl Inquiry {
         }
         self.settle(&mut open).await;
         self.verdict.behind += open.len() as u64;
-        for (group, evidence) in open.into_iter().take(MOST_FINDINGS) {
+        for (group, evidence) in open.into_iter().take(MAX_FINDINGS) {
             let at = |seat| format!("{} at slot {}", self.name(seat), evidence.applied(seat).0);
             let detail = self.replicas.iter().map(at).collect::<Vec<_>>().join(", ");
             self.note(group, false, detail).await;
@@ -128,7 +128,7 @@ impl Inquiry {
         through
     }
 
-    async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(Seat, T)> {
+    async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(RegionId, T)> {
         let asked = self.replicas;
         let asking = asked.iter().map(|seat| ask(&self.node, self.holders[seat.index()], question, PATIENCE));
         let mut answers = Vec::new();
@@ -151,8 +151,9 @@ impl Inquiry {
                 Conclusion::Same => self.verdict.same += 1,
                 Conclusion::Open => drop(open.insert(group, evidence)),
                 Conclusion::Differs { slot, in_log, camps } => {
-                    let names =
-                        |camp: &Seats| camp.iter().map(|seat| self.name(seat)).collect::<Vec<_>>().join(", ");
+                    let names = |camp: &RegionSet| {
+                        camp.iter().map(|seat| self.name(seat)).collect::<Vec<_>>().join(", ")
+                    };
                     let camps = camps.iter().map(names).collect::<Vec<_>>().join(" against ");
                     let what = if in_log { "logs" } else { "rows" };
                     self.verdict.different += 1;
@@ -172,7 +173,7 @@ impl Inquiry {
         self.verdict.note(Finding { group: group.to_string(), key, different, detail });
     }
 
-    fn name(&self, seat: Seat) -> String {
+    fn name(&self, seat: RegionId) -> String {
         name_of(&self.node, self.holders[seat.index()])
     }
 }

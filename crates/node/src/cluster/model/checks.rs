@@ -1,13 +1,13 @@
 //! The situations that the model explores, and the planted bugs that it must find in them.
 
-use quorate_protocol::{NodeId, Seat};
+use quorate_protocol::{NodeId, RegionId};
 use stateright::{Checker, Expectation, HasDiscoveries, Model};
 
 use super::Event::*;
 use super::{ARRIVES_TRULY, Bug, COMES_TO_REST, DELETES_LAST, KEEPS_THE_WRITE, Membership};
 
 const fn node(region: usize, number: u16) -> NodeId {
-    NodeId { seat: Seat::ALL[region], number }
+    NodeId { region: RegionId::ALL[region], number }
 }
 
 // The first nodes of regions a, b and c have the write. Those with a number have only joined.

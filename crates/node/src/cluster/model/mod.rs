@@ -8,10 +8,10 @@
 mod checks;
 mod seats;
 
-use quorate_protocol::{MAJORITY, NodeId, SEATS, Seat, Shard, Standing};
+use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Shard};
 use stateright::{Model, Property};
 
-use self::seats::{Copy, PER_REGION, Seats, nodes_of};
+use self::seats::{Copy, PER_REGION, RegionSet, nodes_of};
 use super::census::{Census, Holdings};
 use super::moves::{Step, has_been_succeeded};
 use super::testing::{cluster, enrol, name};
@@ -62,11 +62,11 @@ struct Membership {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    roles: [[Role; PER_REGION]; SEATS],
-    places: [Place; SEATS],
-    seats: Seats,
+    roles: [[Role; PER_REGION]; REGIONS],
+    places: [Place; REGIONS],
+    seats: RegionSet,
     /// The seats that have lost a disk, or had one written off by an operator, and have not recovered since.
-    lost: [bool; SEATS],
+    lost: [bool; REGIONS],
     events: u8,
     further_events: u8,
     broken: Option<&'static str>,
@@ -85,9 +85,9 @@ enum Action {
 
 impl Membership {
     /// `sizes` are the regions' numbers of nodes.
-    fn new(sizes: [u16; SEATS], events: &[Event], further_events: u8) -> Membership {
+    fn new(sizes: [u16; REGIONS], events: &[Event], further_events: u8) -> Membership {
         let mut first_map = cluster(1, 1);
-        for seat in Seat::ALL {
+        for seat in RegionId::ALL {
             enrol(&mut first_map, &[seat], 1..sizes[seat.index()]);
         }
         Membership { first_map, events: events.to_vec(), further_events, bug: None }
@@ -99,14 +99,15 @@ impl Membership {
 
     /// The nodes that the cluster has not shut out.
     fn admitted(&self, state: &State) -> impl Iterator<Item = NodeId> {
-        self.nodes().filter(|node| state.roles[node.seat.index()][usize::from(node.number)] != Role::Retired)
+        self.nodes()
+            .filter(|node| state.roles[node.region.index()][usize::from(node.number)] != Role::Retired)
     }
 
     fn map(&self, state: &State) -> ClusterMap {
         let mut map = self.first_map.clone();
         map.places[0] = state.places;
         for node in self.nodes() {
-            map.member_mut(node).role = state.roles[node.seat.index()][usize::from(node.number)];
+            map.member_mut(node).role = state.roles[node.region.index()][usize::from(node.number)];
         }
         map
     }
@@ -114,7 +115,7 @@ impl Membership {
     fn store(&self, state: &mut State, map: &ClusterMap) {
         state.places = map.places[0];
         for member in map.members() {
-            state.roles[member.id.seat.index()][usize::from(member.id.number)] = member.role;
+            state.roles[member.id.region.index()][usize::from(member.id.number)] = member.role;
         }
     }
 
@@ -141,20 +142,20 @@ impl Membership {
 
     /// `None` if the event is refused, or would be a third lost disk.
     fn suffer(&self, state: &mut State, event: Event) -> Option<()> {
-        let named = |node: NodeId| name(node.seat, node.number);
+        let named = |node: NodeId| name(node.region, node.number);
         match event {
             Event::Crash(node) => state.seats.stop(node, false),
             Event::PowerOff(node) => state.seats.stop(node, true),
             Event::Wipe(node) | Event::Restore(node) => {
                 state.lose_disk(node);
                 let is_restored = event == Event::Restore(node) && node.number == 0;
-                state.seats.machine_mut(node).copy = is_restored.then(|| Copy::first(node.seat));
+                state.seats.machine_mut(node).copy = is_restored.then(|| Copy::first(node.region));
                 state.seats.stop(node, true);
                 (state.lost.iter().filter(|&&lost| lost).count() < MAJORITY).then_some(())?;
             }
             Event::Add(node) => {
                 if self.bug == Some(Bug::RetirementCanBeUndone) {
-                    state.roles[node.seat.index()][usize::from(node.number)] = Role::Spare;
+                    state.roles[node.region.index()][usize::from(node.number)] = Role::Spare;
                     state.seats.machine_mut(node).is_up = true;
                 }
                 self.order(state, &Command::Add { nodes: vec![named(node)] }, true)?;
@@ -173,7 +174,7 @@ impl Membership {
     }
 
     fn notice_silence(&self, state: &mut State, silent: NodeId) -> Option<()> {
-        let node = name(silent.seat, silent.number);
+        let node = name(silent.region, silent.number);
         if self.bug == Some(Bug::SilenceRetires) {
             return self.order(state, &Command::Replace { node, with: None }, false);
         }
@@ -185,23 +186,23 @@ impl Membership {
         let mut map = self.map(state);
         let mut seat = state.seats.state(me);
         if let Some(seat) = seat.as_mut().filter(|_| self.bug == Some(Bug::TrustsItsOwnStanding)) {
-            seat.is_confirmed = seat.standing == Standing::Good;
+            seat.is_confirmed = seat.standing == ReplicaStatus::Good;
         }
-        let (step, contact) = (map.step(SHARD, me, seat.as_ref()), map.contacts(SHARD)[me.seat.index()]);
+        let (step, contact) = (map.step(SHARD, me, seat.as_ref()), map.contacts(SHARD)[me.region.index()]);
         match step {
             Step::Resume => state.seats.acquire(me, contact, quorate_protocol::Mandate::Resume),
             Step::Take(mandate) => state.seats.acquire(me, contact, mandate),
-            Step::Arrive if state.seats.occupant(me.seat) != me => state.broken = Some(ARRIVES_TRULY),
+            Step::Arrive if state.seats.occupant(me.region) != me => state.broken = Some(ARRIVES_TRULY),
             Step::Leave => {
                 state.seats.renounce(me);
                 let census = self.census(state);
                 let seats =
-                    state.seats.state(me).zip(census.seat(map.holders(SHARD)[me.seat.index()], SHARD));
+                    state.seats.state(me).zip(census.seat(map.holders(SHARD)[me.region.index()], SHARD));
                 let is_succeeded = seats.is_some_and(|(own, holder)| has_been_succeeded(&own, holder));
                 if is_succeeded || self.bug == Some(Bug::LeavesEarly) {
                     let had_votes = state.seats.state(me).is_some_and(|seat| seat.handover.is_some());
                     state.seats.machine_mut(me).copy = None;
-                    if had_votes && !state.seats.is_filled(me.seat) {
+                    if had_votes && !state.seats.is_filled(me.region) {
                         state.broken = Some(DELETES_LAST);
                     }
                 }
@@ -221,10 +222,10 @@ impl Membership {
     /// Every seat is in good standing where the map wants it, and no other node has a copy.
     fn is_at_rest(&self, state: &State) -> bool {
         self.admitted(state).all(|node| {
-            let place = state.places[node.seat.index()];
+            let place = state.places[node.region.index()];
             let standing = state.seats.state(node).map(|seat| seat.standing);
             place.is_settled_at(place.wanted)
-                && standing == (place.holder == node.number).then_some(Standing::Good)
+                && standing == (place.holder == node.number).then_some(ReplicaStatus::Good)
         })
     }
 
@@ -238,8 +239,8 @@ impl Membership {
 impl State {
     /// A disk is no loss to its seat if another node is in good standing there.
     fn lose_disk(&mut self, node: NodeId) {
-        let is_succeeded = self.seats.occupant(node.seat) != node && self.seats.is_filled(node.seat);
-        self.lost[node.seat.index()] |= !is_succeeded && self.seats.machine(node).copy.is_some();
+        let is_succeeded = self.seats.occupant(node.region) != node && self.seats.is_filled(node.region);
+        self.lost[node.region.index()] |= !is_succeeded && self.seats.machine(node).copy.is_some();
     }
 }
 
@@ -249,10 +250,10 @@ impl Model for Membership {
 
     fn init_states(&self) -> Vec<State> {
         let mut state = State {
-            roles: [[Role::Retired; PER_REGION]; SEATS],
+            roles: [[Role::Retired; PER_REGION]; REGIONS],
             places: self.first_map.places[0],
-            seats: Seats::new(),
-            lost: [false; SEATS],
+            seats: RegionSet::new(),
+            lost: [false; REGIONS],
             events: 0,
             further_events: 0,
             broken: None,
@@ -298,7 +299,7 @@ impl Model for Membership {
             Action::FollowTheMap(node) => self.follow(&mut state, node),
             Action::Recover(node) => {
                 if state.seats.recover(node) {
-                    state.lost[node.seat.index()] = false;
+                    state.lost[node.region.index()] = false;
                     if state.seats.machine(node).copy.is_some_and(|copy| !copy.has_write) {
                         state.broken = Some(KEEPS_THE_WRITE);
                     }
@@ -316,7 +317,7 @@ impl Model for Membership {
             Property::always(COMES_TO_REST, |model: &Membership, state| !model.is_stuck(state)),
             // A model in which nothing could move would keep every promise.
             Property::sometimes("a seat has moved", |model: &Membership, state: &State| {
-                let has_moved = Seat::ALL
+                let has_moved = RegionId::ALL
                     .into_iter()
                     .any(|seat| nodes_of(seat).skip(1).any(|node| state.seats.occupant(seat) == node));
                 has_moved && usize::from(state.events) == model.events.len() && model.is_at_rest(state)

@@ -6,17 +6,17 @@
 //! The simulator checks the real protocol.
 
 use quorate_protocol::{
-    Handover, Holder, Incarnation, MAJORITY, Mandate, NodeId, SEATS, Seat, SeatState, Standing,
+    Handover, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, RegionId, ReplicaState, ReplicaStatus,
 };
 
 /// How many nodes a region can have.
 pub const PER_REGION: usize = 3;
-const BLANK: Standing = Standing::Recovering { blank: true };
+const BLANK: ReplicaStatus = ReplicaStatus::Recovering { blank: true };
 
 /// What one node's disk has of the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Copy {
-    pub standing: Standing,
+    pub standing: ReplicaStatus,
     handover: Option<Handover>,
     occupant: Option<Holder>,
     pub has_write: bool,
@@ -32,20 +32,21 @@ pub struct Machine {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Seats {
-    machines: [[Machine; PER_REGION]; SEATS],
-    table: [Holder; SEATS],
+pub struct RegionSet {
+    machines: [[Machine; PER_REGION]; REGIONS],
+    table: [Holder; REGIONS],
 }
 
-pub fn nodes_of(seat: Seat) -> impl Iterator<Item = NodeId> {
-    (0..PER_REGION as u16).map(move |number| NodeId { seat, number })
+pub fn nodes_of(seat: RegionId) -> impl Iterator<Item = NodeId> {
+    (0..PER_REGION as u16).map(move |number| NodeId { region: seat, number })
 }
 
 impl Copy {
     /// The copy of a region's first node when the cluster was created.
-    pub fn first(seat: Seat) -> Copy {
-        let occupant = Some(Holder { incarnation: Incarnation::default(), node: NodeId { seat, number: 0 } });
-        Copy { standing: Standing::Good, handover: None, occupant, has_write: false }
+    pub fn first(seat: RegionId) -> Copy {
+        let occupant =
+            Some(Holder { incarnation: Incarnation::default(), node: NodeId { region: seat, number: 0 } });
+        Copy { standing: ReplicaStatus::Good, handover: None, occupant, has_write: false }
     }
 
     fn predecessor(&self) -> Option<NodeId> {
@@ -53,56 +54,56 @@ impl Copy {
     }
 }
 
-impl Seats {
+impl RegionSet {
     /// Each region's first node holds the shard, and a bare majority of them has the write.
-    pub fn new() -> Seats {
-        let machine = |seat: Seat, number| Machine {
+    pub fn new() -> RegionSet {
+        let machine = |seat: RegionId, number| Machine {
             is_up: true,
             copy: (number == 0).then(|| Copy { has_write: seat.index() < MAJORITY, ..Copy::first(seat) }),
             mandate: Mandate::Resume,
             is_fencing: false,
         };
-        Seats {
-            machines: Seat::ALL.map(|seat| std::array::from_fn(|number| machine(seat, number))),
-            table: Seat::ALL.map(|seat| Copy::first(seat).occupant.unwrap()),
+        RegionSet {
+            machines: RegionId::ALL.map(|seat| std::array::from_fn(|number| machine(seat, number))),
+            table: RegionId::ALL.map(|seat| Copy::first(seat).occupant.unwrap()),
         }
     }
 
     pub fn machine(&self, node: NodeId) -> &Machine {
-        &self.machines[node.seat.index()][usize::from(node.number)]
+        &self.machines[node.region.index()][usize::from(node.number)]
     }
 
     pub fn machine_mut(&mut self, node: NodeId) -> &mut Machine {
-        &mut self.machines[node.seat.index()][usize::from(node.number)]
+        &mut self.machines[node.region.index()][usize::from(node.number)]
     }
 
     /// The node that the peers' table names.
-    pub fn occupant(&self, seat: Seat) -> NodeId {
+    pub fn occupant(&self, seat: RegionId) -> NodeId {
         self.table[seat.index()].node
     }
 
     /// Whether the node that the table names is in good standing, running or not.
-    pub fn is_filled(&self, seat: Seat) -> bool {
-        self.machine(self.occupant(seat)).copy.is_some_and(|copy| copy.standing == Standing::Good)
+    pub fn is_filled(&self, seat: RegionId) -> bool {
+        self.machine(self.occupant(seat)).copy.is_some_and(|copy| copy.standing == ReplicaStatus::Good)
     }
 
     /// The copy of a running node that has heard the latest news of its seat.
     fn linked(&self, node: NodeId) -> Option<Copy> {
         let Machine { is_up, copy, .. } = *self.machine(node);
-        copy.filter(|copy| is_up && copy.occupant == Some(self.table[node.seat.index()]))
+        copy.filter(|copy| is_up && copy.occupant == Some(self.table[node.region.index()]))
     }
 
     fn good_peers(&self, me: NodeId) -> Vec<Copy> {
-        let peers = me.seat.others().filter_map(|seat| self.linked(self.occupant(seat)));
-        peers.filter(|copy| copy.standing == Standing::Good).collect()
+        let peers = me.region.others().filter_map(|seat| self.linked(self.occupant(seat)));
+        peers.filter(|copy| copy.standing == ReplicaStatus::Good).collect()
     }
 
     /// What `Host::seat` would say.
-    pub fn state(&self, node: NodeId) -> Option<SeatState> {
+    pub fn state(&self, node: NodeId) -> Option<ReplicaState> {
         let Copy { standing, handover, occupant, .. } = self.machine(node).copy?;
-        let is_good = standing == Standing::Good && self.linked(node).is_some();
+        let is_good = standing == ReplicaStatus::Good && self.linked(node).is_some();
         let is_confirmed = is_good && self.good_peers(node).len() + 1 >= MAJORITY;
-        Some(SeatState {
+        Some(ReplicaState {
             standing,
             handover,
             occupant,
@@ -116,8 +117,10 @@ impl Seats {
     pub fn stop(&mut self, node: NodeId, loses_power: bool) {
         let machine = self.machine_mut(node);
         (machine.is_up, machine.is_fencing, machine.mandate) = (false, false, Mandate::Resume);
-        if let Some(copy) = machine.copy.as_mut().filter(|it| loses_power && it.standing == Standing::Good) {
-            copy.standing = Standing::Recovering { blank: false };
+        if let Some(copy) =
+            machine.copy.as_mut().filter(|it| loses_power && it.standing == ReplicaStatus::Good)
+        {
+            copy.standing = ReplicaStatus::Recovering { blank: false };
         }
     }
 
@@ -135,7 +138,7 @@ impl Seats {
         copy.handover = copy.handover.filter(|_| keeps_handover);
         if mandate != Mandate::Resume {
             machine.mandate = mandate;
-            if copy.standing == Standing::Superseded {
+            if copy.standing == ReplicaStatus::Superseded {
                 copy.standing = BLANK;
             }
         }
@@ -150,32 +153,35 @@ impl Seats {
 
     /// The node learns the table, and gives way unless it may displace the node named there.
     pub fn hear(&mut self, me: NodeId) {
-        let newest = self.table[me.seat.index()];
+        let newest = self.table[me.region.index()];
         let machine = self.machine_mut(me);
         let Some(copy) = machine.copy.as_mut().filter(|_| machine.is_up) else { return };
         let is_news = copy.occupant.replace(newest) != Some(newest);
         if newest.node == me {
-            if is_news && copy.standing == Standing::Superseded {
+            if is_news && copy.standing == ReplicaStatus::Superseded {
                 (copy.standing, copy.handover) = (BLANK, None);
             }
-        } else if machine.mandate.displaces() != Some(newest.node) && copy.standing != Standing::Superseded {
+        } else if machine.mandate.displaces() != Some(newest.node)
+            && copy.standing != ReplicaStatus::Superseded
+        {
             copy.handover = if copy.standing == BLANK { copy.handover } else { Some(Handover::Left) };
             (copy.standing, machine.mandate, machine.is_fencing) =
-                (Standing::Superseded, Mandate::Resume, false);
+                (ReplicaStatus::Superseded, Mandate::Resume, false);
         }
     }
 
     /// Takes the next step of a node's recovery, if it can. Returns whether the seat is now in good standing.
     pub fn recover(&mut self, me: NodeId) -> bool {
-        let Some(mut copy) = self.linked(me).filter(|it| matches!(it.standing, Standing::Recovering { .. }))
+        let Some(mut copy) =
+            self.linked(me).filter(|it| matches!(it.standing, ReplicaStatus::Recovering { .. }))
         else {
             return false;
         };
-        let (Machine { mandate, is_fencing, .. }, occupant) = (*self.machine(me), self.occupant(me.seat));
+        let (Machine { mandate, is_fencing, .. }, occupant) = (*self.machine(me), self.occupant(me.region));
         if occupant == me {
             let Some(has_write) = self.copy_from_peers(me, copy) else { return false };
             copy = Copy {
-                standing: Standing::Good,
+                standing: ReplicaStatus::Good,
                 handover: None,
                 has_write: copy.has_write || has_write,
                 ..copy
@@ -185,11 +191,11 @@ impl Seats {
             return true;
         }
         if is_fencing {
-            let newest = &mut self.table[me.seat.index()];
+            let newest = &mut self.table[me.region.index()];
             (newest.node, newest.incarnation.counter) = (me, newest.incarnation.counter + 1);
             let machine = self.machine_mut(me);
             (machine.mandate, machine.is_fencing) = (Mandate::Resume, false);
-            nodes_of(me.seat).for_each(|node| self.hear(node));
+            nodes_of(me.region).for_each(|node| self.hear(node));
         } else if self.may_fence(me, mandate) {
             let has_votes = copy.handover.is_some_and(Handover::has_votes);
             copy.handover =
@@ -202,13 +208,13 @@ impl Seats {
 
     fn may_fence(&self, me: NodeId, mandate: Mandate) -> bool {
         let good = self.good_peers(me).len();
-        let answers = |node| self.linked(node).is_some_and(|copy| copy.standing != Standing::Superseded);
+        let answers = |node| self.linked(node).is_some_and(|copy| copy.standing != ReplicaStatus::Superseded);
         match mandate {
             Mandate::Resume => false,
-            Mandate::Move(_) => good == SEATS - 1,
+            Mandate::Move(_) => good == REGIONS - 1,
             Mandate::Rebuild(_) => good >= MAJORITY,
             Mandate::Replace(_) => {
-                good >= MAJORITY || me.seat.others().all(|seat| nodes_of(seat).any(answers))
+                good >= MAJORITY || me.region.others().all(|seat| nodes_of(seat).any(answers))
             }
         }
     }
@@ -222,9 +228,9 @@ impl Seats {
             return None;
         }
         let (mut has_write, mut empty) = (false, usize::from(own.standing == BLANK));
-        for seat in me.seat.others() {
+        for seat in me.region.others() {
             let mut chain = vec![self.occupant(seat)];
-            let mut copy = self.linked(chain[0]).filter(|copy| copy.standing != Standing::Superseded)?;
+            let mut copy = self.linked(chain[0]).filter(|copy| copy.standing != ReplicaStatus::Superseded)?;
             let mut is_whole = copy.standing != BLANK;
             has_write |= copy.has_write;
             while let Some(node) = copy.predecessor() {

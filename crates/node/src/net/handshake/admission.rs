@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use quorate_protocol::Seat;
+use quorate_protocol::RegionId;
 
 use super::{Dialed, Greeted, PATIENCE, Purpose, Transport};
 use crate::Member;
@@ -14,7 +14,7 @@ use crate::net::tripwire::Tripwire;
 impl Transport {
     /// Calls whichever member has that address, for [`Purpose::Locate`]. It looks first at who answers
     /// there: a node must not introduce itself to a copy of a member, which might take it for one of its own.
-    pub async fn locate(self: &Arc<Self>, address: &str, region: Option<Seat>) -> io::Result<Dialed> {
+    pub async fn locate(self: &Arc<Self>, address: &str, region: Option<RegionId>) -> io::Result<Dialed> {
         let probe = async { self.greet(self.connect(address, region).await?, None, Purpose::Probe).await };
         let Greeted { peer, opened, .. } = tokio::time::timeout(PATIENCE, probe).await??;
         self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire)
@@ -26,7 +26,7 @@ impl Transport {
     /// Fails if a process other than `process` answers at `address` as this member of this cluster.
     pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
         let probe = async {
-            let socket = self.connect(address, Some(member.id.seat)).await?;
+            let socket = self.connect(address, Some(member.id.region)).await?;
             self.greet(socket, Some(member), Purpose::Probe).await
         };
         match tokio::time::timeout(PATIENCE, probe).await {

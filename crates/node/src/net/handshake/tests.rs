@@ -8,7 +8,7 @@ use super::*;
 use crate::{Role, TlsFiles, issue_certificate};
 
 const CLUSTER: &str = "ours";
-const ID: NodeId = NodeId { seat: Seat::ALL[0], number: 0 };
+const ID: NodeId = NodeId { region: RegionId::ALL[0], number: 0 };
 
 fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
     if !dir.join("ca.key").exists() {
@@ -28,7 +28,7 @@ fn also_trusting(files: TlsFiles, other: &TlsFiles) -> TlsFiles {
 fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
     Transport {
         me: Identity { name: name.into(), membership: None, process: rand::random(), addresses: Vec::new() },
-        seat: ID.seat,
+        region: ID.region,
         peers: None,
         shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1 },
         proxy: None,
@@ -202,7 +202,7 @@ fn member(map: &crate::ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
 #[tokio::test]
 async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_open() {
     let map = crate::cluster::testing::cluster(1, 1);
-    let [a, b, ..] = Seat::ALL.map(|seat| map.region(seat)[0].clone());
+    let [a, b, ..] = RegionId::ALL.map(|seat| map.region(seat)[0].clone());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
@@ -226,13 +226,13 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
 #[tokio::test]
 async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
     let stale = crate::cluster::testing::cluster(1, 1);
-    let [a, b, ..] = Seat::ALL.map(|seat| stale.region(seat)[0].clone());
+    let [a, b, ..] = RegionId::ALL.map(|seat| stale.region(seat)[0].clone());
     let server = member(&crate::cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move { server.listen(&listener, drop).await });
 
-    for purpose in [Purpose::Stream, Purpose::Calls, Purpose::Locate, Purpose::Join { seat: b.id.seat }] {
+    for purpose in [Purpose::Stream, Purpose::Calls, Purpose::Locate, Purpose::Join { seat: b.id.region }] {
         for name in [b.name.clone(), b.name.to_uppercase()] {
             let dialed = member(&stale, &name, b.id).dial_address(&address, None, purpose.clone()).await;
             assert_eq!(refusal(&dialed.err().unwrap()), Some(&Refusal::Retired { name: b.name.clone() }));

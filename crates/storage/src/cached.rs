@@ -4,13 +4,15 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 use quorate_protocol::{
-    Advance, Advanced, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Pledge, Slot, Stored,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Slot, Stored,
 };
-use quorate_storage::{Error, Reach, Result, Store};
 
-pub struct Warm<'a>(pub &'a Store);
+use crate::{Error, Reach, Result, Store};
 
-impl Disk for Warm<'_> {
+/// A [`Disk`] whose calls fail with [`Error::WouldBlock`], and change nothing, unless memory alone can serve them.
+pub struct Cached<'a>(pub(crate) &'a Store);
+
+impl Disk for Cached<'_> {
     type Error = Error;
 
     fn load(&self, group: GroupId) -> Result<Stored> {
@@ -21,7 +23,7 @@ impl Disk for Warm<'_> {
         &self,
         _: GroupId,
         _: GroupId,
-        _: &mut dyn FnMut(GroupId, Pledge, Head) -> ControlFlow<()>,
+        _: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<()> {
         Err(Error::WouldBlock)
     }
