@@ -241,6 +241,9 @@ pub trait Disk {
     /// One group, as of one moment. The default if nothing is stored.
     fn load(&self, group: GroupId) -> Result<Stored, Self::Error>;
 
+    /// Says that these groups are about to be loaded, so that a disk can read them together.
+    fn prefetch(&self, _groups: &mut dyn Iterator<Item = GroupId>) {}
+
     /// Visits, in order, every group from `first` to `last` that has a pledge or a head.
     fn scan(
         &self,

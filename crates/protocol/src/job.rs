@@ -247,9 +247,11 @@ impl Job {
         }
     }
 
-    /// Runs them all: the applies among them as one write, and the installs as another.
+    /// Runs them all: the loads among them as one read, the applies as one write, and the installs as another.
     pub fn run_together<D: Disk>(jobs: Vec<Job>, disk: &D) -> Result<Vec<Done>, D::Error> {
         let (mut advances, mut pages, mut done) = (Vec::new(), Vec::new(), Vec::with_capacity(jobs.len()));
+        let loaded = |job: &Job| if let Work::Load { group, .. } = job.0 { Some(group) } else { None };
+        disk.prefetch(&mut jobs.iter().filter_map(loaded));
         for job in jobs {
             match job.0 {
                 Work::Apply { advance, .. } => advances.push(advance),
@@ -273,6 +275,30 @@ impl Job {
         matches!(self.0, Work::Load { .. })
     }
 
+    /// Tries the job on a disk that answers only from memory, and whose failures change nothing. A job that
+    /// fails there, or that is of a kind which needs the real disk, is handed back to be [run](Job::run).
+    pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
+        let finished = match &mut self.0 {
+            &mut Work::Load { group, .. } => {
+                memory.load(group).ok().map(|stored| Finished::Loaded { group, stored })
+            }
+            Work::Apply { advance, .. } => {
+                let advanced = memory.advance(advance, Effort::Quick).ok();
+                advanced.map(|advanced| Finished::Written(Written::applied(advance, advanced)))
+            }
+            Work::Compare(digests) => {
+                // The real disk is left with the digests that differ, and those that memory does not have.
+                digests.retain(|&(group, slot, theirs)| {
+                    !memory.digest(group, slot).is_ok_and(|ours| ours.is_none_or(|ours| ours == theirs))
+                });
+                digests.is_empty().then(|| Finished::Compared(Vec::new()))
+            }
+            _ => None,
+        };
+        finished.map(Done).ok_or(self)
+    }
+
+    /// Does the work, which may block.
     pub fn run<D: Disk>(self, disk: &D) -> Result<Done, D::Error> {
         Ok(Done(match self.0 {
             Work::Load { group, .. } => Finished::Loaded { group, stored: disk.load(group)? },
