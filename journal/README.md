@@ -30,6 +30,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [moving-shards](moving-shards.md) | The shard map, with no master, and moves under load |
 | [a-move-is-not-a-lost-disk](a-move-is-not-a-lost-disk.md) | Two ways in which a move stopped shards for good |
 | [only-an-operator-writes-a-disk-off](only-an-operator-writes-a-disk-off.md) | The automatic rebuild lost writes, and is now a drain; salvage after three lost disks |
+| [following-a-replica-back-to-its-votes](following-a-replica-back-to-its-votes.md) | A rebuild that went back and forth forgot where the votes were |
+| [a-disk-that-is-proved-old](a-disk-that-is-proved-old.md) | Three disks that had lost synced writes recovered without a warning |
 | [state-transfer-and-verify](state-transfer-and-verify.md) | Copying a group whole, and proving that copies agree |
 
 ## Transactions and queries

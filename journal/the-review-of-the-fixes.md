@@ -72,7 +72,7 @@ starvation, seven rounds took 0.6 to 1.2 s.
 
 **What is left.** The fifth store lacked a table. As we read RocksDB, after a failed sync of the folder it protects the new tables, but our next change of its
 options ends that protection. Three nodes that each lose their last synced frame lose that write silently, as three old disks may, although their
-counters prove that they are old. A restore takes each shard from one store, and does not look in the other for a group that it cannot read.
+counters prove that they are old ([since fixed](a-disk-that-is-proved-old.md)). A restore takes each shard from one store, and does not look in the other for a group that it cannot read.
 
 ## The holder of a revoked credential (2027-01-01)
 

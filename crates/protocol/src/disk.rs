@@ -130,6 +130,11 @@ pub struct Cursor {
 pub struct ReplicaRecord {
     pub standing: ReplicaStatus,
     pub handover: Option<Handover>,
+    /// Every holder that this node has set out to displace since it began to move in, oldest first. The last one
+    /// is the predecessor that `handover` names, and the list is empty if it names none.
+    pub displaced: Vec<Holder>,
+    /// The freshness counter has proved that this disk lost synced writes, and the replica has not recovered since.
+    pub has_lost_writes: bool,
     pub table: Table,
     /// The last salvage that this copy of the shard was part of, or has been made since.
     pub salvage: Option<Salvage>,
@@ -141,10 +146,17 @@ impl ReplicaRecord {
     /// A seat of a cluster that is being created, which is an explicit act.
     pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
+        ReplicaRecord { standing: ReplicaStatus::Good, table, ..ReplicaRecord::blank() }
+    }
+
+    /// The record of a replica that has nothing of its shard yet.
+    pub(crate) fn blank() -> ReplicaRecord {
         ReplicaRecord {
-            standing: ReplicaStatus::Good,
+            standing: ReplicaStatus::Recovering { blank: true },
             handover: None,
-            table,
+            displaced: Vec::new(),
+            has_lost_writes: false,
+            table: [None; REGIONS],
             salvage: None,
             cursors: [None; REGIONS],
         }

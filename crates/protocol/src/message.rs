@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, History, Instant, NodeId, Page, REGIONS, ReplicaStatus,
-    Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, History, Holder, Instant, NodeId, Page, REGIONS,
+    ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,6 +101,10 @@ pub enum ShardMessage {
 pub struct Claim {
     pub standing: ReplicaStatus,
     pub handover: Option<Handover>,
+    /// As in [`ReplicaRecord::displaced`](crate::ReplicaRecord::displaced).
+    pub displaced: Vec<Holder>,
+    /// As in [`ReplicaRecord::has_lost_writes`](crate::ReplicaRecord::has_lost_writes).
+    pub has_lost_writes: bool,
     pub table: Table,
     /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
     pub salvage: Option<Salvage>,

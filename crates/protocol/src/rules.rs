@@ -20,6 +20,8 @@ rules! {
     RecoveryEndsLeadership,
     /// Votes and promises are sent only once they are durable.
     SendAfterSync,
+    /// A promise that leaves out released slots counts only if the candidate has still released them.
+    PromiseCoversUnreleased,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
     SummaryCoversApplied,
     /// A pong or a grant counts only from a stream with no gap.
@@ -48,12 +50,16 @@ rules! {
     ThreeGoodOrAllFour,
     /// Recovery refuses if three disks are blank.
     RefuseThreeBlank,
+    /// A disk that the freshness counter has proved to be old counts as a blank one for that refusal.
+    ProvedOldCountsAsLost,
     /// A seat moves only while the other four are in good standing.
     MoveNeedsFourGood,
     /// Recovery from all four also copies from a node that a seat is moving away from.
     AskThePredecessor,
     /// And from that node's own predecessor, if it was displaced before it had copied the votes.
     FollowEveryPredecessor,
+    /// A node that moves in a second time still names the predecessor that it had the first time.
+    RememberEveryPredecessor,
     /// A rebuild that no operator has ordered is a move: it needs a majority in good standing, and the
     /// silent node's disk goes on counting as a copy.
     RebuildWritesNothingOff,

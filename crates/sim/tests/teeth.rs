@@ -16,6 +16,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         LeadOnlyAfterPrepare => ("traps/10_promise_is_not_leadership", Some("agreement")),
         RecoveryEndsLeadership => ("recovery/a_recovered_leader_prepares_again", Some("one entry a ballot")),
         SendAfterSync => ("recovery/nothing_is_sent_before_it_is_durable", LOST),
+        PromiseCoversUnreleased => ("basics/a_promise_to_a_forgotten_campaign_is_ignored", Some("agreement")),
         SummaryCoversApplied | NewStreamFromTheStart => {
             ("recovery/a_recovered_seat_speaks_for_its_lost_votes", STALE)
         }
@@ -31,10 +32,12 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         FreshnessCounter => ("traps/18_reboot_start_crash_start", LOST),
         ThreeGoodOrAllFour => ("recovery/three_peers_must_be_good", LOST),
         RefuseThreeBlank => ("traps/12_five_moves_at_once", LOST),
+        ProvedOldCountsAsLost => ("recovery/three_disks_that_are_proved_old_wait_for_a_salvage", LOST),
         // It only keeps a margin: without it the move goes ahead, and no promise is broken yet.
         MoveNeedsFourGood => ("recovery/a_move_waits_for_the_other_four", None),
         AskThePredecessor => ("recovery/a_move_is_no_lost_disk", LOST),
         FollowEveryPredecessor => ("recovery/an_interrupted_rebuild_still_leads_to_the_votes", LOST),
+        RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", LOST),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
         // The checks allow no write to be lost, so the script can only show that the disk is let back in.

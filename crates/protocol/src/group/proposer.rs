@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::Group;
 use crate::context::Cx;
 use crate::report::Event;
+use crate::rules::Rule;
 use crate::{
     Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Slot, Vote,
 };
@@ -173,7 +174,8 @@ impl Group {
         votes: Vec<Vote>,
     ) {
         // After a crash a seat may use a ballot again, and may have released less than it had told its peers.
-        if released > self.learner.released.applied {
+        // Script: basics/a_promise_to_a_forgotten_campaign_is_ignored
+        if released > self.learner.released.applied && !Rule::PromiseCoversUnreleased.is_off() {
             return;
         }
         if let Some(campaign) = self.proposer.campaign.as_mut().filter(|campaign| campaign.ballot == ballot) {

@@ -61,6 +61,11 @@ impl Host {
             .counter
             .is_some_and(|counter| counter.life == saved.stamp.life && counter.seq <= saved.stamp.seq)
             || Rule::FreshnessCounter.is_off();
+        // The counter is raised only after a sync, so no crash or power loss can leave it ahead of the disk.
+        // Script: recovery/three_disks_that_are_proved_old_wait_for_a_salvage
+        let has_lost_writes = !is_fresh
+            && saved.counter.is_some_and(|counter| counter.life == saved.stamp.life)
+            && !Rule::ProvedOldCountsAsLost.is_off();
         // The new life reaches the disk, and so the counter, only together with the seats' new standing.
         let life = if is_fresh && saved.stamp.life != 0 { saved.stamp.life } else { random.draw() };
         let env = Env {
@@ -93,6 +98,7 @@ impl Host {
             if record.standing == ReplicaStatus::Good && !is_fresh {
                 record.standing = ReplicaStatus::Recovering { blank: false };
             }
+            record.has_lost_writes |= has_lost_writes;
             host.replicas.insert(shard, Replica::new(&mut host.env, shard, record));
             host.restless.insert(shard);
         }

@@ -53,13 +53,7 @@ impl Host {
     /// `nodes` is the shard map's row, and says whom to ask.
     pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS], mandate: Mandate) {
         self.begin(now);
-        let blank = ReplicaRecord {
-            standing: ReplicaStatus::Recovering { blank: true },
-            handover: None,
-            table: [None; REGIONS],
-            salvage: None,
-            cursors: [None; REGIONS],
-        };
+        let blank = ReplicaRecord::blank();
         self.replicas.entry(shard).or_insert_with(|| Replica::new(&mut self.env, shard, blank));
         self.with_replica(shard, |replica, env| replica.acquire(env, nodes, mandate));
         self.finish();

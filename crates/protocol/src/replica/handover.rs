@@ -7,12 +7,14 @@ use super::quorum::{Counted, Obstacle};
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, NodeId, REGIONS, ReplicaStatus};
+use crate::{Claim, Handover, Holder, NodeId, REGIONS, ReplicaStatus};
 
 impl Claim {
-    /// The node that has the votes which this one still lacks.
-    pub(super) fn predecessor(&self) -> Option<NodeId> {
-        self.handover?.predecessor().filter(|_| !Rule::AskThePredecessor.is_off())
+    /// The holders that the sender has displaced while it was moving in, oldest first.
+    fn predecessors(&self) -> impl DoubleEndedIterator<Item = Holder> + '_ {
+        let forgotten =
+            if Rule::RememberEveryPredecessor.is_off() { self.displaced.len().saturating_sub(1) } else { 0 };
+        self.displaced[forgotten..].iter().copied().filter(|_| !Rule::AskThePredecessor.is_off())
     }
 
     fn has_votes(&self) -> bool {
@@ -23,12 +25,20 @@ impl Claim {
 impl Replica {
     /// Returns whether that is a change, which is then on its way to the disk.
     pub(super) fn set_handover(&mut self, env: &mut Env, handover: Option<Handover>) -> bool {
-        let is_change = std::mem::replace(&mut self.handover, handover) != handover;
+        let is_change = self.replace_handover(handover) != handover;
         if is_change {
             self.save(env);
             self.announce(env);
         }
         is_change
+    }
+
+    /// Returns the handover that there was. A replica that names no predecessor any more forgets the earlier ones too.
+    pub(super) fn replace_handover(&mut self, handover: Option<Handover>) -> Option<Handover> {
+        if handover.and_then(Handover::predecessor).is_none() {
+            self.displaced.clear();
+        }
+        std::mem::replace(&mut self.handover, handover)
     }
 
     /// Forgets a predecessor that nobody must wait for any more: one that has been written off, or one that
@@ -50,13 +60,20 @@ impl Replica {
         }
     }
 
-    /// What a node must say before it fences `holder`. Script: recovery/a_seat_can_move_back_half_way
-    pub(super) fn handover_from(&self, holder: NodeId) -> Handover {
-        if self.handover.is_some_and(Handover::has_votes) {
-            Handover::Back(holder)
-        } else {
-            Handover::From(holder)
+    /// Says that this node is moving in after `holder`, which it must do durably before it fences that node.
+    /// Returns whether that is a change, which is then on its way to the disk.
+    /// Script: recovery/a_seat_can_move_back_half_way
+    pub(super) fn follow(&mut self, env: &mut Env, holder: Holder) -> bool {
+        if self.displaced.last() == Some(&holder) {
+            return false;
         }
+        let has_votes = self.handover.is_some_and(Handover::has_votes);
+        self.handover =
+            Some(if has_votes { Handover::Back(holder.node) } else { Handover::From(holder.node) });
+        self.displaced.push(holder);
+        self.save(env);
+        self.announce(env);
+        true
     }
 
     /// It outlasts a change of standing: after a crash, a node may not know that it has already fenced.
@@ -72,7 +89,11 @@ impl Replica {
 
     /// The nodes that other seats are moving away from, while this one recovers.
     pub(super) fn predecessors(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.claims.values().filter(|_| !self.is_good()).filter_map(Claim::predecessor)
+        self.claims
+            .values()
+            .filter(|_| !self.is_good())
+            .flat_map(Claim::predecessors)
+            .map(|holder| holder.node)
     }
 
     pub(super) fn is_predecessor(&self, node: NodeId, claim: &Claim) -> bool {
@@ -82,38 +103,41 @@ impl Replica {
     /// Adds to `counted` the nodes that have the votes of an empty seat, and returns whether they have all of them.
     /// It is an error if that cannot be told, because a predecessor does not answer.
     ///
-    /// A predecessor may itself have been displaced while it was moving in, and then names the one before it.
-    /// Script: recovery/an_interrupted_rebuild_still_leads_to_the_votes
+    /// A predecessor may itself have been displaced while it was moving in, so this walks back through the holders
+    /// until it reaches the last one that was in good standing. A node may have been the holder more than once. Each
+    /// time it drew its incarnation just after it had named the one before, so the incarnations tell its visits apart.
+    /// Scripts: recovery/an_interrupted_rebuild_still_leads_to_the_votes, recovery/a_seat_that_goes_back_and_forth_is_not_empty,
+    /// recovery/a_rebuild_that_goes_back_and_forth_still_leads_to_the_votes, recovery/an_older_copy_does_not_stand_in_for_a_newer_one
     pub(super) fn count_predecessors(
         &self,
         env: &Env,
         heir: NodeId,
         counted: &mut Vec<Counted>,
     ) -> Result<bool, Obstacle> {
-        let mut chain = vec![heir];
         let mut claim = &self.claims[&heir];
-        while let Some(node) = claim.predecessor() {
+        let mut next = claim.predecessors().next_back();
+        if next.is_none() {
+            return Ok(claim.handover == Some(Handover::Left) && !claim.has_lost_writes);
+        }
+        while let Some(holder @ Holder { node, .. }) = next {
             let known = self.claims.get(&node).filter(|_| env.is_reachable(node));
             claim = known.ok_or(Obstacle::SilentPredecessor)?;
-            if let Some(first) = chain.iter().position(|&known| known == node) {
-                // These nodes took the seat from each other in turn, and only the one that began has voted in it.
-                // Script: recovery/a_seat_that_goes_back_and_forth_is_not_empty
-                return Ok(chain[first..].iter().any(|node| self.claims[node].has_votes()));
-            } else if claim.has_votes() {
-                counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });
-            } else if !matches!(
+            let has_stopped = matches!(
                 claim.standing,
                 ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }
-            ) {
+            );
+            if !claim.has_votes() && !has_stopped {
                 // It has yet to hear that it is superseded, and could still gain votes.
                 return Err(Obstacle::SilentPredecessor);
             }
-            if Rule::FollowEveryPredecessor.is_off() {
-                break;
+            if claim.has_votes() && counted.iter().all(|peer| peer.node != node) {
+                counted.push(Counted { is_predecessor: true, ..Counted::new(node, claim) });
             }
-            chain.push(node);
+            next = claim
+                .predecessors()
+                .rfind(|&earlier| earlier < holder && !Rule::FollowEveryPredecessor.is_off());
         }
-        Ok(claim.handover == Some(Handover::Left))
+        Ok(claim.has_votes() && !claim.has_lost_writes)
     }
 
     /// A node says where it stands only to those that it knows of, or that have spoken first.

@@ -23,8 +23,8 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Grants, GroupId, Handover, Incarnation, Instant, Items, LONGEST_LEASE, Lane, MAJORITY,
-    Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord, ReplicaReport,
+    Claim, Cursor, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items, LONGEST_LEASE, Lane,
+    MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord, ReplicaReport,
     ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Survey, Table,
 };
 
@@ -33,6 +33,10 @@ pub(crate) struct Replica {
     pub shard: Shard,
     pub standing: ReplicaStatus,
     handover: Option<Handover>,
+    /// As in [`ReplicaRecord::displaced`].
+    displaced: Vec<Holder>,
+    /// As in [`ReplicaRecord::has_lost_writes`].
+    has_lost_writes: bool,
     pub table: Table,
     salvage: Option<Salvage>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
@@ -75,6 +79,8 @@ impl Replica {
             shard,
             standing: record.standing,
             handover: record.handover,
+            displaced: record.displaced,
+            has_lost_writes: record.has_lost_writes,
             table: record.table,
             salvage: record.salvage,
             is_obsolete: false,
@@ -269,7 +275,9 @@ impl Replica {
             self.barriers.clear();
             self.drop_goals(env);
         }
-        (self.standing, self.handover) = (standing, handover);
+        self.standing = standing;
+        self.has_lost_writes &= standing != ReplicaStatus::Good;
+        self.replace_handover(handover);
         self.replaced = self.replaced.with(env.me.region);
         self.save(env);
         self.announce(env);
@@ -303,8 +311,17 @@ impl Replica {
     }
 
     fn claim(&self) -> ShardMessage {
-        let &Replica { standing, handover, table, salvage, life, .. } = self;
-        ShardMessage::Claim(Box::new(Claim { standing, handover, table, salvage, life }))
+        let &Replica { standing, handover, has_lost_writes, table, salvage, life, .. } = self;
+        let displaced = self.displaced.clone();
+        ShardMessage::Claim(Box::new(Claim {
+            standing,
+            handover,
+            displaced,
+            has_lost_writes,
+            table,
+            salvage,
+            life,
+        }))
     }
 
     fn announce(&self, env: &mut Env) {
@@ -319,13 +336,20 @@ impl Replica {
     }
 
     fn record(&self) -> Record {
-        let (standing, handover) = if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
-            (ReplicaStatus::Good, None)
-        } else {
-            (self.standing, self.handover)
-        };
         let (table, salvage, cursors) = (self.table, self.salvage, self.saved_cursors);
-        Record::Replica(self.shard, ReplicaRecord { standing, handover, table, salvage, cursors })
+        let good = ReplicaRecord {
+            standing: ReplicaStatus::Good,
+            table,
+            salvage,
+            cursors,
+            ..ReplicaRecord::blank()
+        };
+        if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
+            return Record::Replica(self.shard, good);
+        }
+        let &Replica { standing, handover, has_lost_writes, .. } = self;
+        let displaced = self.displaced.clone();
+        Record::Replica(self.shard, ReplicaRecord { standing, handover, displaced, has_lost_writes, ..good })
     }
 
     fn save(&self, env: &mut Env) {

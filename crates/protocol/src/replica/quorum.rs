@@ -68,8 +68,8 @@ impl fmt::Display for Obstacle {
                 f.write_str("a node that another seat is moving away from, which has its votes")
             }
             Obstacle::TooManyEmpty(_) => f.write_str(
-                "a disk with the data: three of the five are empty, so some of it may be on none of them \
-                 (see `quorate cluster salvage`)",
+                "a disk with the data: three of the five are empty or have lost writes, so some of it may be on \
+                 none of them (see `quorate cluster salvage`)",
             ),
         }
     }
@@ -127,11 +127,16 @@ impl Replica {
     ) -> Result<Vec<Counted>, Obstacle> {
         let is_blank = |standing: ReplicaStatus| standing == ReplicaStatus::Recovering { blank: true };
         let peers: Vec<NodeId> = counted.iter().map(|peer| peer.node).collect();
-        let mut blank = usize::from(is_blank(self.standing));
-        for peer in peers.into_iter().filter(|peer| is_blank(self.claims[peer].standing)) {
-            blank += usize::from(!self.count_predecessors(env, peer, &mut counted)?);
+        let mut lost = usize::from(is_blank(self.standing) || self.has_lost_writes);
+        for peer in peers {
+            let claim = &self.claims[&peer];
+            lost += usize::from(if is_blank(claim.standing) {
+                !self.count_predecessors(env, peer, &mut counted)?
+            } else {
+                claim.has_lost_writes
+            });
         }
-        if blank < MAJORITY || Rule::RefuseThreeBlank.is_off() {
+        if lost < MAJORITY || Rule::RefuseThreeBlank.is_off() {
             return Ok(counted);
         }
         // Script: recovery/salvage_covers_only_the_loss_that_was_accepted

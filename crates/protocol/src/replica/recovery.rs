@@ -138,7 +138,8 @@ impl Replica {
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
     pub fn vouch(&mut self, env: &mut Env) -> bool {
         let is_own = self.standing == ReplicaStatus::Recovering { blank: false }
-            && self.holder(env.me.region) == Some(env.me);
+            && self.holder(env.me.region) == Some(env.me)
+            && !self.has_lost_writes;
         if is_own {
             self.drop_goals(env);
             let mut recovery = Recovery::new(env, Mandate::Resume);
@@ -234,13 +235,13 @@ impl Replica {
 
     fn begin_recording(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Ok(counted) = self.choose_counted(env, recovery) else { return };
-        if let Some(holder) = self.holder(env.me.region).filter(|&holder| holder != env.me) {
-            let handover = recovery
-                .mandate
-                .predecessor()
-                .filter(|&node| node == holder)
-                .map(|node| self.handover_from(node));
-            if self.set_handover(env, handover) {
+        if let Some(holder) = self.table[env.me.region.index()].filter(|holder| holder.node != env.me) {
+            let is_change = if recovery.mandate.predecessor() == Some(holder.node) {
+                self.follow(env, holder)
+            } else {
+                self.set_handover(env, None)
+            };
+            if is_change {
                 recovery.begins_after = env.writer.open();
                 return;
             }

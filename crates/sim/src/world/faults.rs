@@ -67,6 +67,8 @@ pub enum Fault {
     Rebuild(Node, Node),
     /// Wipes disks however many are lost already. The checks still fail if a seat then recovers without a write.
     Destroy(Nodes),
+    /// The same, with each node's backup in the place of its disk. The freshness counters survive.
+    RollBack(Nodes),
     /// An operator accepts, at these nodes, the loss that keeps their seats from recovering. The checks allow
     /// no write to be lost, so this is within the fault model only while the disks that are left have them all.
     Salvage(Nodes),
@@ -151,6 +153,7 @@ impl World {
             Fault::Replace(old, new) => self.reassign_all(old, new, Mandate::Replace),
             Fault::Rebuild(old, new) => self.reassign_all(old, new, Mandate::Rebuild),
             Fault::Destroy(nodes) => nodes.iter().for_each(|node| self.swap_disk(node, None)),
+            Fault::RollBack(nodes) => nodes.iter().for_each(|node| self.cause(Fault::Restore(node))),
             Fault::Salvage(nodes) => {
                 for node in (nodes & self.awake()).iter() {
                     for shard in self.shards() {
