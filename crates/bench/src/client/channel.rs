@@ -7,20 +7,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use bytes::{Buf, Bytes};
-use h2::client::SendRequest;
-use http::{HeaderMap, HeaderName, HeaderValue, Request, Uri, header};
+use bytes::Bytes;
+use http::{HeaderValue, uri::Authority};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::ring;
 use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName, pem::PemObject};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
-use tonic::{Code, Status};
+use tonic::Status;
 
+use super::http2::{Connection, Method, Origin, Request};
 use super::request::PROJECT;
-use super::wire::{FRAME_HEADER, Wire};
+use super::wire::Wire;
 
 /// A node that has not answered a ping or a handshake for this long is taken for dead.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -28,23 +28,19 @@ const SILENCE: Duration = Duration::from_secs(3);
 const REDIAL_AFTER: Duration = Duration::from_secs(2);
 const LARGE_REQUEST: usize = 64 << 10;
 
-#[derive(Clone, Copy)]
-pub enum Method {
-    Lookup,
-    RunQuery,
-    Commit,
-}
-
 #[derive(Clone, Default)]
 pub struct Credentials {
     tls: Option<TlsConnector>,
-    authorization: Option<HeaderValue>,
+    authorization: Option<String>,
 }
 
 impl Credentials {
     pub fn load(authority: Option<&Path>, token: Option<&str>) -> Result<Credentials> {
         let trust = |path: &Path| trust(path).with_context(|| format!("cannot use {}", path.display()));
-        let bearer = |token: &str| HeaderValue::try_from(format!("Bearer {}", token.trim()));
+        let bearer = |token: &str| {
+            let value = format!("Bearer {}", token.trim());
+            HeaderValue::try_from(&value).map(|_| value)
+        };
         Ok(Credentials {
             tls: authority.map(trust).transpose()?,
             authorization: token.map(bearer).transpose().context("the token is not printable text")?,
@@ -71,48 +67,18 @@ pub fn tls_config(roots: RootCertStore) -> Result<ClientConfig> {
 
 /// A node's client port.
 pub struct Endpoint {
-    address: String,
-    /// Indexed by method.
-    uris: [Uri; 3],
-    credentials: Credentials,
+    origin: Origin,
+    /// The name that the node's certificate must have.
+    host: String,
+    tls: Option<TlsConnector>,
 }
 
 impl Endpoint {
-    pub fn new(address: &str, credentials: Credentials) -> Result<Endpoint> {
-        let scheme = if credentials.tls.is_some() { "https" } else { "http" };
-        let uri = |method| {
-            let uri = format!("{scheme}://{address}/google.datastore.v1.Datastore/{method}").parse::<Uri>();
-            uri.ok()
-                .filter(|uri| uri.port().is_some())
-                .with_context(|| format!("`{address}` is not host:port"))
-        };
-        let uris = [uri("Lookup")?, uri("RunQuery")?, uri("Commit")?];
-        Ok(Endpoint { address: address.to_owned(), uris, credentials })
-    }
-
-    fn request(&self, method: Method, deadline: Instant) -> Request<()> {
-        let mut request = Request::new(());
-        *request.method_mut() = http::Method::POST;
-        *request.uri_mut() = self.uris[method as usize].clone();
-        let headers = request.headers_mut();
-        // Left to itself, the map would take room for six.
-        headers.reserve(3 + usize::from(self.credentials.authorization.is_some()));
-        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/grpc"));
-        headers.insert(header::TE, HeaderValue::from_static("trailers"));
-        headers.insert(HeaderName::from_static("grpc-timeout"), timeout_header(deadline));
-        if let Some(authorization) = &self.credentials.authorization {
-            headers.insert(header::AUTHORIZATION, authorization.clone());
-        }
-        request
-    }
-}
-
-/// The time left, in tenths of a second, so that the header repeats and compresses. Most calls are sent within
-/// a tenth of a second of when they were due, and so have the same.
-fn timeout_header(deadline: Instant) -> HeaderValue {
-    match deadline.saturating_duration_since(Instant::now()).as_millis() / 100 {
-        99 => HeaderValue::from_static("9900m"),
-        tenths => HeaderValue::try_from(format!("{}00m", tenths.max(1))).expect("digits are valid"),
+    pub fn new(address: &str, Credentials { tls, authorization }: Credentials) -> Result<Endpoint> {
+        let parsed = address.parse::<Authority>().ok().filter(|parsed| parsed.port().is_some());
+        let parsed = parsed.with_context(|| format!("`{address}` is not host:port"))?;
+        let origin = Origin { authority: address.to_owned(), is_secure: tls.is_some(), authorization };
+        Ok(Endpoint { origin, host: parsed.host().trim_matches(['[', ']']).to_owned(), tls })
     }
 }
 
@@ -122,7 +88,7 @@ pub fn frame(message: &impl prost::Message) -> Bytes {
 
 pub struct Channel {
     endpoint: Arc<Endpoint>,
-    open: RefCell<Option<SendRequest<Bytes>>>,
+    open: RefCell<Option<Connection>>,
     connecting: tokio::sync::Mutex<()>,
     failed_at: Cell<Option<Instant>>,
 }
@@ -160,107 +126,60 @@ impl Channel {
         frame: Bytes,
         deadline: Instant,
     ) -> Result<Bytes, Status> {
-        let sender = self.sender().await?;
-        let mut request = self.endpoint.request(method, deadline);
-        // The official clients send this with every call. A node needs it only before it reads a large one.
-        if frame.len() > LARGE_REQUEST
-            && let Ok(parameters) = HeaderValue::try_from(format!("project_id={project}"))
-        {
-            request.headers_mut().insert(HeaderName::from_static("x-goog-request-params"), parameters);
-        }
-        let exchanged = exchange(sender, request, frame).await;
-        exchanged.map_err(|error| self.unavailable(error))?
+        // The official clients name the project in every call's headers. A node needs that only before it reads a
+        // large one.
+        let project = (frame.len() > LARGE_REQUEST).then(|| project.to_owned());
+        self.connection().await?.call(Request { method, body: frame, deadline, project }).await
     }
 
-    pub async fn sender(self: &Rc<Self>) -> Result<SendRequest<Bytes>, Status> {
-        if let Some(sender) = self.open.borrow().clone() {
-            return Ok(sender);
+    /// The open connection, or else a new one.
+    pub async fn connection(self: &Rc<Self>) -> Result<Connection, Status> {
+        if let Some(connection) = self.usable() {
+            return Ok(connection);
         }
         // Boxed, because every operation's future would otherwise carry room for a handshake.
         Box::pin(self.reconnect()).await
     }
 
-    async fn reconnect(self: &Rc<Self>) -> Result<SendRequest<Bytes>, Status> {
+    fn usable(&self) -> Option<Connection> {
+        self.open.borrow().clone().filter(Connection::takes_calls)
+    }
+
+    async fn reconnect(self: &Rc<Self>) -> Result<Connection, Status> {
         let asked = Instant::now();
         let _one_at_a_time = self.connecting.lock().await;
-        if let Some(sender) = self.open.borrow().clone() {
-            return Ok(sender);
+        if let Some(connection) = self.usable() {
+            return Ok(connection);
         }
         if self.failed_at.get().is_some_and(|at| at > asked) {
-            return Err(self.unavailable("no connection"));
+            return Err(self.endpoint.origin.unavailable("no connection"));
         }
         let connected = timeout(SILENCE, self.connect()).await.unwrap_or_else(|late| Err(late.into()));
         self.failed_at.set(connected.is_err().then(Instant::now));
-        connected.map_err(|error| self.unavailable(error))
+        connected.map_err(|error| self.endpoint.origin.unavailable(error))
     }
 
-    async fn connect(self: &Rc<Self>) -> Result<SendRequest<Bytes>> {
-        let socket = TcpStream::connect(&self.endpoint.address).await?;
+    async fn connect(self: &Rc<Self>) -> Result<Connection> {
+        let socket = TcpStream::connect(&self.endpoint.origin.authority).await?;
         socket.set_nodelay(true)?;
-        let Some(tls) = &self.endpoint.credentials.tls else { return self.handshake(socket).await };
-        let host = self.endpoint.uris[0].host().unwrap_or_default().trim_matches(['[', ']']);
-        self.handshake(tls.connect(ServerName::try_from(host.to_owned())?, socket).await?).await
+        let Some(tls) = &self.endpoint.tls else { return self.handshake(socket).await };
+        self.handshake(tls.connect(ServerName::try_from(self.endpoint.host.clone())?, socket).await?).await
     }
 
     async fn handshake(
         self: &Rc<Self>,
         socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
-    ) -> Result<SendRequest<Bytes>> {
-        let (sender, mut connection) = h2::client::Builder::new()
-            .initial_window_size(16 << 20)
-            .initial_connection_window_size(1 << 30)
-            .max_frame_size(1 << 20)
-            .enable_push(false)
-            .handshake(socket)
-            .await?;
-        let mut pings = connection.ping_pong().context("a new connection has its pings")?;
+    ) -> Result<Connection> {
+        let (connection, driver) = Connection::open(socket, self.endpoint.origin.clone(), SILENCE).await?;
         let channel = self.clone();
         tokio::task::spawn_local(async move {
-            let silent = async {
-                while let Ok(Ok(_)) = timeout(SILENCE, pings.ping(h2::Ping::opaque())).await {
-                    sleep(SILENCE / 3).await;
-                }
-            };
-            tokio::select! { biased; _ = connection => {}, () = silent => {} }
-            channel.open.take();
-            channel.failed_at.set(Some(Instant::now()));
+            driver.await;
+            // A connection that was closed gracefully may have been replaced already.
+            if channel.usable().is_none() {
+                channel.failed_at.set(Some(Instant::now()));
+            }
         });
-        self.open.replace(Some(sender.clone()));
-        Ok(sender)
+        self.open.replace(Some(connection.clone()));
+        Ok(connection)
     }
-
-    fn unavailable(&self, why: impl std::fmt::Display) -> Status {
-        Status::unavailable(format!("cannot reach {}: {why}", self.endpoint.address))
-    }
-}
-
-async fn exchange(
-    sender: SendRequest<Bytes>,
-    request: Request<()>,
-    frame: Bytes,
-) -> Result<Result<Bytes, Status>, h2::Error> {
-    let (response, mut sending) = sender.ready().await?.send_request(request, false)?;
-    sending.send_data(frame, true)?;
-    let (head, mut body) = response.await?.into_parts();
-    // Most answers come in one piece, which needs no list.
-    let (mut message, mut pieces) = (Bytes::new(), Vec::new());
-    while let Some(piece) = body.data().await.transpose()? {
-        body.flow_control().release_capacity(piece.len())?;
-        if message.is_empty() { message = piece } else { pieces.push(piece) }
-    }
-    if !pieces.is_empty() {
-        pieces.insert(0, message);
-        message = pieces.concat().into();
-    }
-    // A refusal may come with no body, and then its status is among the headers.
-    let trailers = body.trailers().await?.unwrap_or(head.headers);
-    message.advance(FRAME_HEADER.min(message.len()));
-    Ok(verdict(&trailers).map(|()| message))
-}
-
-fn verdict(trailers: &HeaderMap) -> Result<(), Status> {
-    if trailers.get("grpc-status").is_some_and(|status| status == "0") {
-        return Ok(());
-    }
-    Err(Status::from_header_map(trailers).unwrap_or_else(|| Status::new(Code::Unknown, "not a gRPC answer")))
 }

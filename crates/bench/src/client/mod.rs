@@ -5,6 +5,7 @@
 
 mod answer;
 mod channel;
+mod http2;
 pub mod request;
 mod session;
 mod wire;
@@ -18,9 +19,10 @@ use futures_util::future::join_all;
 use quorate_lab::Region;
 
 pub use answer::{Found, Row};
-pub use channel::{Channel, Credentials, Endpoint, Method};
+pub use channel::{Channel, Credentials, Endpoint};
 pub use channel::{frame, tls_config};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
+pub use http2::Method;
 pub use session::{Reading, Session};
 pub use wire::{Listing, Path};
 
@@ -76,10 +78,10 @@ impl Client {
     pub async fn warm(&self, region: Region) -> Result<()> {
         let channels = &self.channels[region.index()];
         let usual = self.share.place(0.0, channels.len())..=self.share.place(0.999, channels.len());
-        join_all(channels.get(usual).unwrap_or_default().iter().map(Channel::sender)).await;
+        join_all(channels.get(usual).unwrap_or_default().iter().map(Channel::connection)).await;
         let mut why = String::from("--endpoints names none");
         for channel in self.onwards(region, 0.0) {
-            match channel.sender().await {
+            match channel.connection().await {
                 Ok(_) => return Ok(()),
                 Err(status) => why = status.message().into(),
             }

@@ -8,7 +8,8 @@ use tokio::time::{sleep, timeout_at};
 use tonic::{Code, Status};
 
 use super::answer::{Committed, Found, Page};
-use super::channel::{Method, frame};
+use super::channel::frame;
+use super::http2::Method;
 use super::pb::commit_request::{Mode, TransactionSelector};
 use super::pb::read_options::{ConsistencyType, ReadConsistency};
 use super::request::{PROJECT, Query};

@@ -1,6 +1,7 @@
 //! All that a worker saw. Records add up, so threads and machines can each keep their own.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use quorate_lab::Region;
@@ -134,6 +135,18 @@ impl Record {
             .filter_map(|&region| self.by_phase.get(&(phase, measure, region)))
             .for_each(|h| sum.merge(h));
         sum
+    }
+
+    /// The highest p99 of one region's reads in any five seconds that begin at one of `starts`, in milliseconds.
+    pub fn worst_read_p99_of_5_s(&self, region: Region, starts: Range<u32>) -> f64 {
+        let p99 = |start: u32| {
+            let mut window = Histogram::default();
+            let seconds =
+                (start..start + 5).filter_map(|second| self.by_second.get(&(second, Measure::Read, region)));
+            seconds.for_each(|second| window.merge(second));
+            window.quantile_ms(0.99)
+        };
+        starts.map(p99).fold(0.0, f64::max)
     }
 
     pub fn total(&self, phase: usize, count: Count, regions: &[Region]) -> u64 {

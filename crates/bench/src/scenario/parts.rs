@@ -67,6 +67,14 @@ impl Options {
         let share: f64 = covered.iter().map(|(_, slice)| 0.2 / f64::from(slice.count)).sum();
         report.figures.add("load_that_these_parts_cover_percent", (1e4 * share).round() / 100.0);
         super::mail::summarise(&mut report, &whole.outcome);
+        // A window belongs to the phase in which it begins.
+        let Outcome { record, schedule, .. } = &whole.outcome;
+        for (number, first, phase) in schedule.spans() {
+            let starts = first..(first + phase.seconds).min(schedule.seconds().saturating_sub(4));
+            let by_region = Region::ALL.map(|region| record.worst_read_p99_of_5_s(region, starts.clone()));
+            let worst = by_region.into_iter().fold(0.0, f64::max);
+            report.phases[number].figures.add("worst_read_p99_of_5_s_in_one_region_ms", worst);
+        }
         Ok(report)
     }
 }

@@ -16,7 +16,6 @@ use crate::site::Site;
 const CALM: Range<u32> = 4..19;
 /// The region has this long to learn which groups it missed.
 const SETTLING_SECONDS: u32 = 10;
-const WINDOW_SECONDS: usize = 5;
 /// Phases, by number.
 const BEFORE: usize = 1;
 const DARK: usize = 2;
@@ -105,10 +104,10 @@ impl Options {
     }
 
     fn add_latencies(&self, report: &mut Report, Outcome { record, schedule, .. }: &Outcome) {
-        let seconds = Vec::from_iter(self.return_second() + 1..schedule.seconds());
-        let reads = |second: &u32| record.by_second.get(&(*second, Measure::Read, self.region)).cloned();
-        let windows = seconds.windows(WINDOW_SECONDS).map(|window| p99(window.iter().filter_map(reads)));
-        report.figures.add("worst_read_p99_of_5_s_windows_ms", windows.fold(0.0, f64::max));
+        let starts = self.return_second() + 1..schedule.seconds() - 4;
+        report
+            .figures
+            .add("worst_read_p99_of_5_s_windows_ms", record.worst_read_p99_of_5_s(self.region, starts));
         let others = schedule.phases[DARK].healthy_regions();
         let writes =
             |phases: Range<usize>| p99(phases.map(|phase| record.latencies(phase, Measure::Write, &others)));

@@ -95,3 +95,14 @@ async fn the_reads_of_one_node_are_counted_and_checked() {
     assert!(report["phases"][1]["latencies"]["read"]["total"]["count"].as_u64() > Some(0));
     assert!(report["figures"]["idle_node_cpu_percent"].is_number());
 }
+
+#[tokio::test]
+async fn the_generators_own_http2_carries_megabytes_over_tls_with_a_token() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let large = "large --secure --writes 20 --users 200 --rate 10 --turns 1 --seconds 2 --threads 1";
+    let (passed, report) = bench_in(folder.path(), large).await;
+    assert!(passed, "{}", report["wrong_examples"]);
+    let phases = report["phases"].as_array().unwrap();
+    let large = phases.iter().map(|phase| &phase["latencies"]["large_write"]["total"]);
+    assert!(large.into_iter().any(|total| total["count"].as_u64() > total["failed"].as_u64()), "{report}");
+}
