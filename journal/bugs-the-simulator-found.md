@@ -56,7 +56,7 @@ taken for the answer to the new one, which the leader had accepted. Forwards now
 The leader never waited the reader out: after 300 ms it fetched the slot from a peer that had the
 reader's vote, and so never shunned it. Now a seat with clients asks its peers at once when the missing
 reader is unhealthy, and a leader that does so shuns the reader. In the script, the first write takes
-250 ms and later ones 70 ms. `traps/16_reader_that_the_leader_cannot_hear`
+250 ms and later ones 70 ms. `traps/16_lease_region_that_the_leader_cannot_hear`
 
 **8. A stalled group was never taken over if clients were less patient than 2.8 s.** The clock for "this
 group gets nowhere" stops when the last client gives up. It now runs out at half the patience at most.
@@ -103,7 +103,7 @@ Runs that failed for these reasons showed what the shard map has to guarantee.
 
 Seed 59,952 of a million, at `49d5127`. A promise waited for a stalled disk. Meanwhile the seat moved away and its shard was deleted, so one write
 held both, and the promise then left with nothing on the disk behind it. The node had already told its peers that it was superseded, so by our reading nobody would have counted it.
-But the rule is that nothing is sent that is not saved, and deleting a shard now withdraws its messages. `recovery/a_deleted_seat_promises_nothing`
+But the rule is that nothing is sent that is not saved, and deleting a shard now withdraws its messages. `recovery/a_deleted_replica_promises_nothing`
 
 ## Two more that a hung disk causes
 
@@ -111,7 +111,7 @@ The next million, at `1f1b138`, failed on four seeds. Neither cause gives a wron
 
 - **A group stayed stuck** (562,373 and 580,253). A campaign in a stalled group waits for all the seats in reach, so that it can leave out one that has applied a slot and cannot
   send it. But it only counted promises, and a seat whose jobs hang still promises while it counts as out of reach. It now waits for each seat by name.
-  `health/a_campaign_waits_for_each_seat_in_reach`
+  `health/a_campaign_waits_for_each_replica_in_reach`
 - **A client waited too long** (237,013 and 893,881). With all links down, nothing woke the host but its chores, once a second, so it was late to see that a load hung.
   `health/a_hung_load_is_noticed_without_links`
 
@@ -121,7 +121,7 @@ With its fix taken out, the first script's read ends as unavailable, and the sec
 
 A healthy but distant reader was shunned again each time that its penalty ended, because the leader
 counted a wait of 25 ms against it. A real cluster showed that. It costs only time, and the simulator
-does not look at how long a read takes. `leases/a_distant_reader_gets_its_lease_back`
+does not look at how long a read takes. `leases/a_distant_lease_region_gets_its_lease_back`
 
 ## Mistakes in the simulator
 

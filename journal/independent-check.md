@@ -50,12 +50,12 @@ safety rule off at a time, and examined once for up to three minutes at 1,200 ac
 | `ThreeGoodOrAllFour` | 29 s | two orders of one log |
 | `NoGap` | 75 s | a stale read |
 | `FreshnessCounter` | 71 s in one run, and **not** in another | no serial order |
-| `CopyVotes`, `ReadersOfEarlierSlots`, `NeverSkipHearsay`, `StillReader` | **not caught** | |
+| `CopyVotes`, `LeaseRegionsOfEarlierSlots`, `NeverSkipHearsay`, `StillLeaseRegion` | **not caught** | |
 
 Two things were added because of this. The `amnesia` fault plays the worst order of events for a lost disk:
 with only that and old disks, `FreshnessCounter` broke 26 groups within 65 s. The run that missed it had drawn
 `amnesia` once, so it is now three times as likely. And `restless` groups are busy while their users keep
-moving, which was meant to catch `ReadersOfEarlierSlots`. **It did not**, nor did `amnesia` catch `CopyVotes`.
+moving, which was meant to catch `LeaseRegionsOfEarlierSlots`. **It did not**, nor did `amnesia` catch `CopyVotes`.
 These four need races a few messages wide. A pass here says nothing about them: the simulator's scripts hold them.
 
 Two later faults were tried in the same way. `trim` empties the logs while a region is away, so that states are installed over older

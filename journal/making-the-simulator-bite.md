@@ -11,7 +11,7 @@ switched off with no failure in 6,000 seeds.
 |---|---|---|
 | `CopyPromises` | 0 in 6,000 | 4 in 81 |
 | `CopyVotes` | 4 in 3,630 | 4 in 121 |
-| `ReadersOfEarlierSlots` | 4 in 3,967 | 4 in 638 |
+| `LeaseRegionsOfEarlierSlots` | 4 in 3,967 | 4 in 638 |
 | `NeverSkipHearsay` | 0 in 6,000 | 4 in 1,301 |
 | `ThreeGoodOrAllFour` | 3 in 6,000 | 4 in 1,811 |
 | `SummaryCoversApplied` | 0 in 6,000 | 1 in 3,000 |

@@ -7,9 +7,9 @@ use crate::context::Env;
 use crate::job::REPLY_BYTES;
 use crate::{FetchItem, GroupId, Instant, Lane, Message, NodeId, Slot};
 
-const WANTS_PER_FETCH: usize = 256;
+const ITEMS_PER_FETCH: usize = 256;
 const FETCHES_PER_PEER: usize = 16;
-/// An unused budget is saved up for no longer than this.
+/// Unused catch-up budget is saved up for at most this many microseconds, which limits a burst of fetches.
 const BURST_MICROS: u64 = 50_000;
 /// A peer that answers no fetch for this long has a stuck bulk lane, however well its stream flows.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
@@ -18,22 +18,24 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(10);
 pub(crate) struct Backlog {
     /// The stale groups that are in memory, and the slot that each must reach.
     pub admitted: BTreeMap<GroupId, Slot>,
-    /// Those of them that a client has asked for, and that so do not wait their turn.
+    /// The admitted groups that a client has asked for. They are fetched at once, outside the budget.
     demanded: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
-    /// Summaries that reads wait for are taken to be arriving until then.
+    /// Until this time, more pages are expected of summaries that reads are waiting for. Catch-up holds back
+    /// for them.
     pub summaries_first_until: Instant,
     sources: BTreeMap<NodeId, Source>,
-    /// Bytes that may be asked for now. Each fetch is charged for a full reply, and settled later.
+    /// The bytes that may be asked for now. Each fetch is charged for a full reply, and the difference is
+    /// refunded when the reply arrives.
     allowance: i64,
     refilled: Instant,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Source {
-    wants: VecDeque<FetchItem>,
+    items: VecDeque<FetchItem>,
     in_flight: usize,
-    /// When it last replied, or had nothing to reply to.
+    /// When the peer last replied, or when it was sent a fetch while none was in flight.
     replied: Instant,
     given_up: Option<Instant>,
 }
@@ -61,15 +63,15 @@ impl Backlog {
         self.demanded.retain(|&group| !is_gone(group));
     }
 
-    pub fn want(&mut self, peer: NodeId, want: FetchItem) {
-        self.sources.entry(peer).or_default().wants.push_back(want);
+    pub fn item(&mut self, peer: NodeId, item: FetchItem) {
+        self.sources.entry(peer).or_default().items.push_back(item);
     }
 
-    pub fn has_wants(&self) -> bool {
-        self.sources.values().any(|source| !source.wants.is_empty())
+    pub fn has_queued(&self) -> bool {
+        self.sources.values().any(|source| !source.items.is_empty())
     }
 
-    pub fn on_supply(&mut self, now: Instant, peer: NodeId, bytes: usize, background: bool) {
+    pub fn on_fetch_reply(&mut self, now: Instant, peer: NodeId, bytes: usize, background: bool) {
         self.fetched_bytes += bytes as u64;
         if let Some(source) = self.sources.get_mut(&peer).filter(|source| background && source.in_flight > 0)
         {
@@ -77,10 +79,13 @@ impl Backlog {
             source.replied = now;
             self.allowance += REPLY_BYTES as i64;
         }
-        // What clients make us fetch cannot wait, but it leaves that much less for the rest.
+        // A fetch for a client cannot wait for the budget, but its bytes are charged, and so slow the
+        // background.
         self.allowance = (self.allowance - bytes as i64).max(-((FETCHES_PER_PEER * REPLY_BYTES) as i64));
     }
 
+    /// Drops the fetches of each peer that has answered none for too long, so that their groups ask another
+    /// peer.
     /// Script: catch_up/a_stuck_transfer_goes_to_another_peer
     pub fn give_up_on_mute_peers(&mut self, now: Instant) {
         for source in self.sources.values_mut() {
@@ -91,7 +96,7 @@ impl Backlog {
         }
     }
 
-    /// Whether what was wanted of that peer at that time is no longer waited for.
+    /// Whether an item that was queued for `peer` at the time `wanted` has since been dropped.
     pub fn has_given_up(&self, peer: NodeId, wanted: Instant) -> bool {
         self.sources.get(&peer).is_some_and(|source| source.given_up >= Some(wanted))
     }
@@ -112,18 +117,19 @@ impl Env {
         backlog.allowance = (backlog.allowance + earned(elapsed)).min(ceiling);
         for (&peer, source) in &mut backlog.sources {
             if !self.links.get(peer).is_some_and(|link| link.is_reachable(self.now)) {
-                // What is set aside for a silent peer's replies must not starve fetches from the others.
+                // The budget that is reserved for a silent peer's replies is given back, so that the others
+                // can use it.
                 backlog.allowance += (std::mem::take(&mut source.in_flight) * REPLY_BYTES) as i64;
                 continue;
             }
-            while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.wants.is_empty() {
-                let wants = source.wants.drain(..source.wants.len().min(WANTS_PER_FETCH)).collect();
+            while backlog.allowance > 0 && source.in_flight < FETCHES_PER_PEER && !source.items.is_empty() {
+                let items = source.items.drain(..source.items.len().min(ITEMS_PER_FETCH)).collect();
                 if source.in_flight == 0 {
                     source.replied = self.now;
                 }
                 source.in_flight += 1;
                 backlog.allowance -= REPLY_BYTES as i64;
-                self.out.messages.push((peer, Lane::Bulk, Message::Fetch { wants, background: true }));
+                self.out.messages.push((peer, Lane::Bulk, Message::Fetch { items, background: true }));
             }
         }
     }

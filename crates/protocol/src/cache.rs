@@ -1,13 +1,14 @@
-//! A bounded cache of settled groups. It saves a load from disk, and remembers who uses each.
+//! A bounded cache of idle groups. It saves a load from disk, and remembers which regions use each group.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use crate::group::Resting;
+use crate::group::IdleGroup;
 use crate::{GroupId, Seq};
 
-/// Evicts by second chance: a group goes if it has not been used for one turn of the queue.
+/// The cache evicts by second chance: a group is dropped if it has not been used during one sweep of the
+/// queue.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Cache {
     groups: FxHashMap<GroupId, Cached>,
@@ -16,7 +17,7 @@ pub(crate) struct Cache {
 
 #[derive(Clone, Debug)]
 struct Cached {
-    group: Resting,
+    group: IdleGroup,
     used: bool,
 }
 
@@ -25,12 +26,12 @@ impl Cache {
         self.groups.len()
     }
 
-    pub fn get(&self, id: GroupId) -> Option<&Resting> {
+    pub fn get(&self, id: GroupId) -> Option<&IdleGroup> {
         self.groups.get(&id).map(|cached| &cached.group)
     }
 
-    /// `used` is false for a group that no client here asked for, which then goes first.
-    pub fn put(&mut self, id: GroupId, group: Resting, used: bool) {
+    /// Stores a group. `used` is false if no client of this node asked for it, and it is then evicted first.
+    pub fn put(&mut self, id: GroupId, group: IdleGroup, used: bool) {
         if let Some(cached) = self.groups.get_mut(&id) {
             *cached = Cached { group, used: used || cached.used };
         } else {
@@ -39,8 +40,9 @@ impl Cache {
         }
     }
 
-    /// Looks at the `steps` oldest groups. One whose last write is not synced stays: a load could miss it.
-    pub fn turn(&mut self, steps: usize, synced: Seq) {
+    /// Considers the `steps` oldest groups for eviction. A group whose last write is not synced stays,
+    /// because a load from the disk could miss that write.
+    pub fn sweep(&mut self, steps: usize, synced: Seq) {
         for _ in 0..steps {
             let Some(id) = self.queue.pop_front() else { return };
             let Some(cached) = self.groups.get_mut(&id) else { continue };
@@ -52,11 +54,12 @@ impl Cache {
         }
     }
 
-    /// Takes a few steps only, so the cache may be over its size for a moment.
+    /// Evicts groups while there are more than `size`. It takes only a few steps, so the cache may stay too
+    /// large for a moment.
     pub fn shrink_to(&mut self, size: usize, synced: Seq) {
         for _ in 0..16 {
             if self.len() > size {
-                self.turn(1, synced);
+                self.sweep(1, synced);
             }
         }
     }

@@ -29,7 +29,7 @@ pub(crate) struct Env {
     pub out: Output,
     pub counts: Counts,
     pub random: Random,
-    /// How many more groups may change their readers in this second.
+    /// How many more groups may change their lease regions in this second.
     pub changes_left: u32,
 }
 
@@ -44,7 +44,7 @@ impl Env {
         }
     }
 
-    /// The lane for something of that size, whose order does not matter.
+    /// The lane for a message of that size, if its order among other messages does not matter.
     pub fn lane_for(&self, bytes: usize) -> Lane {
         if bytes > self.settings.large_entry { Lane::Bulk } else { Lane::Stream }
     }
@@ -75,7 +75,8 @@ impl Random {
     }
 }
 
-/// What a group can reach: the node, and its own shard.
+/// The context in which a group handles an input: the host's shared state, and the replica of the group's
+/// shard.
 pub(crate) struct Cx<'a> {
     pub env: &'a mut Env,
     pub replica: &'a mut Replica,
@@ -86,7 +87,7 @@ impl Cx<'_> {
         self.env.now
     }
 
-    pub fn seat(&self) -> RegionId {
+    pub fn region(&self) -> RegionId {
         self.env.me.region
     }
 
@@ -94,23 +95,25 @@ impl Cx<'_> {
         self.env.send(peer, Message::Group(group, message));
     }
 
-    /// The node in that seat, if it is in good standing and healthy.
-    pub fn healthy_peer(&self, seat: RegionId) -> Option<NodeId> {
-        self.replica.peer(seat).filter(|&peer| self.env.is_healthy(peer))
+    /// The node that holds that region's replica, if it is in good standing and healthy.
+    pub fn healthy_peer(&self, region: RegionId) -> Option<NodeId> {
+        self.replica.peer(region).filter(|&peer| self.env.is_healthy(peer))
     }
 
-    /// The seats in good standing that can be heard, however slowly. This one is among them.
+    /// The regions whose replicas are in good standing and can be heard, however slowly, together with this
+    /// one.
     pub fn reachable(&self) -> RegionSet {
         let peers = self.replica.peers().filter(|&peer| self.env.is_reachable(peer));
-        peers.map(|peer| peer.region).collect::<RegionSet>().with(self.seat())
+        peers.map(|peer| peer.region).collect::<RegionSet>().with(self.region())
     }
 
     pub fn has_majority(&self) -> bool {
         self.reachable().count() >= MAJORITY
     }
 
-    /// How long after `then` the peer has still been heard. Time-outs run on this and not on the clock:
-    /// while a link merely lags, the answer may be in its queue, and asking again would add to that queue.
+    /// For how long after `then` the peer is known to have been answering. Time-outs are measured by this and
+    /// not by the clock. While a link merely lags, the answer may be in its queue, and asking again would
+    /// lengthen that queue.
     pub fn heard_since(&self, peer: NodeId, then: Instant) -> Duration {
         self.env.links.get(peer).and_then(Link::heard_until).map_or(Duration::ZERO, |heard| heard.since(then))
     }
@@ -124,7 +127,7 @@ impl Cx<'_> {
     pub fn unavailable(&self) -> Answer {
         let reachable = self.reachable();
         Answer::Unavailable {
-            silent: RegionSet::ALL.iter().filter(|&seat| !reachable.contains(seat)).collect(),
+            silent: RegionSet::ALL.iter().filter(|&region| !reachable.contains(region)).collect(),
         }
     }
 }

@@ -13,23 +13,27 @@ use crate::{
     Ballot, Entry, GroupId, History, Incarnation, NodeId, REGIONS, RegionSet, Seq, Shard, Slot, Stop,
 };
 
-/// What a seat has bound itself to in one group.
+/// The Paxos acceptor state of one group at one replica, apart from the votes themselves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AcceptorState {
-    /// Covers all undecided slots.
+    /// The replica votes for no lower ballot, in any undecided slot.
     pub promise: Ballot,
-    /// The promise is this seat's own ballot, and its Prepare has finished.
+    /// Whether the promise is this replica's own ballot, and its Prepare has finished.
     pub leading: bool,
-    /// No vote of this seat is in a later slot.
+    /// No vote of this replica is in a later slot.
     pub highest: Slot,
-    /// The write that last recorded a vote. Summaries select by it.
+    /// The batch that last recorded a vote. A summary lists the groups in which this is later than the peer's
+    /// cursor.
     pub touched: Seq,
 }
 
 /// How far a group's log has been applied.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Head {
+    /// The last slot whose entry has been applied.
     pub applied: Slot,
+    /// The group's lease regions: those that may answer its current reads under a lease, with no message to
+    /// another region.
     pub readers: RegionSet,
 }
 
@@ -45,50 +49,59 @@ impl Head {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 8]);
 
-/// A seat's latest vote in one slot.
+/// A replica's latest vote in one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Vote {
+    /// The slot that the vote is in.
     pub slot: Slot,
+    /// The ballot under which the entry was proposed.
     pub ballot: Ballot,
+    /// The entry that was voted for.
     pub entry: Entry,
 }
 
-/// All that a seat holds of one group, but for its rows.
+/// Everything that a replica holds of one group, except its rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
+    /// The replica's promise, and what it knows of its own votes.
     pub pledge: AcceptorState,
+    /// How far the log has been applied.
     pub head: Head,
-    /// Those after `head.applied`, in order.
+    /// The replica's votes in the slots after `head.applied`, in order.
     pub votes: Vec<Vote>,
 }
 
-/// Who occupies a seat.
+/// The node that holds a region's replica of a shard, with the incarnation under which it does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Holder {
+    /// Holders are ordered by this first, so the newer holder is the greater.
     pub incarnation: Incarnation,
+    /// The node that drew the incarnation.
     pub node: NodeId,
 }
 
-/// The newest known holder of each of a shard's seats. Tables merge by maximum.
+/// The newest known holder of each of a shard's replicas. Tables merge by maximum.
 pub type Table = [Option<Holder>; REGIONS];
 
-/// Whether a node may act in a seat.
+/// Whether a node may vote and serve as its region's replica of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ReplicaStatus {
-    /// Its disk holds every vote that the seat ever sent.
+    /// The replica is *in good standing*: its disk holds every vote that this region ever sent in the shard.
     Good,
-    /// It cannot prove that. `blank`: it began with nothing of the shard.
+    /// The replica cannot prove that it has all those votes, and is copying from its peers. `blank` says that
+    /// it began with nothing of the shard.
     Recovering { blank: bool },
-    /// A later incarnation has the seat.
+    /// A later incarnation holds the region's replica, so this one does nothing more.
     Superseded,
 }
 
-/// A seat's votes stay on the old node's disk while it moves, so a move need not count as a lost disk.
+/// A node's part in a move of a replica. The replica's votes stay on the old node's disk while it moves, so a
+/// move need not count as a lost disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Handover {
     /// This node has been superseded, and still has all that it had. It may be waiting to move back in.
     Left,
-    /// This node is moving in, and nobody has voted in the seat since that one did.
+    /// This node is moving in after the named one, and has not voted yet.
     From(NodeId),
     /// Both at once: this node had left, still has all that it had, and is moving back in after that one.
     Back(NodeId),
@@ -103,47 +116,57 @@ impl Handover {
         }
     }
 
-    /// Whether this node's disk has the votes from its own time in the seat.
+    /// Whether this node's disk still has the votes from the time when it held the replica.
     pub fn has_votes(self) -> bool {
         matches!(self, Handover::Left | Handover::Back(_))
     }
 }
 
-/// The last time that a shard was brought back, on an operator's word, after a majority of its disks were lost.
+/// The last time that an operator had a shard brought back after a majority of its disks were lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Salvage {
-    /// Rises with each salvage of the shard.
+    /// The number of salvages that the shard has had, with this one.
     pub number: u32,
     /// The incarnation that recovered from the copies that were left.
     pub by: Holder,
 }
 
-/// Everything that a peer voted on up to `seq`, under `incarnation`, is known here.
+/// How far a replica has followed one peer's stream. It knows of every slot in which that peer voted up to
+/// here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cursor {
+    /// The peer's incarnation. The cursor says nothing about any other.
     pub incarnation: Incarnation,
+    /// The number of the peer's last batch that the cursor covers.
     pub seq: Seq,
 }
 
-/// What a node keeps about one of its seats.
+/// What a node keeps about one of its replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaRecord {
+    /// Whether the replica may vote. A node that starts without a fresh counter changes `Good` to
+    /// `Recovering`.
     pub standing: ReplicaStatus,
+    /// This node's part in a move of the replica that has not ended.
     pub handover: Option<Handover>,
-    /// Every holder that this node has set out to displace since it began to move in, oldest first. The last one
-    /// is the predecessor that `handover` names, and the list is empty if it names none.
+    /// Every holder that this node has set out to displace since it began to move in, oldest first. The last
+    /// one is the predecessor that `handover` names, and the list is empty if it names none.
     pub displaced: Vec<Holder>,
-    /// The freshness counter has proved that this disk lost synced writes, and the replica has not recovered since.
+    /// The freshness counter has proved that this disk lost synced writes, and the replica has not recovered
+    /// since.
     pub has_lost_writes: bool,
+    /// The newest holder of each region's replica that this node has heard of.
     pub table: Table,
     /// The last salvage that this copy of the shard was part of, or has been made since.
     pub salvage: Option<Salvage>,
-    /// These never pass a slot that has not been applied here.
+    /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
+    /// here.
     pub cursors: [Option<Cursor>; REGIONS],
 }
 
 impl ReplicaRecord {
-    /// A seat of a cluster that is being created, which is an explicit act.
+    /// The record of a replica in a cluster that is being created on `nodes`. It is in good standing from the
+    /// start.
     pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
         ReplicaRecord { standing: ReplicaStatus::Good, table, ..ReplicaRecord::blank() }
@@ -166,97 +189,122 @@ impl ReplicaRecord {
 /// One change to the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Record {
+    /// Replaces a group's acceptor state.
     AcceptorState(GroupId, AcceptorState),
+    /// Saves a vote, in place of any earlier one in the same slot.
     Vote(GroupId, Vote),
     /// Deletes a vote whose slot has been applied.
     Unvote(GroupId, Slot),
+    /// Replaces what the node keeps about its replica of a shard.
     Replica(Shard, ReplicaRecord),
     /// Says why this replica does not serve the group, or with `None` that it does again.
     Stop(GroupId, Option<Stop>),
-    /// Deletes the seat's record and all of the shard's groups. Those that are stopped are kept aside first.
+    /// Deletes the replica's record and all of the shard's groups. Those that are stopped are kept aside
+    /// first.
     Forget(Shard),
 }
 
 /// How far a disk has been written. A copy outside the data folder is the freshness counter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
-    /// Drawn anew whenever a node starts without proof that its disk is fresh.
+    /// A random name for the disk's present history. It is drawn anew whenever a node starts without proof
+    /// that its disk is fresh.
     pub life: u64,
+    /// The number of the last batch.
     pub seq: Seq,
 }
 
-/// Write the records and the stamp atomically, sync, copy the stamp to the freshness counter, and
-/// only then call [`Host::synced`](crate::Host::synced). Batches may be joined, in order.
+/// Records that must become durable together.
+///
+/// The caller writes the records and the stamp atomically, syncs them, copies the stamp to the freshness
+/// counter, and only then calls [`Host::synced`](crate::Host::synced). It may join consecutive batches into
+/// one write.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Batch {
+    /// The changes, in the order in which they take effect.
     pub records: Vec<Record>,
+    /// What the disk's stamp becomes with this batch.
     pub stamp: Stamp,
 }
 
 /// What a node finds when it starts. All of it must be durable by then.
 #[derive(Clone, Debug, Default)]
 pub struct Saved {
-    /// That of the last batch on the disk.
+    /// The stamp of the last batch on the disk.
     pub stamp: Stamp,
     /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
     /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
+    /// The record of each shard that the disk has a replica of.
     pub seats: Vec<(Shard, ReplicaRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.
     pub unsettled: Vec<(GroupId, Slot)>,
+    /// The groups that this replica does not serve, each with the reason.
     pub stopped: Vec<(GroupId, Stop)>,
 }
 
 /// A part of a group's state. All pages of one transfer show the same moment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Page {
+    /// The head of the state that is being transferred.
     pub head: Head,
     /// The `next` of the page before it; `None` on the first.
     pub from: Option<Bytes>,
     /// What to ask for next; `None` on the last. No two transfers share one.
     pub next: Option<Bytes>,
+    /// Some of the group's rows, in an encoding that only the [`Disk`] understands.
     pub rows: Bytes,
 }
 
-/// The entries that lead from a group's stored head to `head`.
+/// A request to apply some released entries to a group's rows.
 #[derive(Clone, Debug)]
 pub struct Advance {
+    /// The group whose log the entries are from.
     pub group: GroupId,
+    /// The entries of the slots that follow the group's stored head, in order.
     pub entries: Vec<Entry>,
+    /// The group's head once all the entries have been applied.
     pub head: Head,
 }
 
 /// How long one apply may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Effort {
-    /// Milliseconds, because other groups wait for its thread. It may apply no entry at all.
+    /// The apply may take milliseconds, because other groups wait for its thread. It may apply no entry at
+    /// all.
     Quick,
-    /// As long as its first entry needs, on a thread that ordinary writes never wait for.
+    /// The apply may take as long as its first entry needs. It runs on a thread that ordinary writes never
+    /// wait for.
     Long,
 }
 
 /// What came of an [`Advance`]: the first few of its entries have been applied, or all, or none.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Advanced {
+    /// The group's head now.
     pub head: Head,
+    /// The group's digest after the slot `head.applied`.
     pub digest: Digest,
-    /// For each transaction of those entries, in order. `None` for one that has had no effect because
-    /// its entry had done enough work, and that is decided if it comes up in the log again.
+    /// The outcome of each transaction of the applied entries, in order. It is `None` for a transaction that
+    /// was postponed because its entry had done enough work. That one has had no effect, and is decided if it
+    /// comes up in the log again.
     pub outcomes: Vec<Option<Bytes>>,
 }
 
 /// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
 /// two of `advance` and `install` for one group.
 pub trait Disk {
+    /// A failure of the disk. The protocol never sees one: the caller of [`Job::run`](crate::Job::run) deals
+    /// with it.
     type Error;
 
-    /// One group, as of one moment. The default if nothing is stored.
+    /// Reads one group, as of one moment. Returns the default if nothing is stored.
     fn load(&self, group: GroupId) -> Result<Stored, Self::Error>;
 
     /// Says that these groups are about to be loaded, so that a disk can read them together.
     fn prefetch(&self, _groups: &mut dyn Iterator<Item = GroupId>) {}
 
-    /// Visits, in order, every group from `first` to `last` that has a pledge or a head.
+    /// Visits, in order, every group from `first` to `last` that has an acceptor state or a head.
     fn scan(
         &self,
         first: GroupId,
@@ -267,8 +315,8 @@ pub trait Disk {
     /// Applies as many of the entries as the effort allows, and logs them.
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced, Self::Error>;
 
-    /// A quick [`Disk::advance`] for several different groups. It may take one write for all.
-    /// Unless they are in use, they are not worth caching.
+    /// Does a quick [`Disk::advance`] for each of several different groups, perhaps in one write. Groups that
+    /// are not in use are only catching up, and are not worth caching.
     fn advance_in_bulk(&self, advances: &[Advance], _in_use: bool) -> Result<Vec<Advanced>, Self::Error> {
         advances.iter().map(|advance| self.advance(advance, Effort::Quick)).collect()
     }
@@ -285,11 +333,12 @@ pub trait Disk {
     /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;
 
-    /// A page of about a megabyte at most. `None` if that transfer has expired or `from` is garbage.
+    /// Returns a page of the group's state, of about a megabyte at most: the first page of a new transfer, or
+    /// the one that `from` names. It is `None` if that transfer has expired or `from` is garbage.
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>, Self::Error>;
 
-    /// Stages a page. A first page discards what was staged before, and a last page replaces the
-    /// group's rows and head, atomically for readers. Pledge and votes stay as they are.
+    /// Stages a page. A first page discards what was staged before, and a last page replaces the group's rows
+    /// and head, atomically for anybody who reads them. The acceptor state and the votes stay as they are.
     fn install(&self, group: GroupId, page: &Page) -> Result<(), Self::Error>;
 
     /// [`Disk::install`] for several different groups. It may take one write for all.

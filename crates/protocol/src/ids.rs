@@ -1,4 +1,4 @@
-//! The design's words, as types.
+//! The identifiers and counters that the rest of the crate is written in.
 
 use std::fmt;
 use std::ops::Add;
@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Seats in every shard, one for each region.
+/// The number of regions. Every shard has one replica in each.
 pub const REGIONS: usize = 5;
-/// Seats that make a majority.
+/// The number of replicas that make a majority.
 pub const MAJORITY: usize = REGIONS / 2 + 1;
 
 /// An entity group, named by a collision-resistant hash of its root key.
@@ -39,9 +39,9 @@ impl fmt::Debug for GroupId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Shard(pub u16);
 
-/// One of the parts into which every node divides its shards. Each partition has a [`Host`](crate::Host) of its
-/// own, and talks only to the partitions of the same number on other nodes. Their number is fixed when the
-/// cluster is created, because a peer's [`Cursor`](crate::Cursor) counts the writes of one host.
+/// One of the parts into which every node divides its shards. Each partition has a [`Host`](crate::Host) of
+/// its own, and talks only to the partitions of the same number on other nodes. Their number is fixed when
+/// the cluster is created, because a peer's [`Cursor`](crate::Cursor) counts the writes of one host.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Partition(pub u16);
 
@@ -73,20 +73,23 @@ impl Shard {
     }
 }
 
-/// One region's place in a shard's Paxos. It is also the region's number.
+/// A region, by its number. It also names that region's replica of any shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "u8")]
 pub struct RegionId(u8);
 
 impl RegionId {
+    /// Every region, in order.
     pub const ALL: [RegionId; REGIONS] = [RegionId(0), RegionId(1), RegionId(2), RegionId(3), RegionId(4)];
 
+    /// The region's place in a list that has an item for each.
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 
+    /// Every region but this one.
     pub fn others(self) -> impl Iterator<Item = RegionId> + Clone {
-        RegionId::ALL.into_iter().filter(move |&seat| seat != self)
+        RegionId::ALL.into_iter().filter(move |&region| region != self)
     }
 }
 
@@ -94,59 +97,70 @@ impl TryFrom<u8> for RegionId {
     type Error = &'static str;
 
     fn try_from(index: u8) -> Result<RegionId, Self::Error> {
-        RegionId::ALL.get(usize::from(index)).copied().ok_or("there are only five seats")
+        RegionId::ALL.get(usize::from(index)).copied().ok_or("there are only five regions")
     }
 }
 
-/// A set of seats.
+/// A set of regions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RegionSet(u8);
 
 impl RegionSet {
+    /// The empty set.
     pub const NONE: RegionSet = RegionSet(0);
+    /// The set of all regions.
     pub const ALL: RegionSet = RegionSet((1 << REGIONS) - 1);
 
-    pub fn contains(self, seat: RegionId) -> bool {
-        self.0 & (1 << seat.0) != 0
+    /// Whether the region is in the set.
+    pub fn contains(self, region: RegionId) -> bool {
+        self.0 & (1 << region.0) != 0
     }
 
+    /// The set with that region added.
     #[must_use]
-    pub fn with(self, seat: RegionId) -> RegionSet {
-        RegionSet(self.0 | (1 << seat.0))
+    pub fn with(self, region: RegionId) -> RegionSet {
+        RegionSet(self.0 | (1 << region.0))
     }
 
+    /// The set with that region taken out.
     #[must_use]
-    pub fn without(self, seat: RegionId) -> RegionSet {
-        RegionSet(self.0 & !(1 << seat.0))
+    pub fn without(self, region: RegionId) -> RegionSet {
+        RegionSet(self.0 & !(1 << region.0))
     }
 
+    /// The regions of the set, in order.
     pub fn iter(self) -> impl Iterator<Item = RegionId> + Clone {
-        RegionId::ALL.into_iter().filter(move |&seat| self.contains(seat))
+        RegionId::ALL.into_iter().filter(move |&region| self.contains(region))
     }
 
+    /// How many regions the set has.
     pub fn count(self) -> usize {
         self.iter().count()
     }
 }
 
 impl FromIterator<RegionId> for RegionSet {
-    fn from_iter<I: IntoIterator<Item = RegionId>>(seats: I) -> RegionSet {
-        seats.into_iter().fold(RegionSet::NONE, RegionSet::with)
+    fn from_iter<I: IntoIterator<Item = RegionId>>(regions: I) -> RegionSet {
+        regions.into_iter().fold(RegionSet::NONE, RegionSet::with)
     }
 }
 
-/// A node. It occupies only seats of its own region, and its number is never used again there.
+/// A node. It holds replicas only for its own region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId {
+    /// The region that the node is in.
     pub region: RegionId,
+    /// The node's number within its region, which is never used again there.
     pub number: u16,
 }
 
-/// One occupancy of a seat. Recovery takes a higher one, which fences all before it.
+/// One period in which one disk holds a region's replica of a shard. Every recovery draws a higher
+/// incarnation, which fences all before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {
+    /// One more than the counter of the last incarnation that the recovering node knew of.
     pub counter: u32,
-    /// Tells apart two nodes that chose the same counter.
+    /// A random number that tells apart two nodes which chose the same counter.
     pub nonce: u32,
 }
 
@@ -155,6 +169,7 @@ pub struct Incarnation {
 pub struct Slot(pub u64);
 
 impl Slot {
+    /// The slot after this one.
     #[must_use]
     pub fn next(self) -> Slot {
         Slot(self.0.saturating_add(1))
@@ -166,15 +181,20 @@ impl Slot {
     }
 }
 
-/// A ballot and a slot together name at most one entry. The default is below every real ballot.
+/// A Paxos ballot. A ballot and a slot together name at most one entry. The default is below every real
+/// ballot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
+    /// One more than the highest round that the candidate had heard of.
     pub round: u32,
+    /// The candidate's region.
     pub region: RegionId,
+    /// The candidate's incarnation. It keeps a replica that has lost its disk from using one of its ballots
+    /// again.
     pub incarnation: Incarnation,
 }
 
-/// Numbers a node's writes to its disk, and so the votes in its streams.
+/// The number of one of a host's [`Batch`](crate::Batch)es. It also orders the votes in that host's streams.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Seq(pub u64);
 

@@ -9,20 +9,20 @@ use crate::divergence::Purpose;
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
-    History, Instant, Items, Need, NodeId, Page, Scope, Shard, ShardMessage, Slot, SlotDigest, Stored,
-    Survey, Tenant, TxnId,
+    History, Instant, Items, ListGroups, Need, NodeId, Page, Scope, Shard, ShardMessage, Slot, SlotDigest,
+    Stored, Tenant, TxnId,
 };
 
-/// A reply to a fetch or a survey ends with the item that takes it past this many bytes.
+/// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
-/// A page of a survey ends after this many groups, even if few of them were wanted.
+/// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
 const MAX_SCANNED: usize = 1 << 17;
 const MAX_ENTRIES: usize = 1024;
-/// Groups that catch up in one write. A client of any of them waits for all.
+/// At most this many groups catch up in one write, because a client of any of them waits for all.
 const MAX_IN_BULK: usize = 16;
 const SMALL_WRITE: usize = 16 << 10;
 
-/// Jobs may run on any thread, in any order, and side by side.
+/// A piece of work for the disk. Jobs may run on any thread, in any order, and side by side.
 #[derive(Clone, Debug)]
 pub struct Job(pub(crate) Work);
 
@@ -38,11 +38,12 @@ pub(crate) enum Work {
     },
     Apply {
         advance: Advance,
-        /// No request waits for it, and this seat is no reader, so one is unlikely to.
+        /// No request waits for the apply, and none is likely to, because this region is not one of the
+        /// group's lease regions.
         can_wait: bool,
     },
     ApplyInBulk(Vec<Advance>),
-    /// For an entry that a quick apply has declined.
+    /// Applies an entry that a quick apply has declined.
     ApplyAtLength {
         advance: Advance,
         background: bool,
@@ -65,17 +66,17 @@ pub(crate) enum Work {
     },
     Supply {
         peer: NodeId,
-        wants: Vec<FetchItem>,
+        items: Vec<FetchItem>,
         background: bool,
     },
-    Survey {
+    ListGroups {
         peer: NodeId,
         shard: Shard,
-        survey: Survey,
+        request: ListGroups,
         last: GroupId,
     },
     /// Drops from a peer's listing whatever this disk already has.
-    Sift {
+    DropKnown {
         shard: Shard,
         token: u64,
         items: Items,
@@ -98,19 +99,19 @@ pub(crate) enum Finished {
         purpose: Purpose,
         history: History,
     },
-    Supplied {
+    FetchAnswered {
         peer: NodeId,
-        goods: Vec<(GroupId, Fetched)>,
+        fetched: Vec<(GroupId, Fetched)>,
         needs: Vec<Need>,
         background: bool,
     },
-    Surveyed {
+    GroupsListed {
         peer: NodeId,
         shard: Shard,
         life: u64,
         listing: ShardMessage,
     },
-    Sifted {
+    KnownDropped {
         shard: Shard,
         token: u64,
         items: Items,
@@ -152,12 +153,12 @@ impl Written {
     }
 }
 
-/// The quick jobs that are out. A disk that hangs on reads gives the writer nothing to wait for, so only these
+/// The quick jobs that have not come back. A disk that hangs on reads need not delay any sync, so only these
 /// show it. Long jobs are not counted, or one expensive transaction would silence the whole node.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Jobs {
     running: usize,
-    /// When one last came back, or the first of them went out.
+    /// When a job last came back, or when the first of the running ones was started.
     moved: Instant,
 }
 
@@ -180,7 +181,8 @@ impl Env {
         self.out.jobs.push(job);
     }
 
-    /// Joins the job before it if it can: threads that each write one small group mostly wait for each other.
+    /// Applies entries in the background, in one job with the groups before if there is room. Threads that
+    /// each write one small group mostly wait for each other.
     pub fn apply_in_bulk(&mut self, advance: Advance) {
         let bytes =
             |advances: &[Advance]| advances.iter().flat_map(|it| &it.entries).map(Entry::size).sum::<usize>();
@@ -194,6 +196,7 @@ impl Env {
         }
     }
 
+    /// Whether quick jobs are running, and none has come back for a long time.
     /// Script: health/a_hung_disk_is_a_dark_node
     pub fn is_disk_hung(&self) -> bool {
         self.jobs.running > 0 && self.now.since(self.jobs.moved) > 2 * self.settings.suspect_after
@@ -201,13 +204,14 @@ impl Env {
 }
 
 impl Job {
-    /// Whom it works for, if it may take seconds. It must then run where no other kind of job waits for it.
-    /// Work that no client has asked for is the default tenant's.
+    /// If the job may take seconds, the tenant that it works for. It must then run where no other kind of job
+    /// waits for it. Work that no client has asked for is the default tenant's.
     pub fn long_for(&self) -> Option<Tenant> {
         matches!(self.0, Work::ApplyAtLength { .. } | Work::Replace { .. }).then(|| self.tenant())
     }
 
-    /// Whose recent commits it applies. All other work, catch-up included, is the default tenant's.
+    /// The tenant whose recent commits the job applies. All other work, catch-up included, is the default
+    /// tenant's.
     pub fn tenant(&self) -> Tenant {
         match &self.0 {
             Work::Apply { advance, .. } | Work::ApplyAtLength { advance, background: false } => {
@@ -218,7 +222,7 @@ impl Job {
         }
     }
 
-    /// No client waits for it, so it should not delay the jobs that one does wait for.
+    /// Whether no client waits for the job. It should then not delay the jobs that a client does wait for.
     pub fn is_background(&self) -> bool {
         match self.0 {
             Work::Load { background, .. }
@@ -227,16 +231,17 @@ impl Job {
             | Work::Supply { background, .. } => background,
             Work::Apply { .. } => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
-            Work::ApplyInBulk(_) | Work::Survey { .. } | Work::Sift { .. } => true,
+            Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
         }
     }
 
-    /// A few milliseconds would cost nobody anything.
+    /// Whether the job can be held back for a few milliseconds, to be run with others, at no cost to any
+    /// client.
     pub fn can_wait(&self) -> bool {
         matches!(self.0, Work::Apply { can_wait: true, .. } | Work::Install { background: true, .. })
     }
 
-    /// It would gain from [`Job::run_together`].
+    /// Whether the job is a small write, which would gain from [`Job::run_together`].
     pub fn is_small_write(&self) -> bool {
         match &self.0 {
             Work::Apply { advance, .. } => {
@@ -247,7 +252,8 @@ impl Job {
         }
     }
 
-    /// Runs them all: the loads among them as one read, the applies as one write, and the installs as another.
+    /// Runs them all: the loads among them as one read, the applies as one write, and the installs as
+    /// another.
     pub fn run_together<D: Disk>(jobs: Vec<Job>, disk: &D) -> Result<Vec<Done>, D::Error> {
         let (mut advances, mut pages, mut done) = (Vec::new(), Vec::new(), Vec::with_capacity(jobs.len()));
         let loaded = |job: &Job| if let Work::Load { group, .. } = job.0 { Some(group) } else { None };
@@ -270,7 +276,8 @@ impl Job {
         Ok(done)
     }
 
-    /// It only reads one group's small records, so it is safe to try on a cache and run again on a miss.
+    /// Whether the job only reads one group's small records, so that it is safe to try on a cache and run
+    /// again on a miss.
     pub fn is_load(&self) -> bool {
         matches!(self.0, Work::Load { .. })
     }
@@ -327,15 +334,18 @@ impl Job {
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(group, &page))
             }
-            Work::Supply { peer, wants, background } => {
-                let needs = wants.iter().map(|want| want.need).collect();
-                Finished::Supplied { peer, needs, goods: supply(disk, wants)?, background }
+            Work::Supply { peer, items, background } => {
+                let needs = items.iter().map(|item| item.need).collect();
+                Finished::FetchAnswered { peer, needs, fetched: answer_fetch(disk, items)?, background }
             }
-            Work::Survey { peer, shard, survey, last } => {
-                Finished::Surveyed { peer, shard, life: survey.life, listing: list(disk, survey, last)? }
-            }
-            Work::Sift { shard, token, items } => {
-                Finished::Sifted { shard, token, items: sift(disk, items)? }
+            Work::ListGroups { peer, shard, request, last } => Finished::GroupsListed {
+                peer,
+                shard,
+                life: request.life,
+                listing: list(disk, request, last)?,
+            },
+            Work::DropKnown { shard, token, items } => {
+                Finished::KnownDropped { shard, token, items: drop_known(disk, items)? }
             }
         }))
     }
@@ -349,48 +359,48 @@ fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, 
     Ok(different)
 }
 
-fn supply<D: Disk>(disk: &D, wants: Vec<FetchItem>) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
+fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId, Fetched)>, D::Error> {
     let mut bytes = 0;
-    let answer = |want: FetchItem| {
-        let goods = if bytes < REPLY_BYTES { goods_for(disk, &want)? } else { Fetched::Later };
-        bytes += goods.size();
-        Ok((want.group, goods))
+    let answer = |item: FetchItem| {
+        let fetched = if bytes < REPLY_BYTES { fetch_one(disk, &item)? } else { Fetched::Later };
+        bytes += fetched.size();
+        Ok((item.group, fetched))
     };
-    wants.into_iter().map(answer).collect()
+    items.into_iter().map(answer).collect()
 }
 
-/// Entries if the log still has them, and otherwise the state. A seat that has nothing of the group
-/// gets the state, which is smaller than its history.
-fn goods_for<D: Disk>(disk: &D, want: &FetchItem) -> Result<Fetched, D::Error> {
+/// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A
+/// replica that has nothing of the group gets the state, which is smaller than its history.
+fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     let Stored { pledge: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
-        disk.load(want.group)?;
-    if want.page.is_none() && want.need != Need::Repair {
-        if applied <= want.after {
+        disk.load(item.group)?;
+    if item.page.is_none() && item.need != Need::Repair {
+        if applied <= item.after {
             return Ok(Fetched::Nothing);
         }
-        let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, want.after);
-        while want.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
+        let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, item.after);
+        while item.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
             slot = slot.next();
-            let Some(entry) = disk.entry(want.group, slot)? else { break };
+            let Some(entry) = disk.entry(item.group, slot)? else { break };
             bytes += entry.size();
             entries.push(entry);
         }
         if !entries.is_empty() {
-            return Ok(Fetched::Entries { promise, after: want.after, entries });
+            return Ok(Fetched::Entries { promise, after: item.after, entries });
         }
     }
-    Ok(disk.export(want.group, want.page.as_ref())?.map_or(Fetched::Nothing, |page| Fetched::Page {
+    Ok(disk.export(item.group, item.page.as_ref())?.map_or(Fetched::Nothing, |page| Fetched::Page {
         promise,
         page: Box::new(page),
         disputed: None,
     }))
 }
 
-fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage, D::Error> {
-    let since = if let Scope::Summary { since } = survey.scope { since } else { None };
+fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMessage, D::Error> {
+    let since = if let Scope::Summary { since } = request.scope { since } else { None };
     let (mut found, mut scanned, mut next) = (Vec::new(), 0, None);
-    disk.scan(survey.from, last, &mut |group, pledge, head| {
-        if found.len() >= survey.limit.max(1) as usize || scanned >= MAX_SCANNED {
+    disk.scan(request.from, last, &mut |group, pledge, head| {
+        if found.len() >= request.limit.max(1) as usize || scanned >= MAX_SCANNED {
             next = Some(group);
             return ControlFlow::Break(());
         }
@@ -400,11 +410,11 @@ fn list<D: Disk>(disk: &D, survey: Survey, last: GroupId) -> Result<ShardMessage
         }
         ControlFlow::Continue(())
     })?;
-    let items = match survey.scope {
+    let items = match request.scope {
         Scope::Summary { .. } => Items::Summary(found.into_iter().filter_map(summarize).collect()),
         Scope::Inventory => Items::Inventory(with_votes(disk, found, &mut next)?),
     };
-    Ok(ShardMessage::Listing { token: survey.token, items, next })
+    Ok(ShardMessage::Listing { token: request.token, items, next })
 }
 
 fn summarize((group, pledge, head): (GroupId, AcceptorState, Head)) -> Option<(GroupId, Slot)> {
@@ -436,7 +446,7 @@ fn with_votes<D: Disk>(
     Ok(items)
 }
 
-fn sift<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
+fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
     Ok(match items {
         Items::Summary(items) => {
             Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
@@ -449,7 +459,8 @@ fn sift<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
     })
 }
 
-/// Walks the items, which are in order, beside this disk's groups.
+/// Keeps the items for which `is_news` holds, or whose group this disk lacks. They are in order, so one scan
+/// of the disk serves for all.
 fn keep_news<D: Disk, T>(
     disk: &D,
     items: Vec<(GroupId, T)>,

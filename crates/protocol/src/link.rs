@@ -7,15 +7,16 @@ use crate::context::Env;
 use crate::lease::Lease;
 use crate::rules::Rule;
 use crate::{
-    Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, RegionId, RegionSet, Seq, View,
+    Health, Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, RegionId, RegionSet, Seq,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
 const PING_SPACING: Duration = Duration::from_millis(2);
 /// A peer whose pongs still arrive this often is reachable, however late they are.
 const SILENCE: Duration = Duration::from_secs(1);
-const ESTRANGED_AFTER: Duration = Duration::from_secs(10);
-/// The share of a node's slots that may wait for a reader behind a cut link.
+const UNLINKED_AFTER: Duration = Duration::from_secs(10);
+/// If the link to a lease region is cut, one in this many of a node's slots may wait for it before its grants
+/// are suspended.
 const TOLERATED_ONE_IN: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
@@ -29,7 +30,7 @@ pub(crate) struct Link {
     pong: Option<(Pong, Instant)>,
     round_trip: Duration,
     was_healthy: bool,
-    /// Recent slots of this node's that had to wait for the peer.
+    /// How many of the slots that this node has proposed lately had to wait for the peer.
     waits: u32,
 }
 
@@ -39,7 +40,8 @@ impl Link {
         self.pong.as_ref().is_some_and(|(pong, _)| pong.ping.round >= round || Rule::FreshPing.is_off())
     }
 
-    /// All that the peer had to say by this time has arrived.
+    /// When the last answered ping was sent. Everything that the peer had put in its stream by then has
+    /// arrived.
     pub fn heard_until(&self) -> Option<Instant> {
         self.pong.as_ref().map(|(pong, _)| pong.ping.sent)
     }
@@ -48,13 +50,13 @@ impl Link {
         self.pong.as_ref().map(|(pong, _)| pong.position)
     }
 
-    pub fn view(&self) -> Option<&View> {
-        self.pong.as_ref().map(|(pong, _)| &pong.view)
+    pub fn health(&self) -> Option<&Health> {
+        self.pong.as_ref().map(|(pong, _)| &pong.health)
     }
 
     /// Whether the peer last said that it finds that node healthy.
     pub fn trusts(&self, node: NodeId) -> bool {
-        self.view().is_some_and(|view| view.trusted.contains(&node))
+        self.health().is_some_and(|health| health.trusted.contains(&node))
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -70,7 +72,7 @@ impl Link {
     }
 
     fn is_healthy(&self, now: Instant, within: Duration) -> bool {
-        self.is_prompt(now, within) && self.view().is_some_and(|view| view.well)
+        self.is_prompt(now, within) && self.health().is_some_and(|health| health.well)
     }
 }
 
@@ -78,7 +80,7 @@ impl Link {
 pub(crate) struct Links {
     pub all: BTreeMap<NodeId, Link>,
     next_round: u64,
-    /// Recent slots that this node has proposed.
+    /// How many slots this node has proposed lately.
     pub proposed: u32,
     resigned: bool,
 }
@@ -111,12 +113,12 @@ impl Links {
         }
     }
 
-    pub fn round_trip(&self, now: Instant, seat: RegionId) -> Option<Duration> {
-        let links = self.all.iter().filter(|(peer, link)| peer.region == seat && link.is_reachable(now));
+    pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
+        let links = self.all.iter().filter(|(peer, link)| peer.region == region && link.is_reachable(now));
         links.filter_map(|(_, link)| link.round_trip()).min()
     }
 
-    /// Lets what is counted as recent fade.
+    /// Halves the counts of recent slots, so that old ones fade.
     pub fn age(&mut self) {
         self.proposed /= 2;
         self.all.values_mut().for_each(|link| link.waits /= 2);
@@ -147,7 +149,7 @@ impl Links {
     pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
         // No ping of ours is from the future. To believe in one would stretch the lease without end.
         let Some(link) = self.all.get_mut(&peer).filter(|_| pong.ping.sent <= now) else { return };
-        // Falls at once and rises slowly, so that it follows the path and not the queues on it.
+        // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
         if !self.resigned {
@@ -171,13 +173,13 @@ impl Env {
     pub fn is_well(&self) -> bool {
         let within = self.settings.suspect_after;
         let prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
-        let seats: RegionSet = prompt.map(|(peer, _)| peer.region).collect();
-        seats.count() + 1 >= MAJORITY && self.writer.delay(self.now) < within && !self.links.resigned
+        let regions: RegionSet = prompt.map(|(peer, _)| peer.region).collect();
+        regions.count() + 1 >= MAJORITY && self.writer.delay(self.now) < within && !self.links.resigned
     }
 
     pub fn round_trips_ms(&self) -> [u16; crate::REGIONS] {
-        RegionId::ALL.map(|seat| match self.links.round_trip(self.now, seat) {
-            _ if seat == self.me.region => 0,
+        RegionId::ALL.map(|region| match self.links.round_trip(self.now, region) {
+            _ if region == self.me.region => 0,
             Some(span) => u16::try_from(span.as_millis()).unwrap_or(u16::MAX),
             None => u16::MAX,
         })
@@ -190,7 +192,8 @@ impl Env {
                 let ping = Ping { round: self.links.next_round, sent: now, resigned: self.links.resigned };
                 self.links.next_round += 1;
                 link.last_ping = now;
-                // On a common beat, so that an idle node wakes once for all its links.
+                // All pings are due at multiples of the interval, so that an idle node wakes once for all its
+                // links.
                 link.next_ping = Instant(now.0 - now.0 % every.as_micros() as u64) + every;
                 self.out.messages.push((peer, crate::Lane::Stream, Message::Ping(ping)));
             }
@@ -208,25 +211,27 @@ impl Env {
         let grant_ms = grant.as_millis() as u16;
         self.send(
             peer,
-            Message::Pong(Pong { ping, position: self.writer.synced(), grant_ms, view: self.view() }),
+            Message::Pong(Pong { ping, position: self.writer.synced(), grant_ms, health: self.health() }),
         );
     }
 
-    /// A peer that lags loses its lease before writers have to wait for it again.
+    /// Whether the peer may have a grant. One that lags loses its lease before writers have to wait for it
+    /// again.
     fn may_grant(&self, peer: NodeId) -> bool {
         let reported = self.links.all.iter().any(|(&witness, link)| {
-            link.view().is_some_and(|view| view.shunned.contains(&peer)) && self.is_healthy(witness)
+            link.health().is_some_and(|health| health.suspended.contains(&peer)) && self.is_healthy(witness)
         });
-        let shunned = reported || self.links.get(peer).is_some_and(|link| link.lease.is_shunned(self.now));
-        self.settings.readers != ReaderPolicy::None && self.is_healthy(peer) && !shunned
+        let suspended =
+            reported || self.links.get(peer).is_some_and(|link| link.lease.is_suspended(self.now));
+        self.settings.readers != ReaderPolicy::None && self.is_healthy(peer) && !suspended
     }
 
-    fn view(&self) -> View {
-        let shunned = self.links.all.iter().filter(|(_, link)| link.lease.is_shunned(self.now));
-        View {
+    fn health(&self) -> Health {
+        let suspended = self.links.all.iter().filter(|(_, link)| link.lease.is_suspended(self.now));
+        Health {
             well: self.is_well(),
             trusted: self.links.all.keys().copied().filter(|&peer| self.is_healthy(peer)).collect(),
-            shunned: shunned.map(|(&peer, _)| peer).collect(),
+            suspended: suspended.map(|(&peer, _)| peer).collect(),
             round_trips_ms: self.round_trips_ms(),
         }
     }
@@ -238,16 +243,18 @@ impl Env {
         !self.is_healthy(peer) && witnesses.nth(MAJORITY - 2).is_some()
     }
 
-    /// A slot of this node's has had to wait for that reader. Losing its lease slows every read there,
-    /// so if only one link is bad and few slots wait, it is dropped from those groups' readers instead.
-    pub fn shun(&mut self, peer: NodeId) {
+    /// Takes note that a slot of this node's has had to wait for that peer, and usually stops granting to it.
+    ///
+    /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
+    /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
+    pub fn suspend_grants(&mut self, peer: NodeId) {
         let can_drop = self.settings.readers == ReaderPolicy::Adaptive && self.is_cut_from(peer);
         let link = self.links.all.entry(peer).or_default();
         link.waits += 1;
         if can_drop && link.waits * TOLERATED_ONE_IN < self.links.proposed {
             return;
         }
-        if let Some(penalty) = link.lease.shun(self.now) {
+        if let Some(penalty) = link.lease.suspend_grants(self.now) {
             self.out.notices.push(Notice::Shunned { peer, millis: penalty.as_millis() as u64 });
         }
     }
@@ -260,9 +267,9 @@ impl Env {
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });
             }
-            // A node that is unwell itself finds everybody unhealthy, which says nothing of them.
-            // Nor does the silence of one that it no longer links to, whose penalty would never end.
-            if well && !healthy && now.since(link.last_ping) < ESTRANGED_AFTER {
+            // A node that is unwell itself finds everybody unhealthy, which says nothing about them. Nor does
+            // the silence of a peer that it no longer links to, whose penalty would otherwise never end.
+            if well && !healthy && now.since(link.last_ping) < UNLINKED_AFTER {
                 link.lease.seen_unhealthy(now);
             }
         }
@@ -281,7 +288,11 @@ mod tests {
             let mut links = Links::default();
             links.up(now, peer);
             let ping = Ping { round: 1, sent, resigned: false };
-            links.on_pong(now, peer, Pong { ping, position: Seq(0), grant_ms: 500, view: View::default() });
+            links.on_pong(
+                now,
+                peer,
+                Pong { ping, position: Seq(0), grant_ms: 500, health: Health::default() },
+            );
             assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);
         }
     }

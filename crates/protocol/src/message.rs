@@ -8,132 +8,137 @@ use crate::{
     ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
+/// Anything that a host sends to the host of the same partition on another node.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
+    /// Asks for a [`Pong`].
     Ping(Ping),
+    /// Answers a [`Ping`].
     Pong(Pong),
+    /// A message about the replicas of one shard.
     Shard(Shard, ShardMessage),
+    /// A message about one group's log.
     Group(GroupId, GroupMessage),
-    /// Asks for released entries or state. Anybody may ask anybody: what is released is true.
-    Fetch {
-        wants: Vec<FetchItem>,
-        background: bool,
-    },
-    /// Answers every want of one `Fetch`.
-    Supply {
-        goods: Vec<(GroupId, Fetched)>,
-        background: bool,
-    },
+    /// Asks for released entries or states. Any replica may ask any other, because what has been released is
+    /// final.
+    Fetch { items: Vec<FetchItem>, background: bool },
+    /// Answers every item of one `Fetch`.
+    Supply { goods: Vec<(GroupId, Fetched)>, background: bool },
     /// The digests of groups in which the sender has just applied entries, for the listener to compare.
     Digests(Vec<SlotDigest>),
     /// Asks for the listener's history of a group, and shows the sender's.
-    AskHistory {
-        group: GroupId,
-        token: u64,
-        history: History,
-    },
+    AskHistory { group: GroupId, token: u64, history: History },
     /// Answers `AskHistory`.
-    History {
-        group: GroupId,
-        token: u64,
-        account: Account,
-    },
+    History { group: GroupId, token: u64, account: Account },
     /// An operator has chosen the sender's copy of the group, to replace the listener's.
     Overrule(GroupId),
 }
 
+/// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Ping {
-    /// Rises with every ping that this process sends.
+    /// A number that rises with every ping that this process sends.
     pub round: u64,
+    /// When the ping was sent, on the sender's clock.
     pub sent: Instant,
-    /// The sender will never again use a grant that it got in this session.
+    /// Whether the sender will never again use a grant that it got in this session.
     pub resigned: bool,
 }
 
-/// Answered in the stream, so that every vote sent before it arrives before it.
+/// The answer to a ping. It travels in the stream, so every vote that was sent before it arrives before it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Pong {
+    /// The ping that is answered.
     pub ping: Ping,
-    /// Every vote written up to here has entered the stream.
+    /// The sender's last synced batch. Every vote up to there has entered the stream.
     pub position: Seq,
     /// For this long, the sender's votes will say that the listener holds a grant. Zero for none.
     pub grant_ms: u16,
-    pub view: View,
+    /// How the sender sees itself and its peers.
+    pub health: Health,
 }
 
 /// How a node sees itself and its peers.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct View {
-    /// It hears promptly from a majority, and its disk is flowing.
+pub struct Health {
+    /// Whether the node hears promptly from a majority, and its disk is not stalled.
     pub well: bool,
     /// The peers that it finds healthy.
     pub trusted: Vec<NodeId>,
     /// The peers that it has had to wait out, and that should get no grants.
-    pub shunned: Vec<NodeId>,
+    pub suspended: Vec<NodeId>,
+    /// Its round trip to each region in milliseconds, or `u16::MAX` for one that it cannot reach.
     pub round_trips_ms: [u16; REGIONS],
 }
 
+/// A message about who holds a shard's replicas, and which groups they have.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ShardMessage {
-    /// Opens every session, and is sent again at every change, ahead of all that follows.
+    /// Tells the sender's status and table. It opens every session, and is sent again at every change, ahead
+    /// of all that follows.
     Claim(Box<Claim>),
     /// Asks to be told once the table in the sender's last claim is on the listener's disk.
-    Record {
-        token: u64,
-    },
-    /// With the grants that may have been sent before that table was.
-    Recorded {
-        token: u64,
-        grants: Grants,
-    },
-    Survey(Survey),
-    /// Answers a survey. `next` is where the next page begins.
-    Listing {
-        token: u64,
-        items: Items,
-        next: Option<GroupId>,
-    },
+    Record { token: u64 },
+    /// Answers `Record`, and reports the grants that may have been sent before that table was.
+    Recorded { token: u64, grants: Grants },
+    /// Asks for a page of a summary or an inventory.
+    ListGroups(ListGroups),
+    /// Answers `ListGroups`. `next` is where the next page begins.
+    Listing { token: u64, items: Items, next: Option<GroupId> },
 }
 
-/// Where a node stands in one shard.
+/// What a node says about its own replica of one shard.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
+    /// Whether the sender may vote.
     pub standing: ReplicaStatus,
+    /// The sender's part in a move of its region's replica.
     pub handover: Option<Handover>,
     /// As in [`ReplicaRecord::displaced`](crate::ReplicaRecord::displaced).
     pub displaced: Vec<Holder>,
     /// As in [`ReplicaRecord::has_lost_writes`](crate::ReplicaRecord::has_lost_writes).
     pub has_lost_writes: bool,
+    /// The newest holder of each region's replica that the sender has heard of.
     pub table: Table,
     /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
     pub salvage: Option<Salvage>,
-    /// Drawn whenever the node starts or enters recovery. While it lasts, the disk loses nothing.
+    /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
+    /// the disk loses nothing.
     pub life: u64,
 }
 
 /// Asks for one page of a list of groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Survey {
+pub struct ListGroups {
+    /// A random number that the answer repeats.
     pub token: u64,
-    /// That of the claim which the asker relies on.
+    /// The `life` of the claim that the sender relies on. A listener that has started again since does not
+    /// answer.
     pub life: u64,
+    /// Which list is wanted.
     pub scope: Scope,
+    /// The first group that the page may have.
     pub from: GroupId,
+    /// How many groups the page may have at most.
     pub limit: u32,
 }
 
+/// The two kinds of list of a shard's groups.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Scope {
-    /// The groups voted on after that write, or all of them.
+    /// The groups that the peer has voted in after that batch, or all of them. It fills a gap in the peer's
+    /// stream.
     Summary { since: Option<Seq> },
-    /// Every group, with its promise and its undecided votes.
+    /// Every group, with its promise and its undecided votes. Recovery copies from it.
     Inventory,
 }
 
+/// One page of a list, in the order of the groups' ids.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Items {
+    /// Each group with the highest slot that the sender has voted in or applied.
     Summary(Vec<(GroupId, Slot)>),
+    /// Each group with everything but its rows.
     Inventory(Vec<(GroupId, Stored)>),
 }
 
@@ -146,79 +151,50 @@ impl Items {
     }
 }
 
-/// How much longer each seat's grant from the voter lasts, in units of [`Grants::UNIT_MS`].
+/// How much longer the voter's grant to each region lasts, in units of [`Grants::UNIT_MS`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grants(pub [u8; REGIONS]);
 
+/// A message about one group: Paxos itself, transactions on their way to the leader, and the choice of that
+/// leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum GroupMessage {
-    /// The sender has released the slots up to `released`, so it needs no votes on them.
-    Prepare {
-        ballot: Ballot,
-        released: Slot,
-    },
-    /// `votes` are all of the sender's after both `applied` and `released`, which is copied from the Prepare.
-    Promise {
-        ballot: Ballot,
-        released: Slot,
-        applied: Slot,
-        votes: Vec<Vote>,
-    },
-    /// Everybody counts votes, so there is no commit message. The leader's vote carries the entry,
-    /// and so asks for the listener's.
-    Vote {
-        slot: Slot,
-        ballot: Ballot,
-        grants: Grants,
-        entry: Option<Entry>,
-    },
+    /// Asks for a promise. The sender has released the slots up to `released`, so it needs no votes on them.
+    Prepare { ballot: Ballot, released: Slot },
+    /// Answers `Prepare`. `votes` are all of the sender's votes after both `applied` and `released`, which is
+    /// copied from the Prepare.
+    Promise { ballot: Ballot, released: Slot, applied: Slot, votes: Vec<Vote> },
+    /// A vote, which goes to every replica. Each of them counts votes, so there is no commit message. The
+    /// leader's vote carries the entry, and so asks for the listener's vote.
+    Vote { slot: Slot, ballot: Ballot, grants: Grants, entry: Option<Entry> },
     /// Asks for a vote on an entry too large for the stream.
-    Accept {
-        slot: Slot,
-        ballot: Ballot,
-        entry: Entry,
-    },
-    Refuse {
-        promise: Ballot,
-    },
+    Accept { slot: Slot, ballot: Ballot, entry: Entry },
+    /// Declines a Prepare or a request for a vote, because the sender has promised this higher ballot.
+    Refuse { promise: Ballot },
     /// The sender has every slot up to this one, and votes there no more.
-    Decided {
-        slot: Slot,
-    },
+    Decided { slot: Slot },
     /// Passes a transaction towards the leader. `leader` is the highest ballot that the sender knows.
     Forward {
         txn: Txn,
         leader: Ballot,
         serial: u32,
-        /// What is left of its client's patience. Peers that pass it back and forth must not renew that.
+        /// How much longer the client will wait. Peers that pass the transaction back and forth must not
+        /// renew that.
         patience_ms: u32,
     },
     /// Answers `Forward`.
-    Outcome {
-        id: TxnId,
-        outcome: Bytes,
-    },
+    Outcome { id: TxnId, outcome: Bytes },
     /// Refuses the `Forward` with that serial. A later one of the same transaction may be taken.
-    Shed {
-        id: TxnId,
-        serial: u32,
-    },
+    Shed { id: TxnId, serial: u32 },
     /// Asks the leader to see that every slot up to this one gets a value.
-    Fill {
-        slot: Slot,
-        leader: Ballot,
-    },
+    Fill { slot: Slot, leader: Ballot },
     /// Tells the leader how many reads the sender has served since it last said.
-    Interest {
-        reads: u8,
-        for_update: u8,
-    },
-    /// Asks the leader to hold other seats' transactions back for a moment, since the sender's keep losing.
+    Interest { reads: u8, for_update: u8 },
+    /// Asks the leader to hold other regions' transactions back for a moment, because the sender's keep
+    /// losing.
     Turn,
     /// The leader of that ballot asks the listener to take the group over.
-    Invite {
-        leader: Ballot,
-    },
+    Invite { leader: Ballot },
 }
 
 impl GroupMessage {
@@ -232,33 +208,37 @@ impl GroupMessage {
     }
 }
 
+/// What a fetch asks for in one group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FetchItem {
+    /// The group in which the sender is behind.
     pub group: GroupId,
-    /// The asker has everything up to here.
+    /// The sender has released every slot up to this one.
     pub after: Slot,
-    /// Continues a transfer of state.
+    /// The `next` of the last page, if this continues a transfer of state.
     pub page: Option<Bytes>,
+    /// Why the sender fetches.
     pub need: Need,
 }
 
-/// Why a seat fetches, which says what it will take.
+/// Why a replica fetches, which says what it will take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Need {
-    /// It is behind, and takes entries or a state.
+    /// The replica is behind, and takes entries or a state.
     CatchUp,
-    /// Its state is wrong, so it wants a whole one, of the slot `after` or a later one.
+    /// The replica's state is wrong, so it wants a whole one, of the slot `after` or a later one.
     Repair,
     /// Its whole shard cannot recover without a slot that no peer has been willing to send. It takes even
     /// a state that is known to be wrong, and then stops the group.
     LastResort,
 }
 
-/// A `promise` is the sender's, and tells who leads now.
+/// The answer to a [`FetchItem`]. A `promise` is the sender's own, and tells the listener who leads now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fetched {
     /// Released entries, beginning with the slot after `after`.
     Entries { promise: Ballot, after: Slot, entries: Vec<Entry> },
+    /// A page of the group's state, because the entries are gone or a state was asked for.
     Page {
         promise: Ballot,
         page: Box<Page>,
@@ -272,10 +252,10 @@ pub enum Fetched {
 }
 
 impl Fetched {
-    /// Entries are true whoever sends them. A stopped replica's state is sent only with word of that, and
-    /// one that is known to be wrong only as a last resort.
+    /// Changes an answer from a replica that has stopped the group. Entries are right whoever sends them. A
+    /// state is sent only with word of the stop, and one that is known to be wrong only as a last resort.
     /// Script: divergence/a_wrong_copy_that_is_furthest_on_holds_up_no_recovery
-    pub(crate) fn heed(&mut self, stop: Option<Stop>, need: Need) {
+    pub(crate) fn withhold_if_stopped(&mut self, stop: Option<Stop>, need: Need) {
         let Fetched::Page { page, disputed, .. } = self else { return };
         match stop {
             None => {}

@@ -1,37 +1,42 @@
-//! Effects, as data. The driver drains them after every call.
+//! What a host wants done, as data. Its caller drains the lists and carries them out.
 
 use bytes::Bytes;
 
 use crate::{GroupId, Job, Message, NodeId, RegionSet, ReplicaStatus, Shard, Stop, Ticket};
 
-/// A link is one session between two nodes, and loses nothing until it goes down.
+/// One of the two ways in which a link carries messages. A link is one session between two nodes, and loses
+/// nothing until it goes down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
-    /// In order: what arrives is a prefix of what was sent on this lane in this session.
+    /// Messages stay in order: what arrives is a prefix of what was sent on this lane in this session.
     Stream,
-    /// In any order, on connections of its own, so that it delays nothing in the stream.
+    /// Messages may arrive in any order. They use connections of their own, so that they delay nothing in the
+    /// stream.
     Bulk,
 }
 
 /// How fresh a read must be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Freshness {
-    /// It reflects every write that was acknowledged, or seen, before it began.
+    /// The read reflects every write that was acknowledged, or seen, before it began.
     Current,
-    /// The same, for a transaction that means to write. It says less about where the user is.
+    /// The same as `Current`, for a transaction that means to write. Such a read says less about where the
+    /// user is.
     ForUpdate,
-    /// As fresh as this seat knows, with no barrier. Only validation at commit makes it current.
+    /// The read is as fresh as this replica knows, with no barrier. Only validation at commit makes it
+    /// current.
     Optimistic,
 }
 
+/// The host's answer to a read or a commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
-    /// The read may be served from the applied state, now or at any later time, while the shard
-    /// has not been released.
+    /// The read may be served from the applied state, now or at any later time, unless the shard is deleted
+    /// meanwhile.
     Readable,
     /// The transaction is in the log, with this outcome.
     Decided(Bytes),
-    /// This seat cannot serve it now, and has done nothing. Ask another region.
+    /// This replica cannot serve it now, and has done nothing. Ask another region.
     Elsewhere,
     /// The group has too much waiting. This copy of the transaction will never be applied.
     Shed,
@@ -42,31 +47,25 @@ pub enum Answer {
 /// Something that an operator would want in the log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Notice {
-    ReplicaStatus {
-        shard: Shard,
-        standing: ReplicaStatus,
-    },
+    /// The status of this node's replica of a shard has changed.
+    ReplicaStatus { shard: Shard, standing: ReplicaStatus },
     /// A peer has become, or stopped being, quick enough to lead and to hold a lease.
-    Health {
-        peer: NodeId,
-        healthy: bool,
-    },
+    Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
-    Shunned {
-        peer: NodeId,
-        millis: u64,
-    },
+    Shunned { peer: NodeId, millis: u64 },
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
-    Stop {
-        group: GroupId,
-        stop: Option<Stop>,
-    },
+    Stop { group: GroupId, stop: Option<Stop> },
 }
 
+/// The effects of a host's calls that have not been carried out yet.
 #[derive(Clone, Debug, Default)]
 pub struct Output {
+    /// Messages to send, in this order.
     pub messages: Vec<(NodeId, Lane, Message)>,
+    /// Work for the disk. Each result goes back through [`Host::done`](crate::Host::done).
     pub jobs: Vec<Job>,
+    /// The answers to reads and commits.
     pub answers: Vec<(Ticket, Answer)>,
+    /// Events to log.
     pub notices: Vec<Notice>,
 }

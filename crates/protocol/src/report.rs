@@ -7,67 +7,93 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, Handover, Holder, NodeId, RegionId, RegionSet, ReplicaStatus, Shard, Stop};
 
+/// A host's state, for status pages and metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// The link to each peer that is up, or was lately.
     pub links: Vec<LinkReport>,
+    /// Each of the host's replicas.
     pub seats: Vec<ReplicaReport>,
-    /// The busiest few, busiest first.
+    /// The few hot groups with the most waiting transactions, the busiest first.
     pub hot: Vec<HotGroup>,
+    /// How many groups are busy or cached.
     pub groups_in_memory: usize,
-    /// Groups with something under way: a read, a write or a catch-up.
+    /// How many groups have something under way: a read, a write or a catch-up.
     pub busy_groups: usize,
+    /// How many bytes of entries and states have been fetched from peers.
     pub fetched_bytes: u64,
-    /// How many groups this node does not serve because their replicas differ, and the first few of them.
+    /// How many groups this node does not serve because their replicas differ.
     pub stopped_groups: usize,
+    /// The first few of those groups, each with the reason.
     pub stopped: Vec<(GroupId, Stop)>,
-    /// How often each path has been taken.
+    /// How often each of the protocol's events has happened, by name.
     pub events: BTreeMap<String, u64>,
 }
 
+/// The state of the link to one peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkReport {
+    /// The node at the other end.
     pub peer: NodeId,
+    /// Whether there is a session.
     pub up: bool,
+    /// Whether the peer answers promptly, and says that it is well.
     pub healthy: bool,
+    /// The estimated round trip, if the peer can be heard.
     pub round_trip: Option<Duration>,
+    /// Whether this node has suspended its grants to the peer.
     pub shunned: bool,
 }
 
+/// The state of one replica, for operators.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaReport {
+    /// The shard that it is a replica of.
     pub shard: Shard,
+    /// Whether it may vote.
     pub standing: ReplicaStatus,
+    /// Whether it holds a lease.
     pub leased: bool,
+    /// The regions whose streams it has with no gap.
     pub gapless: RegionSet,
+    /// The other regions whose replicas are linked and in good standing.
     pub good_peers: RegionSet,
+    /// How many of its groups are known to be behind.
     pub stale_groups: usize,
     /// What a recovery is doing, or why it cannot go on.
     pub waiting_for: Option<String>,
 }
 
-/// What decisions about membership need to know of one node's seat in one shard.
+/// What decisions about membership need to know of one node's replica in one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaState {
-    /// Whether the node believes that it may act in the seat.
+    /// Whether the node believes that it may vote.
     pub standing: ReplicaStatus,
-    /// The node's part in a move of the seat that has not ended.
+    /// The node's part in a move of the replica that has not ended.
     pub handover: Option<Handover>,
-    /// The newest holder of the seat that the node has heard of, which may be another node.
+    /// The newest holder of the replica that the node has heard of, which may be another node.
     pub occupant: Option<Holder>,
-    /// The seat is in good standing, and so are enough linked peers to make a majority with it. A node that
-    /// was superseded while it was away believes in its own standing, but is never confirmed in it.
+    /// Whether the replica is in good standing, and so are enough linked peers to make a majority with it. A
+    /// node that was superseded while it was away believes that it is in good standing, but is never
+    /// confirmed.
     pub is_confirmed: bool,
-    /// The seat refuses to recover because a majority of the shard's disks are empty.
+    /// Whether the replica refuses to recover because a majority of the shard's disks are empty or have lost
+    /// writes.
     pub needs_salvage: bool,
     /// The copy is from before a salvage that it had no part in, and will never be used again.
     pub is_obsolete: bool,
 }
 
+/// A group that takes many transactions at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HotGroup {
+    /// The group's id.
     pub group: GroupId,
+    /// How many transactions wait at this node.
     pub waiting: usize,
+    /// The region that leads the group.
     pub leader: RegionId,
+    /// The group's lease regions.
     pub readers: RegionSet,
 }
 
@@ -106,7 +132,7 @@ events! {
     Reproposed "slot_sent_again",
     LargeEntry "large_entry",
     WaitOut "wait_out",
-    ReadersChanged "readers_changed",
+    LeaseRegionsChanged "readers_changed",
     Turn "turn_given",
     Invited "leader_invited",
     Loaded "group_loaded",

@@ -2,19 +2,21 @@
 
 macro_rules! rules {
     ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// One safety rule. `docs/testing.md` says which test fails without it.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         pub enum Rule {
             $($(#[$doc])* $name,)*
         }
 
         impl Rule {
+            /// Every rule.
             pub const ALL: &[Rule] = &[$(Rule::$name,)*];
         }
     };
 }
 
 rules! {
-    /// Having promised its own ballot does not make a seat the leader.
+    /// Having promised its own ballot does not make a replica the leader.
     LeadOnlyAfterPrepare,
     /// A leader of an earlier incarnation does not lead.
     RecoveryEndsLeadership,
@@ -28,35 +30,37 @@ rules! {
     NoGap,
     /// A barrier counts only pings sent after the read arrived.
     FreshPing,
-    /// A slot waits for the readers that the slots before it set.
-    ReadersOfEarlierSlots,
-    /// A reader that has not voted is waited out.
+    /// A slot waits for the lease regions that the slots before it set, and not for those that it sets
+    /// itself.
+    LeaseRegionsOfEarlierSlots,
+    /// A lease region that has not voted is waited out.
     WaitOut,
     /// A vote reports grants as of when it enters the stream.
     GrantsAsOfSending,
     /// A node that starts assumes that it has just granted to everybody.
     RestartAssumesGrants,
-    /// A read under a lease is answered only from a state in which this seat is a reader.
-    StillReader,
+    /// A read under a lease is answered only from a state in which this region is a lease region.
+    StillLeaseRegion,
     /// A read skips a slot only if it has seen every entry that was voted on there.
     SkipNeedsEveryEntry,
     /// A read never skips a slot that it knows of from a summary, a copy or its own disk.
     NeverSkipHearsay,
     /// A durable cursor passes only what has been applied.
     CursorPassesOnlyApplied,
-    /// A seat recovers unless the freshness counter vouches for its disk.
+    /// A replica recovers unless the freshness counter vouches for its disk.
     FreshnessCounter,
-    /// Recovery needs three seats in good standing, or all four.
+    /// Recovery needs three replicas in good standing, or all four.
     ThreeGoodOrAllFour,
     /// Recovery refuses if three disks are blank.
     RefuseThreeBlank,
     /// A disk that the freshness counter has proved to be old counts as a blank one for that refusal.
     ProvedOldCountsAsLost,
-    /// A seat moves only while the other four are in good standing.
+    /// A replica moves only while the other four are in good standing.
     MoveNeedsFourGood,
-    /// Recovery from all four also copies from a node that a seat is moving away from.
+    /// Recovery from all four also copies from a node that a replica is moving away from.
     AskThePredecessor,
-    /// And from that node's own predecessor, if it was displaced before it had copied the votes.
+    /// It copies from that node's own predecessor too, if the node was displaced before it had copied the
+    /// votes.
     FollowEveryPredecessor,
     /// A node that moves in a second time still names the predecessor that it had the first time.
     RememberEveryPredecessor,
@@ -79,17 +83,17 @@ rules! {
     PeerKeepsItsLife,
     /// Recovery waits until the grants of the last incarnation have run out.
     RecoveryWaitsOutGrants,
-    /// And the leases that other seats may hold with its help.
-    RecoveryWaitsOutAllSeats,
+    /// Recovery also waits out the leases that other replicas may hold with the last incarnation's help.
+    RecoveryWaitsOutAllRegions,
     /// A cursor into one incarnation's stream says nothing about the next.
     NewStreamFromTheStart,
     /// A change to the table is sent ahead of all that follows it.
     TableFirst,
     /// Nothing from a superseded incarnation counts.
     IgnoreSuperseded,
-    /// Not even what was received before it was superseded.
+    /// Even what was received from an incarnation before it was superseded stops counting.
     ForgetSuperseded,
-    /// A seat that sees itself superseded stops.
+    /// A replica that sees itself superseded stops.
     StopWhenSuperseded,
     /// When copies differ, only replicas that executed the slot themselves are counted.
     OnlyExecutionsCount,
@@ -109,7 +113,7 @@ pub fn switch_off(rule: Option<Rule>) {
 }
 
 impl Rule {
-    /// Never, but in a test build.
+    /// Whether the rule has been switched off, which only a test build can do.
     #[inline]
     pub(crate) fn is_off(self) -> bool {
         #[cfg(feature = "sabotage")]

@@ -4,50 +4,54 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Which seats may answer a group's current reads without a WAN message.
+/// Which regions are a group's lease regions, and so may answer its current reads without a message to
+/// another region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ReaderPolicy {
-    /// Those that read it enough to be worth waiting for.
+    /// The regions that read the group often enough to be worth waiting for.
     #[default]
     Adaptive,
-    /// All five, so that every write waits for the farthest.
+    /// All regions, so that every write waits for the farthest.
     All,
-    /// None: every current read takes a barrier, and nothing depends on a clock.
+    /// No region. Every current read takes a barrier, and no answer depends on a clock.
     None,
 }
 
+/// The limits and intervals of one host.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Fixed when the cluster is created.
+    /// The number of shards, which is fixed when the cluster is created.
     pub shards: u16,
+    /// How each group's lease regions are chosen.
     pub readers: ReaderPolicy,
-    /// How long a grant lasts, and so the longest that a write waits for a reader. At most 1 s.
+    /// How long a grant lasts, and so the longest that a write waits for a lease region. At most 1 s.
     pub lease: Duration,
+    /// The time between pings on a link, while no barrier needs one sooner.
     pub ping_every: Duration,
     /// A peer whose newest pong answers a ping older than this is unhealthy, as is a disk this slow.
     pub suspect_after: Duration,
     /// A read or a commit that has waited this long is answered `Unavailable`.
     pub patience: Duration,
-    /// Settled groups that stay in memory, with what is known of who uses them.
+    /// How many idle groups stay in memory, with what is known of who uses them.
     pub cached_groups: usize,
     /// With this many groups under way, a node takes on no more for its peers.
     pub busy_groups: usize,
-    /// Slots that a leader keeps in flight in one group.
+    /// How many slots a leader keeps in flight in one group.
     pub pipeline: u64,
-    /// Transactions in one entry.
+    /// How many transactions one entry may have.
     pub batch: usize,
-    /// Transactions that may wait in one group, before more are shed.
+    /// How many transactions may wait in one group before more are shed.
     pub queue: usize,
-    /// An entry of more bytes travels apart from the stream.
+    /// An entry of more bytes than this travels on the bulk lane.
     pub large_entry: usize,
-    /// Groups in one page of a summary or an inventory.
+    /// How many groups one page of a summary or an inventory may have.
     pub page: usize,
-    /// Bytes a second that this node may fetch in the background.
+    /// How many bytes a second this host may fetch in the background.
     pub catch_up_budget: u64,
-    /// Stale groups that are caught up at a time. With 0, only those that are used.
+    /// How many stale groups are caught up at a time. With 0, only the groups that are used catch up.
     pub catch_up_window: usize,
-    /// Stale groups that are fetched for clients at a time. Requests for more go to other regions.
+    /// How many stale groups are fetched for clients at a time. Requests for more go to other regions.
     pub demand_window: usize,
 }
 

@@ -23,7 +23,7 @@ pub(crate) struct OwnVote {
     pub slot: Slot,
     pub ballot: Ballot,
     pub cast: Instant,
-    /// If this seat leads: the entry, and the seats whose votes it asks for.
+    /// If this replica leads: the entry, and the replicas whose votes it asks for.
     pub request: Option<(Entry, RegionSet)>,
 }
 
@@ -66,7 +66,7 @@ impl Writer {
         self.flush(now);
     }
 
-    /// For a record that nobody waits for. It goes with the next batch.
+    /// Adds a record that nobody waits for. It goes with the next batch.
     pub fn write_lazily(&mut self, record: Record) {
         self.records.push(record);
     }
@@ -103,7 +103,8 @@ impl Writer {
         self.waiting.push_back((last.map_or(self.synced, |&(seq, _)| seq), action));
     }
 
-    /// The shard is being deleted, so by the time that these messages left, the disk would not bear them out.
+    /// Drops the waiting messages about a shard that is being deleted. By the time that they left, the disk
+    /// would no longer bear them out.
     pub fn withdraw(&mut self, shard: Shard, shards: u16) {
         self.waiting.retain(|(_, action)| match action {
             AfterSync::Send(_, _, Message::Group(group, _)) => group.shard(shards) != shard,

@@ -64,7 +64,7 @@ pub enum Change {
 #[derive(Clone, Debug, Default)]
 pub struct Image {
     pub stamp: Stamp,
-    pub seats: BTreeMap<Shard, ReplicaRecord>,
+    pub replicas: BTreeMap<Shard, ReplicaRecord>,
     pub groups: BTreeMap<GroupId, Group>,
     pub stopped: BTreeMap<GroupId, Stop>,
 }
@@ -119,12 +119,12 @@ impl Image {
                     group.votes.remove(slot);
                 }
             }
-            Record::Replica(shard, seat) => drop(self.seats.insert(*shard, seat.clone())),
+            Record::Replica(shard, record) => drop(self.replicas.insert(*shard, record.clone())),
             Record::Stop(group, Some(stop)) => drop(self.stopped.insert(*group, *stop)),
             Record::Stop(group, None) => drop(self.stopped.remove(group)),
             Record::Forget(shard) => {
                 self.stopped.retain(|group, _| group.shard(shards) != *shard);
-                self.seats.remove(shard);
+                self.replicas.remove(shard);
                 self.groups.retain(|group, _| group.shard(shards) != *shard);
             }
         }
@@ -146,7 +146,7 @@ impl Image {
         Saved {
             stamp: self.stamp,
             counter,
-            seats: self.seats.clone().into_iter().collect(),
+            seats: self.replicas.clone().into_iter().collect(),
             stopped: self.stopped.clone().into_iter().collect(),
             unsettled: self.groups.iter().filter_map(unsettled).collect(),
         }

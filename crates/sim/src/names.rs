@@ -14,21 +14,21 @@ impl Node {
     pub const PER_REGION: usize = 4;
     pub const COUNT: usize = REGIONS * Node::PER_REGION;
 
-    pub fn new(seat: RegionId, number: usize) -> Node {
+    pub fn new(region: RegionId, number: usize) -> Node {
         assert!(number < Node::PER_REGION);
-        Node((number * REGIONS + seat.index()) as u8)
+        Node((number * REGIONS + region.index()) as u8)
     }
 
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 
-    pub fn seat(self) -> RegionId {
+    pub fn region(self) -> RegionId {
         RegionId::ALL[self.index() % REGIONS]
     }
 
     pub fn id(self) -> NodeId {
-        NodeId { region: self.seat(), number: (self.index() / REGIONS) as u16 }
+        NodeId { region: self.region(), number: (self.index() / REGIONS) as u16 }
     }
 }
 
@@ -47,8 +47,8 @@ impl fmt::Debug for Node {
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self.id().number {
-            0 => write!(f, "{}", letter(self.seat())),
-            number => write!(f, "{}{}", letter(self.seat()), number + 1),
+            0 => write!(f, "{}", letter(self.region())),
+            number => write!(f, "{}{}", letter(self.region()), number + 1),
         }
     }
 }
@@ -71,8 +71,8 @@ pub struct Nodes(u32);
 impl Nodes {
     pub const ALL: Nodes = Nodes((1 << Node::COUNT) - 1);
 
-    pub fn of_regions(seats: RegionSet) -> Nodes {
-        Nodes::ALL.iter().filter(|node| seats.contains(node.seat())).collect()
+    pub fn of_regions(regions: RegionSet) -> Nodes {
+        Nodes::ALL.iter().filter(|node| regions.contains(node.region())).collect()
     }
 
     pub fn contains(self, node: Node) -> bool {
@@ -147,12 +147,12 @@ impl FromStr for Nodes {
     }
 }
 
-pub fn letter(seat: RegionId) -> char {
-    char::from(b'a' + seat.index() as u8)
+pub fn letter(region: RegionId) -> char {
+    char::from(b'a' + region.index() as u8)
 }
 
-pub fn letters(seats: RegionSet) -> String {
-    if seats == RegionSet::NONE { "none".into() } else { seats.iter().map(letter).collect() }
+pub fn letters(regions: RegionSet) -> String {
+    if regions == RegionSet::NONE { "none".into() } else { regions.iter().map(letter).collect() }
 }
 
 /// Group `number`. Consecutive numbers are spread over the shards.

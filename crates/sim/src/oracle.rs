@@ -12,7 +12,7 @@ use crate::rows::{Keys, Rows, Write, decided};
 /// A group's log, as the first replica to apply each slot had it.
 #[derive(Default)]
 pub struct Log {
-    /// Each entry, and the readers after it.
+    /// Each entry, and the lease regions after it.
     pub entries: Vec<(Entry, RegionSet)>,
     pub rows: Rows,
 }
@@ -22,7 +22,7 @@ impl Log {
         Slot(self.entries.len() as u64)
     }
 
-    pub fn readers_after(&self, slot: Slot) -> RegionSet {
+    pub fn lease_regions_after(&self, slot: Slot) -> RegionSet {
         slot.0.checked_sub(1).map_or(RegionSet::NONE, |index| self.entries[index as usize].1)
     }
 }
@@ -66,7 +66,7 @@ impl Oracle {
                 );
                 continue;
             }
-            log.entries.push((entry.clone(), entry.readers.unwrap_or(log.readers_after(log.end()))));
+            log.entries.push((entry.clone(), entry.readers.unwrap_or(log.lease_regions_after(log.end()))));
             for txn in decided(entry) {
                 let (write, copy) = Write::of(txn);
                 assert!(
@@ -77,7 +77,10 @@ impl Oracle {
                 log.rows.apply(slot, txn);
             }
         }
-        assert!(head.readers == log.readers_after(head.applied), "agreement: {node} has the wrong readers");
+        assert!(
+            head.readers == log.lease_regions_after(head.applied),
+            "agreement: {node} has the wrong readers"
+        );
     }
 
     /// Every state that a snapshot read can see is that of a prefix of the log.
@@ -85,7 +88,7 @@ impl Oracle {
         let log = self.logs.entry(group).or_default();
         let is_prefix = head.applied <= log.end()
             && rows.0 == log.rows.as_of(head.applied)
-            && head.readers == log.readers_after(head.applied);
+            && head.readers == log.lease_regions_after(head.applied);
         assert!(is_prefix, "snapshot: {node} shows a state that is not that of {:?}", head.applied);
     }
 

@@ -11,9 +11,12 @@ use quorate_protocol::rules::{self, Rule};
 use crate::random::{Outcome, Plan};
 use crate::script::Shaken;
 
+/// A range of seeds, and how to run them.
 #[derive(Clone, Debug)]
 pub struct Sweep {
+    /// The seeds to run.
     pub seeds: Range<u64>,
+    /// How many threads share the work.
     pub threads: usize,
     /// A safety rule to switch off, to see whether the checks notice.
     pub without: Option<Rule>,
@@ -21,15 +24,19 @@ pub struct Sweep {
     pub most_failures: usize,
 }
 
+/// What a sweep has found.
 #[derive(Debug, Default)]
 pub struct Findings {
+    /// How many seeds were run.
     pub runs: u64,
+    /// The promise that each failing seed broke.
     pub failures: BTreeMap<u64, String>,
     /// For each path, how many runs took it, and how often it was taken in all.
     pub paths: BTreeMap<String, (u64, u64)>,
 }
 
 impl Sweep {
+    /// Runs the random plan of each seed.
     pub fn random_runs(&self) -> Findings {
         self.run(|seed| Plan::draw(seed).run(false))
     }

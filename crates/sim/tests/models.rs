@@ -30,8 +30,14 @@ fn the_model_of_creation_catches_each_planted_bug() {
 fn each_model_fails_without_any_one_of_its_rules() {
     use Rule::*;
     let agreement = [LeadOnlyAfterPrepare];
-    let leases =
-        [NoGap, ReadersOfEarlierSlots, WaitOut, GrantsAsOfSending, RestartAssumesGrants, StillReader];
+    let leases = [
+        NoGap,
+        LeaseRegionsOfEarlierSlots,
+        WaitOut,
+        GrantsAsOfSending,
+        RestartAssumesGrants,
+        StillLeaseRegion,
+    ];
     let copying = [ThreeGoodOrAllFour, RecordBeforeCopy, CopyPromises, CopyVotes, PeerKeepsItsLife];
     let fencing = [AskThePredecessor, IncarnationNonce, TableFirst, IgnoreSuperseded, ForgetSuperseded];
     let is_agreement: fn(&&Check) -> bool = |check| matches!(check, Check::Agreement { .. });

@@ -18,15 +18,15 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         SendAfterSync => ("recovery/nothing_is_sent_before_it_is_durable", LOST),
         PromiseCoversUnreleased => ("basics/a_promise_to_a_forgotten_campaign_is_ignored", Some("agreement")),
         SummaryCoversApplied | NewStreamFromTheStart => {
-            ("recovery/a_recovered_seat_speaks_for_its_lost_votes", STALE)
+            ("recovery/a_recovered_replica_speaks_for_its_lost_votes", STALE)
         }
         NoGap => ("catch_up/a_gap_makes_pongs_useless", STALE),
         FreshPing => ("leases/a_barrier_needs_new_pongs", STALE),
-        ReadersOfEarlierSlots => ("leases/a_reader_is_waited_for_until_it_is_dropped", STALE),
-        WaitOut => ("leases/a_dark_reader_is_waited_out_once", STALE),
+        LeaseRegionsOfEarlierSlots => ("leases/a_lease_region_is_waited_for_until_it_is_dropped", STALE),
+        WaitOut => ("leases/a_dark_lease_region_is_waited_out_once", STALE),
         GrantsAsOfSending => ("traps/11_pong_overtakes_vote", STALE),
         RestartAssumesGrants => ("leases/a_restart_assumes_grants", STALE),
-        StillReader => ("traps/01_dropped_reader", STALE),
+        StillLeaseRegion => ("traps/01_dropped_lease_region", STALE),
         SkipNeedsEveryEntry | NeverSkipHearsay => ("traps/02_skip_of_a_losing_entry", STALE),
         CursorPassesOnlyApplied => ("catch_up/a_cursor_waits_for_what_it_has_passed", STALE),
         FreshnessCounter => ("traps/18_reboot_start_crash_start", LOST),
@@ -44,11 +44,13 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         ObsoleteDiskStaysOut => ("recovery/a_disk_from_before_a_salvage_stays_out", None),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
-        CopyPromises => ("recovery/a_recovered_seat_speaks_for_its_lost_votes", LOST),
+        CopyPromises => ("recovery/a_recovered_replica_speaks_for_its_lost_votes", LOST),
         CopyVotes => ("recovery/an_undecided_vote_is_copied", LOST),
         PeerKeepsItsLife => ("traps/07_all_four_is_no_snapshot", LOST),
         RecoveryWaitsOutGrants => ("recovery/a_successor_waits_for_the_old_lease", STALE),
-        RecoveryWaitsOutAllSeats => ("recovery/a_successor_waits_for_leases_that_the_old_node_helps", STALE),
+        RecoveryWaitsOutAllRegions => {
+            ("recovery/a_successor_waits_for_leases_that_the_old_node_helps", STALE)
+        }
         TableFirst | IgnoreSuperseded => ("traps/09_pong_of_a_zombie", STALE),
         ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
         OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),

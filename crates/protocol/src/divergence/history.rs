@@ -14,6 +14,7 @@ use crate::{Digest, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
 /// What one replica knows about how its copy of a group came to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
+    /// The last slot that the replica has applied.
     pub applied: Slot,
     /// The slot of the last state that it installed from a peer. It executed all later slots itself.
     pub installed: Slot,
@@ -24,7 +25,9 @@ pub struct History {
 /// Two copies were the same after `agreed`, and were not after `differed`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fork {
+    /// The last slot after which the copies are known to have been the same.
     pub agreed: Slot,
+    /// The first slot after which they are known to have differed.
     pub differed: Slot,
 }
 
@@ -35,7 +38,7 @@ pub enum Stop {
     Undecided(Fork),
     /// Such a majority disagrees with this copy from that slot on.
     Outvoted(Slot),
-    /// An operator has chosen the copy of that seat.
+    /// An operator has chosen the copy in that region.
     Overruled(RegionId),
 }
 
@@ -49,7 +52,9 @@ impl Stop {
 /// A replica's history, and whether it serves the group.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Account {
+    /// The replica's recent digests.
     pub history: History,
+    /// Why the replica does not serve the group, or `None` if it does.
     pub stop: Option<Stop>,
 }
 
@@ -81,7 +86,7 @@ impl History {
     }
 }
 
-/// The accounts that one round of questions has gathered, by seat. Silence counts for nothing.
+/// The accounts that one round of questions has gathered, by region. Silence counts for nothing.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Accounts(pub [Option<Account>; REGIONS]);
 
@@ -91,7 +96,7 @@ impl Accounts {
         let all = RegionId::ALL
             .into_iter()
             .zip(&self.0)
-            .filter_map(|(seat, account)| Some((seat, account.as_ref()?)));
+            .filter_map(|(region, account)| Some((region, account.as_ref()?)));
         all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(_))))
     }
 
@@ -136,7 +141,7 @@ impl Accounts {
         open.map(|(fork, _)| fork).min_by_key(|fork| fork.differed)
     }
 
-    /// Whether every seat has answered, and has been in the very state that `own` is in.
+    /// Whether every replica has answered, and has been in the very state that `own` is in.
     pub fn are_unanimous(&self, own: &History) -> bool {
         let agrees = |Account { history, stop }: &Account| {
             !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
@@ -144,9 +149,9 @@ impl Accounts {
         self.all().filter(|(_, account)| agrees(account)).count() == REGIONS
     }
 
-    /// The seats that serve the group from a copy which nothing speaks against.
+    /// The replicas that serve the group from a copy which nothing speaks against.
     pub fn sound(&self) -> RegionSet {
         let is_sound = |account: &Account| account.stop.is_none() && self.refute(&account.history).is_none();
-        self.all().filter(|(_, account)| is_sound(account)).map(|(seat, _)| seat).collect()
+        self.all().filter(|(_, account)| is_sound(account)).map(|(region, _)| region).collect()
     }
 }

@@ -49,7 +49,7 @@ struct Dispute {
     stop: Option<Stop>,
     /// The batch that makes `stop` durable.
     saved_by: Seq,
-    /// The seats that this replica may take a state from, in place of its own.
+    /// The replicas that this replica may take a state from, in place of its own.
     sources: RegionSet,
     round: Option<Round>,
     /// When the last round began.
@@ -94,7 +94,7 @@ impl Disputes {
         self.open.get(&group).is_none_or(|dispute| dispute.saved_by <= synced)
     }
 
-    /// The seats whose state may replace this replica's. It is empty unless a repair is under way.
+    /// The replicas whose state may replace this replica's. It is empty unless a repair is under way.
     pub fn sources(&self, group: GroupId) -> RegionSet {
         self.open.get(&group).map_or(RegionSet::NONE, |dispute| dispute.sources)
     }
@@ -189,8 +189,8 @@ impl Env {
         let stop = match (dispute.stop, accounts.refute(own)) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
-                    let is_allowed = |seat| !matches!(stop, Stop::Overruled(chosen) if chosen != seat);
-                    dispute.sources = accounts.sound().iter().filter(|&seat| is_allowed(seat)).collect();
+                    let is_allowed = |region| !matches!(stop, Stop::Overruled(chosen) if chosen != region);
+                    dispute.sources = accounts.sound().iter().filter(|&region| is_allowed(region)).collect();
                 }
                 return;
             }

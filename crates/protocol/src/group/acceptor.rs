@@ -19,9 +19,11 @@ impl Group {
             return self.refuse(cx, peer);
         }
         self.promise(ballot);
-        // Written even if it has not changed: the reply speaks of applied slots, and only a sync saves those.
-        self.save_pledge(cx);
-        // Entries that wait for a long apply may be megabytes, and would hold up every other group's votes.
+        // The state is written even if it has not changed, because the reply reports applied slots, and only
+        // a sync makes those durable.
+        self.save_acceptor_state(cx);
+        // The reply leaves out the slots that the candidate has released. Entries that wait for a long apply
+        // may be megabytes, and would hold up every other group's votes.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
         let mut votes = self.learner.own_votes();
         votes.extract_if(.., |vote| vote.slot <= released).for_each(|_| cx.env.count(Event::VoteLeftOut));
@@ -44,7 +46,7 @@ impl Group {
         }
     }
 
-    /// Casts a vote, or repeats one. A leader's vote asks the seats in `asking` for theirs.
+    /// Casts a vote, or repeats one. A leader's vote asks the replicas in `asking` for theirs.
     pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<RegionSet>) {
         assert!(vote.ballot >= self.state.pledge.promise, "a vote must keep the promise");
         let own = OwnVote {
@@ -52,21 +54,22 @@ impl Group {
             slot: vote.slot,
             ballot: vote.ballot,
             cast: cx.now(),
-            request: asking.map(|seats| (vote.entry.clone(), seats)),
+            request: asking.map(|regions| (vote.entry.clone(), regions)),
         };
         if self.learner.own_ballot(vote.slot) != Some(vote.ballot) {
             self.promise(vote.ballot);
             self.record_vote(cx, vote);
-            self.save_pledge(cx);
+            self.save_acceptor_state(cx);
         }
         cx.env.writer.after_sync(AfterSync::Vote(own));
     }
 
-    /// Takes over what a peer holds, in case this seat once held it too. A copied vote is reported
-    /// in promises, but like any vote that is only on the disk, it counts towards no majority.
+    /// Merges what a peer holds of the group into this replica's state, in case this replica once held it
+    /// too. A copied vote is reported in promises. Like any vote that is only on the disk, it counts towards
+    /// no majority.
     pub(super) fn merge_copy(&mut self, cx: &mut Cx, theirs: Stored) {
         let before = self.state.pledge;
-        self.learner.hear_say(theirs.head.applied);
+        self.learner.learn_of(theirs.head.applied);
         if !Rule::CopyPromises.is_off() {
             self.hear_ballot(cx, theirs.pledge.promise);
             self.promise(theirs.pledge.promise);
@@ -74,21 +77,22 @@ impl Group {
         for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
             if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {
                 cx.env.count(Event::VoteCopied);
-                self.learner.hear_say(vote.slot);
+                self.learner.learn_of(vote.slot);
                 self.record_vote(cx, vote);
             }
         }
         if self.state.pledge != before {
-            self.save_pledge(cx);
+            self.save_acceptor_state(cx);
         }
     }
 
-    /// A higher promise is always safe. It is saved so that the seat still knows the leader after a load.
+    /// Raises the promise to a peer's, which is always safe. It is saved so that the replica still knows the
+    /// leader after the group is next loaded.
     pub(super) fn adopt_promise(&mut self, cx: &mut Cx, ballot: Ballot) {
         self.hear_ballot(cx, ballot);
         if ballot > self.state.pledge.promise && cx.replica.is_good() {
             self.promise(ballot);
-            self.save_pledge(cx);
+            self.save_acceptor_state(cx);
         }
     }
 
@@ -108,12 +112,12 @@ impl Group {
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }
 
-    pub(super) fn save_pledge(&mut self, cx: &mut Cx) {
+    pub(super) fn save_acceptor_state(&mut self, cx: &mut Cx) {
         self.state.written = cx.env.writer.open();
         cx.env.writer.write(cx.now(), Record::AcceptorState(self.id, self.state.pledge));
     }
 
-    /// A refusal binds this seat to nothing, so it need not wait for the disk.
+    /// A refusal binds this replica to nothing, so it need not wait for the disk.
     fn refuse(&self, cx: &mut Cx, peer: NodeId) {
         cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.pledge.promise });
     }

@@ -1,6 +1,8 @@
-//! Takes a peer's word for slots that votes will not release here: their entries, or the state after them.
+//! Fetches from a peer the slots that votes will not release here: either their entries, or the state after
+//! them.
 //!
-//! A repair fetches a state in the same way, to replace one that is wrong. It may be of the seat's own slot.
+//! A repair fetches a state in the same way, to replace one that is wrong. That state may be of the very slot
+//! that the replica has already applied.
 
 use std::time::Duration;
 
@@ -13,32 +15,33 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionSet, Slot, Stop};
 
-/// Votes should have released a slot well within this.
+/// A slot that votes have not released after this long is fetched.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
-/// A client's fetch goes to another peer after this long.
+/// A fetch that a client waits for is sent to another peer after this long.
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
-/// Once every peer has had nothing, they are asked no more often than this.
+/// Once every peer has had nothing to send, fetches are at least this far apart.
 const PAUSE: Duration = Duration::from_millis(200);
 const PEERS: u32 = REGIONS as u32 - 1;
-/// A recovering seat has asked every peer several times by then.
+/// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
+/// state.
 const LAST_RESORT_AFTER: u32 = 4 * PEERS;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
     asked: Option<Asked>,
-    /// Fetches since the last progress that brought nothing, or nothing in time.
+    /// How many fetches since the last progress have brought nothing, or nothing in time.
     misses: u32,
     not_before: Instant,
-    /// A peer that has said that it is further on.
+    /// A peer that has said that it is further on, and so is asked first.
     hint: Option<NodeId>,
-    /// Seats that have left a fetch unanswered since the last progress. Their hints are ignored.
+    /// Replicas that have left a fetch unanswered since the last progress. Their hints are ignored.
     mute: RegionSet,
     transfer: Option<Transfer>,
-    /// Waits for the disk.
+    /// A page that has arrived, and waits to be installed.
     page: Option<Box<Page>>,
-    /// The sender of the last page had stopped the group.
+    /// Whether the sender of the last page had stopped the group.
     is_disputed: bool,
-    /// While this seat's copy is being replaced: the seats that have a sound one.
+    /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
 }
 
@@ -66,10 +69,11 @@ impl CatchUp {
         self.repair_sources != RegionSet::NONE
     }
 
-    /// A repair begins and ends with nothing under way, since it takes pages that catching up would not.
+    /// Begins, changes or ends a repair. It drops whatever is under way, because a repair takes pages that
+    /// catching up would refuse.
     pub fn repair_from(&mut self, sources: RegionSet) {
         let peer = self.transfer.as_ref().map(|transfer| transfer.peer.region);
-        let has_lost_source = self.is_repairing() && peer.is_some_and(|seat| !sources.contains(seat));
+        let has_lost_source = self.is_repairing() && peer.is_some_and(|region| !sources.contains(region));
         if self.is_repairing() != (sources != RegionSet::NONE) || has_lost_source {
             *self = CatchUp { is_disputed: self.is_disputed, ..CatchUp::default() };
         }
@@ -84,7 +88,7 @@ impl CatchUp {
 impl Group {
     pub(super) fn hear_decided(&mut self, peer: NodeId, slot: Slot) {
         if slot > self.learner.released.applied {
-            self.learner.hear_say(slot);
+            self.learner.learn_of(slot);
             self.catch_up.hint = Some(peer);
         }
     }
@@ -99,8 +103,9 @@ impl Group {
         self.catch_up.transfer.take_if(|transfer| transfer.upto < least);
     }
 
-    /// Votes are deleted once their slot is applied, and the head then stands in for them. So even a wrong
-    /// state is replaced only by one of its own slot or a later one.
+    /// The earliest slot whose state is worth installing. Votes are deleted once their slot is applied, and
+    /// the head then stands in for them. So even a wrong state is replaced only by one of its own slot or a
+    /// later one.
     /// Script: divergence/a_repair_never_lowers_the_head
     fn least_useful_state(&self) -> Slot {
         match self.catch_up.is_repairing() {
@@ -127,8 +132,9 @@ impl Group {
             return;
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
-        // If only this seat's link to a reader is cut, its peers have released the slot.
-        let is_held_up = || self.has_clients() && self.silent_readers(cx).is_some();
+        // If only this node's link to a lease region is cut, its peers have released the slot, and can send
+        // it.
+        let is_held_up = || self.has_clients() && self.silent_lease_regions(cx).is_some();
         if !is_stuck && !self.learner.has_missed_next() && !is_held_up() {
             return;
         }
@@ -137,7 +143,7 @@ impl Group {
         if misses >= PEERS || (self.reads.are_blocked() && (is_stuck || misses > 0)) {
             self.proposer.fill_to = self.learner.heard;
         }
-        // Before the summaries are in, most of the votes that a returning seat hears are in stale groups.
+        // Before the summaries are in, most of the votes that a returning replica hears are in stale groups.
         if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
             cx.env.backlog.admit(self.id, self.learner.heard);
         }
@@ -163,16 +169,17 @@ impl Group {
             misses if misses >= LAST_RESORT_AFTER && !cx.replica.is_good() => Need::LastResort,
             _ => Need::CatchUp,
         };
-        let want = FetchItem { group: self.id, after: self.learner.released.applied, page, need };
+        let item = FetchItem { group: self.id, after: self.learner.released.applied, page, need };
         self.catch_up.asked = Some(Asked { peer, at: cx.now(), background });
         if background {
-            cx.env.backlog.want(peer, want);
+            cx.env.backlog.item(peer, item);
         } else {
-            cx.env.send(peer, Message::Fetch { wants: vec![want], background });
+            cx.env.send(peer, Message::Fetch { items: vec![item], background });
         }
     }
 
-    /// A fetch in the background has no time limit of its own, since the budget may hold it back for long.
+    /// Whether the last fetch may still be answered. If not, it counts as a miss. A fetch in the background
+    /// has no time limit of its own, because the budget may hold it back for long.
     fn is_answer_coming(&mut self, cx: &Cx, background: bool) -> bool {
         let Some(asked) = self.catch_up.asked else { return false };
         let is_lost = asked.background && cx.env.backlog.has_given_up(asked.peer, asked.at);
@@ -204,9 +211,9 @@ impl Group {
         })
     }
 
-    pub(super) fn on_goods(&mut self, cx: &mut Cx, peer: NodeId, goods: Fetched) {
+    pub(super) fn on_fetched(&mut self, cx: &mut Cx, peer: NodeId, fetched: Fetched) {
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
-        match goods {
+        match fetched {
             Fetched::Entries { promise, after, entries } => {
                 self.adopt_promise(cx, promise);
                 let released = self.learner.released.applied;
@@ -214,9 +221,9 @@ impl Group {
                     entries.into_iter().skip(released.since(after) as usize).filter(|_| after <= released)
                 {
                     cx.env.count(Event::EntriesFetched);
-                    self.shun_silent_readers(cx);
+                    self.suspend_silent_lease_regions(cx);
                     self.learner.push_released(entry);
-                    self.learner.hear_say(self.learner.released.applied);
+                    self.learner.learn_of(self.learner.released.applied);
                     self.note_progress(cx);
                 }
             }
@@ -253,7 +260,7 @@ impl Group {
             }
             self.catch_up.is_disputed = disputed.is_some();
             cx.env.count(Event::PageFetched);
-            self.learner.hear_say(page.head.applied);
+            self.learner.learn_of(page.head.applied);
             self.catch_up.transfer =
                 page.next.clone().map(|next| Transfer { peer, next, upto: page.head.applied });
             // A peer that sends the first pages and never the last must not be the next one asked again.
@@ -287,7 +294,7 @@ impl Group {
         Some(Work::Install { group: self.id, page, background: !self.has_clients() })
     }
 
-    /// A stopped seat that now has the copy of a peer that serves the group may serve it too.
+    /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
         if self.is_stopped(cx) && !self.catch_up.is_disputed {
             cx.env.count(Event::GroupRepaired);

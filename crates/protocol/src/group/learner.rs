@@ -12,9 +12,9 @@ use crate::{
     Record, RegionId, RegionSet, Slot, Vote,
 };
 
-/// A seat that is far behind keeps no more undecided slots than this, and votes on no others.
+/// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
 const MAX_SLOTS: usize = 1024;
-/// Nor does a seat take on more slots while released entries of this size wait to be applied.
+/// Nor does a replica take on more slots while released entries of this size wait to be applied.
 const MAX_READY_BYTES: usize = 32 << 20;
 /// An apply seldom gets through more entries than this, so it is offered no more.
 const MAX_OFFERED: usize = 256;
@@ -23,24 +23,25 @@ const MAX_OFFERED: usize = 256;
 pub(super) struct Learner {
     /// The highest slot that anybody is known to have voted on.
     pub heard: Slot,
-    /// Up to here there may be votes that this process has not seen itself.
-    pub hearsay: Slot,
+    /// Up to this slot there may be votes that this process has not seen itself. It knows of them from a
+    /// summary, a copy or its disk.
+    pub unseen_until: Slot,
     /// The head as it will be once all that is released has been applied.
     pub released: Head,
     /// The entries that lead from the applied state to `released`.
     ready: VecDeque<Entry>,
     ready_bytes: usize,
-    /// A quick apply has declined the first of them.
+    /// Whether a quick apply has declined the first of the ready entries.
     needs_long_apply: bool,
-    /// A job is changing the group's rows.
+    /// Whether a job is changing the group's rows.
     pub is_writing: bool,
-    /// The slots after the applied one.
+    /// What is known of each slot after the applied one.
     slots: BTreeMap<Slot, Instance>,
 }
 
 #[derive(Clone, Debug, Default)]
 struct Instance {
-    /// The ballot of the vote on this seat's disk.
+    /// The ballot of the vote on this replica's disk.
     own: Option<Ballot>,
     tallies: Vec<Tally>,
 }
@@ -49,9 +50,9 @@ struct Instance {
 struct Tally {
     ballot: Ballot,
     entry: Option<Entry>,
-    /// For each seat that has voted: when its grant to each seat runs out.
+    /// For each region that has voted: when its grant to each other region runs out.
     votes: [Option<[Instant; REGIONS]>; REGIONS],
-    /// It has had a majority, and waited for a reader.
+    /// Since when the ballot has had a majority, and has been waiting for a lease region.
     waiting_since: Option<Instant>,
 }
 
@@ -72,13 +73,15 @@ impl Instance {
 
 impl Tally {
     fn voters(&self) -> RegionSet {
-        RegionSet::ALL.iter().filter(|seat| self.votes[seat.index()].is_some()).collect()
+        RegionSet::ALL.iter().filter(|region| self.votes[region.index()].is_some()).collect()
     }
 
-    /// A lease needs grants from two of the reader's four peers, so it cannot outlast those of any
-    /// three. A grant that they gave after voting reached the reader behind that vote.
-    fn has_outlasted(&self, reader: RegionId, now: Instant) -> bool {
-        self.votes.iter().flatten().filter(|expiries| expiries[reader.index()] <= now).count() >= MAJORITY
+    /// Whether any lease that `lease_region` held without knowing of this slot has run out. A lease needs
+    /// grants from two of that region's four peers, so it cannot outlast the grants of any three. A grant
+    /// that a peer gave after voting arrived behind that vote.
+    fn has_outlasted(&self, lease_region: RegionId, now: Instant) -> bool {
+        self.votes.iter().flatten().filter(|expiries| expiries[lease_region.index()] <= now).count()
+            >= MAJORITY
     }
 }
 
@@ -86,7 +89,7 @@ impl Learner {
     pub fn new(head: Head) -> Learner {
         Learner {
             heard: head.applied,
-            hearsay: head.applied,
+            unseen_until: head.applied,
             released: head,
             ready: VecDeque::new(),
             ready_bytes: 0,
@@ -96,9 +99,9 @@ impl Learner {
         }
     }
 
-    pub fn hear_say(&mut self, slot: Slot) {
+    pub fn learn_of(&mut self, slot: Slot) {
         self.heard = self.heard.max(slot);
-        self.hearsay = self.hearsay.max(slot);
+        self.unseen_until = self.unseen_until.max(slot);
     }
 
     fn instance(&mut self, slot: Slot) -> Option<&mut Instance> {
@@ -107,7 +110,7 @@ impl Learner {
         }
         let is_full = self.slots.len() >= MAX_SLOTS || self.is_backlogged();
         if is_full && self.slots.last_key_value().is_none_or(|(&last, _)| last < slot) {
-            self.hear_say(slot);
+            self.learn_of(slot);
             return None;
         }
         self.heard = self.heard.max(slot);
@@ -148,7 +151,7 @@ impl Learner {
         self.slots.get(&slot)?.own
     }
 
-    /// This seat's votes in the slots that it has not applied.
+    /// This replica's votes in the slots that it has not applied.
     pub fn own_votes(&self) -> Vec<Vote> {
         let vote = |(&slot, instance): (&Slot, &Instance)| {
             let ballot = instance.own?;
@@ -157,7 +160,7 @@ impl Learner {
         self.slots.iter().filter_map(vote).collect()
     }
 
-    /// The size of their entries.
+    /// The size of the entries in [`Learner::own_votes`].
     pub fn own_bytes(&self) -> usize {
         self.slots.values().filter_map(|instance| instance.entry(instance.own?)).map(Entry::size).sum()
     }
@@ -167,28 +170,30 @@ impl Learner {
         tallies.find(|tally| tally.ballot == ballot).map_or(RegionSet::NONE, Tally::voters)
     }
 
-    pub fn forget_votes(&mut self, seats: RegionSet) {
+    pub fn forget_votes(&mut self, regions: RegionSet) {
         for tally in self.slots.values_mut().flat_map(|instance| &mut instance.tallies) {
-            seats.iter().for_each(|seat| tally.votes[seat.index()] = None);
+            regions.iter().for_each(|region| tally.votes[region.index()] = None);
         }
     }
 
-    /// Whether votes that are still to come cannot be counted on to release the next slot.
+    /// Whether this replica may have missed votes on the next slot, so that those still to come may not
+    /// release it.
     pub fn has_missed_next(&self) -> bool {
         let next = self.released.applied.next();
-        next <= self.hearsay || (next <= self.heard && !self.slots.contains_key(&next))
+        next <= self.unseen_until || (next <= self.heard && !self.slots.contains_key(&next))
     }
 
-    /// The last slot after `applied` whose entry could change the answer to that read, or end the seat's right to a lease.
-    pub fn last_relevant(&self, applied: Slot, seat: RegionId, footprint: &Footprint) -> Slot {
+    /// The last slot after `applied` whose entry could change the answer to a read of `footprint`, or could
+    /// drop `region` from the lease regions.
+    pub fn last_relevant(&self, applied: Slot, region: RegionId, footprint: &Footprint) -> Slot {
         let is_harmless = |tally: &Tally| match &tally.entry {
             Some(entry) => {
-                entry.readers.is_none_or(|readers| readers.contains(seat))
+                entry.readers.is_none_or(|readers| readers.contains(region))
                     && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
             }
             None => Rule::SkipNeedsEveryEntry.is_off(),
         };
-        let floor = if Rule::NeverSkipHearsay.is_off() { applied } else { applied.max(self.hearsay) };
+        let floor = if Rule::NeverSkipHearsay.is_off() { applied } else { applied.max(self.unseen_until) };
         let mut slot = self.heard;
         while slot > floor
             && self.slots.get(&slot).is_some_and(|instance| instance.tallies.iter().all(is_harmless))
@@ -223,14 +228,15 @@ impl Learner {
 impl Group {
     pub(super) fn release(&mut self, cx: &mut Cx) {
         while let Some((ballot, entry)) = self.try_release(cx) {
-            let was_reader = self.learner.released.readers.contains(cx.seat());
+            let was_lease_region = self.learner.released.readers.contains(cx.region());
             self.learner.push_released(entry);
             self.note_progress(cx);
-            // A reader that refused the slot, because it was taking the group over, has now learnt it and will
-            // never vote on it. Unless it says so, the others wait it out, and it loses its lease for every group.
-            // Script: placement/a_reader_that_outbids_a_slot_keeps_its_lease
+            // A lease region that refused the slot, because it was taking the group over, has now learnt it
+            // and will never vote on it. Unless it says so, the others wait it out, and it loses its lease
+            // for every group.
+            // Script: placement/a_lease_region_that_outbids_a_slot_keeps_its_lease
             let slot = self.learner.released.applied;
-            if was_reader && self.learner.own_ballot(slot) < Some(ballot) {
+            if was_lease_region && self.learner.own_ballot(slot) < Some(ballot) {
                 for peer in cx.replica.peers() {
                     cx.env.send(peer, Message::Group(self.id, GroupMessage::Decided { slot }));
                 }
@@ -238,39 +244,44 @@ impl Group {
         }
     }
 
-    /// The next slot is released once a majority has voted for it at one ballot, and each reader has
+    /// The next slot is released once a majority has voted for it at one ballot, and each lease region has
     /// either voted with them or can no longer hold a lease that knows nothing of it.
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, readers } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(&applied.next())?.tallies;
         tallies.iter_mut().filter(|tally| tally.voters().count() >= MAJORITY).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
-            let readers = entry.readers.filter(|_| Rule::ReadersOfEarlierSlots.is_off()).unwrap_or(readers);
+            let readers =
+                entry.readers.filter(|_| Rule::LeaseRegionsOfEarlierSlots.is_off()).unwrap_or(readers);
             let mut absent =
-                readers.without(cx.seat()).iter().filter(|seat| tally.votes[seat.index()].is_none());
-            if !absent.clone().all(|reader| tally.has_outlasted(reader, cx.now())) && !Rule::WaitOut.is_off()
+                readers.without(cx.region()).iter().filter(|region| tally.votes[region.index()].is_none());
+            if !absent.clone().all(|lease_region| tally.has_outlasted(lease_region, cx.now()))
+                && !Rule::WaitOut.is_off()
             {
                 tally.waiting_since.get_or_insert(cx.now());
                 return None;
             }
-            // A short wait is no fault of the reader's: while grants resume one by one, a fourth vote can
-            // end it before a distant reader's arrives. To punish that would start the penalty anew, for ever.
+            // A short wait is not the lease region's fault. While grants resume one by one, a fourth vote can
+            // end the wait before a distant region's vote arrives. To punish that would start the penalty
+            // anew, for ever.
             let is_long = |since| cx.now().since(since) >= cx.env.settings.lease / 2;
             if tally.waiting_since.is_some_and(is_long) && absent.clone().next().is_some() {
                 cx.env.count(Event::WaitOut);
-                // Only the leader's wait is a client's wait. Once it has been outbid, a healthy reader must refuse it.
-                // Script: placement/a_reader_that_outbids_a_long_apply_keeps_its_lease
-                let is_leader = tally.ballot.region == cx.seat() && tally.ballot >= self.state.leader;
-                while let Some(reader) = absent.next().filter(|_| is_leader) {
-                    cx.replica.holder(reader).into_iter().for_each(|node| cx.env.shun(node));
+                // Only the leader suspends grants, because only its wait delays a client. A leader that has
+                // been outbid does not, since a healthy lease region is right to refuse its ballot.
+                // Script: placement/a_lease_region_that_outbids_a_long_apply_keeps_its_lease
+                let is_leader = tally.ballot.region == cx.region() && tally.ballot >= self.state.leader;
+                while let Some(lease_region) = absent.next().filter(|_| is_leader) {
+                    cx.replica.holder(lease_region).into_iter().for_each(|node| cx.env.suspend_grants(node));
                 }
             }
             Some((tally.ballot, entry.clone()))
         })
     }
 
-    /// The readers that hold up the next slot and whose votes are unlikely to get here, and its ballot.
-    pub(super) fn silent_readers(&self, cx: &Cx) -> Option<(Ballot, RegionSet)> {
+    /// If the next slot has a majority and waits for lease regions whose votes are unlikely to get here,
+    /// returns its ballot and those regions.
+    pub(super) fn silent_lease_regions(&self, cx: &Cx) -> Option<(Ballot, RegionSet)> {
         let Head { applied, readers } = self.learner.released;
         let tally = self
             .learner
@@ -280,21 +291,27 @@ impl Group {
             .iter()
             .find(|tally| tally.waiting_since.is_some())?;
         let is_silent =
-            |&seat: &RegionId| tally.votes[seat.index()].is_none() && cx.healthy_peer(seat).is_none();
-        let silent: RegionSet = readers.without(cx.seat()).iter().filter(is_silent).collect();
+            |&region: &RegionId| tally.votes[region.index()].is_none() && cx.healthy_peer(region).is_none();
+        let silent: RegionSet = readers.without(cx.region()).iter().filter(is_silent).collect();
         (silent != RegionSet::NONE).then_some((tally.ballot, silent))
     }
 
-    /// A leader that takes a peer's word in place of a reader's vote has waited for that reader too.
-    /// Script: traps/16_reader_that_the_leader_cannot_hear
-    pub(super) fn shun_silent_readers(&self, cx: &mut Cx) {
-        if let Some((_, silent)) = self.silent_readers(cx).filter(|(ballot, _)| ballot.region == cx.seat()) {
-            silent.iter().filter_map(|reader| cx.replica.holder(reader)).for_each(|node| cx.env.shun(node));
+    /// Suspends the grants to the lease regions that hold up the next slot. A leader that fetches a slot from
+    /// a peer, for want of such a region's vote, has in effect waited that region out.
+    /// Script: traps/16_lease_region_that_the_leader_cannot_hear
+    pub(super) fn suspend_silent_lease_regions(&self, cx: &mut Cx) {
+        if let Some((_, silent)) =
+            self.silent_lease_regions(cx).filter(|(ballot, _)| ballot.region == cx.region())
+        {
+            silent
+                .iter()
+                .filter_map(|lease_region| cx.replica.holder(lease_region))
+                .for_each(|node| cx.env.suspend_grants(node));
         }
     }
 
-    /// One job at a time changes a group's rows. A repair holds the entries back, or in a busy group every
-    /// state that arrived would be older than this seat's own.
+    /// Starts the next job that changes the group's rows, unless one is running. A repair holds the entries
+    /// back. Otherwise, in a busy group, every state that arrived would be older than this replica's own.
     pub(super) fn write_next(&mut self, cx: &mut Cx) {
         if self.learner.is_writing {
             return;
@@ -320,7 +337,7 @@ impl Group {
         } else if self.is_background(cx) {
             cx.env.apply_in_bulk(advance);
         } else {
-            let can_wait = !self.has_clients() && !head.readers.contains(cx.seat());
+            let can_wait = !self.has_clients() && !head.readers.contains(cx.region());
             cx.env.start(Work::Apply { advance, can_wait });
         }
     }
@@ -343,20 +360,23 @@ impl Group {
         self.state.head = head;
         while let Some(first) = self.learner.slots.first_entry().filter(|first| *first.key() <= head.applied)
         {
-            // The disk keeps its order, so the vote cannot go before the state that replaces it is there.
+            // The disk keeps the order of changes, so the vote cannot be deleted before the state that
+            // replaces it is there.
             if let (slot, Instance { own: Some(_), .. }) = first.remove_entry() {
                 cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
             }
         }
         self.note_applied(cx, outcomes.len());
-        // Most stale groups will not be used for hours, and each Prepare costs every peer a load and a write.
-        if self.state.leader.region != cx.seat() && !self.is_background(cx) {
+        // A group that only catches up is not taken back. Most stale groups will not be used for hours, and
+        // each Prepare costs every peer a load and a write.
+        if self.state.leader.region != cx.region() && !self.is_background(cx) {
             self.lead_again(cx);
         }
         for (id, outcome) in outcomes {
             match outcome {
                 Some(outcome) => self.on_outcome(cx, id, outcome),
-                // It stays in the queue, which sends again whatever an applied slot has left unanswered.
+                // A postponed transaction stays in the queue, which sends again whatever an applied slot has
+                // left unanswered.
                 None => cx.env.count(Event::Postponed),
             }
         }

@@ -16,7 +16,7 @@ use catch_up::CatchUp;
 use learner::Learner;
 use placement::Usage;
 use proposer::Proposer;
-use queue::{Asker, Queue};
+use queue::{Queue, Requester};
 use reads::Reads;
 use route::Route;
 use turns::Turns;
@@ -36,11 +36,11 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 pub(crate) enum Input {
     Read(Ticket, Freshness, Footprint),
     Commit(Ticket, Txn),
-    /// A transaction from this seat has lost to another.
+    /// A transaction of one of this node's clients has been aborted by a conflict.
     Conflict,
-    /// From a peer that was in good standing when it arrived.
+    /// A message from a peer that was in good standing when the message arrived.
     Message(NodeId, GroupMessage),
-    /// This seat's own vote has entered its stream.
+    /// This replica's own vote has entered its stream.
     Voted(Slot, Ballot, Grants),
     /// A summary says that the group has reached this slot.
     Mark(Slot),
@@ -48,12 +48,12 @@ pub(crate) enum Input {
     Copy(Stored),
     Fetched(NodeId, Fetched),
     Written(Change),
-    /// Time has passed, or a barrier has.
+    /// Time has passed, or a barrier has been passed, so something may have become possible.
     Poll,
 }
 
 impl Input {
-    /// The slot that it gives word of.
+    /// The slot in which the input shows that somebody has voted, or 0.
     pub fn slot(&self) -> Slot {
         match self {
             Input::Mark(slot) | Input::Message(_, GroupMessage::Vote { slot, .. }) => *slot,
@@ -62,12 +62,12 @@ impl Input {
     }
 }
 
-/// All that there is to a group in which nothing is under way.
+/// The whole state of a group in which nothing is under way.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Resting {
+pub(crate) struct IdleGroup {
     pledge: AcceptorState,
     head: Head,
-    /// The highest ballot heard of. Its seat is taken to lead.
+    /// The highest ballot that has been heard of. Its region is taken to lead.
     leader: Ballot,
     usage: Usage,
     turns: Turns,
@@ -75,7 +75,7 @@ pub(crate) struct Resting {
     written: Seq,
 }
 
-impl Resting {
+impl IdleGroup {
     pub fn written(&self) -> Seq {
         self.written
     }
@@ -84,7 +84,7 @@ impl Resting {
 #[derive(Clone, Debug)]
 pub(crate) struct Group {
     id: GroupId,
-    state: Resting,
+    state: IdleGroup,
     learner: Learner,
     proposer: Proposer,
     queue: Queue,
@@ -96,7 +96,7 @@ pub(crate) struct Group {
 }
 
 impl Group {
-    pub fn wake(id: GroupId, state: Resting, now: Instant) -> Group {
+    pub fn wake(id: GroupId, state: IdleGroup, now: Instant) -> Group {
         Group {
             id,
             state,
@@ -112,7 +112,7 @@ impl Group {
 
     pub fn load(id: GroupId, stored: Stored, now: Instant) -> Group {
         let Stored { pledge, head, votes } = stored;
-        let state = Resting {
+        let state = IdleGroup {
             pledge,
             head,
             leader: pledge.promise,
@@ -121,21 +121,21 @@ impl Group {
             written: Seq(0),
         };
         let mut group = Group::wake(id, state, now);
-        group.learner.hear_say(pledge.highest);
+        group.learner.learn_of(pledge.highest);
         for vote in votes {
             group.learner.hold_own(vote);
         }
         group
     }
 
-    /// What to remember of it, if nothing is under way.
-    pub fn rest(&self) -> Option<Resting> {
+    /// The state to keep in the cache, if nothing is under way in the group.
+    pub fn rest(&self) -> Option<IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
         (is_settled && is_idle).then_some(self.state)
     }
 
-    /// Whether it can be dropped from memory without a later load missing something.
+    /// Whether the group can be dropped from memory without a later load missing something.
     pub fn is_on_disk(&self, synced: Seq) -> bool {
         !self.learner.is_writing && self.state.written <= synced
     }
@@ -152,20 +152,21 @@ impl Group {
         !self.queue.is_empty() || !self.reads.is_empty()
     }
 
-    /// The replicas differ, so this one votes and applies, but tells nobody what it has.
+    /// Whether the replicas differ. This one then goes on voting and applying, but answers no reads and gives
+    /// no outcomes.
     fn is_stopped(&self, cx: &Cx) -> bool {
         cx.env.disputes.stop(self.id).is_some()
     }
 
     fn is_leading(&self, cx: &Cx) -> bool {
         let AcceptorState { promise, leading, .. } = self.state.pledge;
-        let is_own =
-            promise.incarnation == cx.replica.incarnation(cx.seat()) || Rule::RecoveryEndsLeadership.is_off();
+        let is_own = promise.incarnation == cx.replica.incarnation(cx.region())
+            || Rule::RecoveryEndsLeadership.is_off();
         let has_prepared =
             leading || (Rule::LeadOnlyAfterPrepare.is_off() && !self.proposer.is_campaigning());
         has_prepared
             && is_own
-            && promise.region == cx.seat()
+            && promise.region == cx.region()
             && promise == self.state.leader
             && promise.round > 0
     }
@@ -176,16 +177,16 @@ impl Group {
             Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
             Input::Commit(ticket, txn) => {
                 self.state.turns.note_try();
-                self.on_txn(cx, Asker::Client(ticket), txn, cx.env.settings.patience);
+                self.on_txn(cx, Requester::Client(ticket), txn, cx.env.settings.patience);
             }
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted(slot, ballot, grants) => {
-                self.learner.count(cx.now(), cx.seat(), slot, ballot, grants)
+                self.learner.count(cx.now(), cx.region(), slot, ballot, grants)
             }
-            Input::Mark(slot) => self.learner.hear_say(slot),
+            Input::Mark(slot) => self.learner.learn_of(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
-            Input::Fetched(peer, goods) => self.on_goods(cx, peer, goods),
+            Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
             Input::Written(change) => self.on_written(cx, change),
             Input::Message(..) | Input::Copy(_) | Input::Poll => {}
         }
@@ -210,7 +211,7 @@ impl Group {
             GroupMessage::Forward { txn, leader, serial, patience_ms } => {
                 self.hear_ballot(cx, leader);
                 let patience = Duration::from_millis(patience_ms.into()).min(cx.env.settings.patience);
-                self.on_txn(cx, Asker::Peer(peer, serial), txn, patience);
+                self.on_txn(cx, Requester::Peer(peer, serial), txn, patience);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
             GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),
@@ -234,7 +235,8 @@ impl Group {
         }
     }
 
-    /// Does all that has become possible. It runs after every input, so it must be cheap when that is nothing.
+    /// Does all that has become possible. It runs after every input, so it must be cheap when that is
+    /// nothing.
     pub fn advance(&mut self, cx: &mut Cx) {
         if cx.replica.standing == ReplicaStatus::Superseded {
             return;
@@ -277,13 +279,14 @@ impl Group {
         }
     }
 
-    /// Those seats have new holders, or, if this seat is among them, it has a new standing.
-    pub fn forget(&mut self, cx: &mut Cx, seats: RegionSet) {
+    /// Forgets what was heard from these regions, whose replicas have new holders. If this node's own region
+    /// is among them, its status has changed, and it gives up whatever it was doing for clients.
+    pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
         if !Rule::ForgetSuperseded.is_off() {
-            self.learner.forget_votes(seats);
-            self.proposer.forget_promises(seats);
+            self.learner.forget_votes(regions);
+            self.proposer.forget_promises(regions);
         }
-        if seats.contains(cx.seat()) {
+        if regions.contains(cx.region()) {
             self.proposer = Proposer::default();
             self.progressed = cx.now();
             self.reads.send_elsewhere(cx);
@@ -291,8 +294,8 @@ impl Group {
         }
     }
 
-    pub fn heat(&self, now: Instant) -> Option<HotGroup> {
-        let Resting { leader, head, usage, .. } = self.state;
+    pub fn hot_report(&self, now: Instant) -> Option<HotGroup> {
+        let IdleGroup { leader, head, usage, .. } = self.state;
         usage.is_hot(now).then(|| HotGroup {
             group: self.id,
             waiting: self.queue.len(),

@@ -1,7 +1,8 @@
-//! Readers and leader follow the user. The leader decides, from what the other seats report.
+//! Moves a group's lease regions and its leader to where its user is. The leader decides, from what the other
+//! replicas report.
 //!
-//! All of it is counted in requests and not in time, so idleness changes nothing. It is a guess
-//! kept in a bounded cache: losing it costs a few slow requests, and never an answer.
+//! Everything here is counted in requests and not in time, so idleness changes nothing. It is a guess that is
+//! kept in a bounded cache: losing it costs a few slow requests, and never a wrong answer.
 
 use std::time::Duration;
 
@@ -14,11 +15,13 @@ use crate::{
     RegionSet,
 };
 
-/// A seat reports after three plain reads, where a read for update counts as half of one.
+/// A replica reports its reads to the leader once they reach this score. A plain read scores two, and a read
+/// for update one.
 const REPORT_AT: u8 = 6;
-/// A reader is dropped once it has been silent for this many requests for each other reader.
+/// A lease region is dropped once the others have reported this many requests each while it has reported
+/// none.
 const SILENT: u8 = 24;
-/// A reader is dropped when writes have lost this many milliseconds more than its reads have gained.
+/// A lease region is dropped when writes have lost this many milliseconds more than its reads have gained.
 const DEBT_MS: i16 = 2000;
 /// A group is hot while it takes this many transactions within `HOT_WINDOW`.
 const HOT_TXNS: u16 = 32;
@@ -28,15 +31,17 @@ const INVITE_EVERY: Duration = Duration::from_secs(1);
 /// Who has used a group lately.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Usage {
-    /// This seat's reads since its last report: plain, and for update.
+    /// This replica's reads since its last report: plain, and for update.
     unreported: (u8, u8),
-    /// What having each seat as a reader would have saved, less what it would have cost.
+    /// For each region: the time that its reads would have saved as a lease region, less the time that writes
+    /// would have lost by waiting for it.
     credit_ms: [i16; REGIONS],
     silence: [u8; REGIONS],
     /// Where recent writes came from.
     writes: [u32; REGIONS],
     halved: Instant,
-    /// Reads for update from one seat that is not a reader, with nothing else between them.
+    /// The region and the length of the latest unbroken run of reads for update from outside the lease
+    /// regions.
     streak: (RegionId, u8),
     window: (Instant, u16),
     hot_until: Instant,
@@ -49,8 +54,8 @@ impl Usage {
         now < self.hot_until
     }
 
-    /// What it knew when it last led is out of date.
-    pub fn take_office(&mut self, now: Instant) {
+    /// Forgets what this replica knew of the group's use when it last led, which is out of date.
+    pub fn begin_leading(&mut self, now: Instant) {
         let next_invite = if self.is_hot(now) { now + INVITE_EVERY } else { now };
         *self = Usage {
             window: self.window,
@@ -61,9 +66,9 @@ impl Usage {
         };
     }
 
-    fn hear_from(&mut self, seat: RegionId, requests: u8) {
+    fn hear_from(&mut self, region: RegionId, requests: u8) {
         self.silence = self.silence.map(|silence| silence.saturating_add(requests));
-        self.silence[seat.index()] = 0;
+        self.silence[region.index()] = 0;
         self.streak.1 = 0;
     }
 }
@@ -74,12 +79,12 @@ fn floor_ms(mut round_trips: [u16; REGIONS]) -> u16 {
     round_trips[MAJORITY - 1]
 }
 
-/// That seat's round trips to all five, if it is healthy.
-fn round_trips_of(cx: &Cx, seat: RegionId) -> Option<[u16; REGIONS]> {
-    if seat == cx.seat() {
+/// The round trips from that region to every region, if its replica is healthy.
+fn round_trips_of(cx: &Cx, region: RegionId) -> Option<[u16; REGIONS]> {
+    if region == cx.region() {
         return Some(cx.env.round_trips_ms());
     }
-    Some(cx.env.links.get(cx.healthy_peer(seat)?)?.view()?.round_trips_ms)
+    Some(cx.env.links.get(cx.healthy_peer(region)?)?.health()?.round_trips_ms)
 }
 
 impl Group {
@@ -94,37 +99,40 @@ impl Group {
             return;
         }
         let (reads, for_update) = std::mem::take(&mut self.state.usage.unreported);
-        if leader.region == cx.seat() {
+        if leader.region == cx.region() {
             self.on_interest(cx, leader.region, reads, for_update);
         } else if let Some(peer) = cx.healthy_peer(leader.region) {
             cx.tell(peer, self.id, GroupMessage::Interest { reads, for_update });
         }
     }
 
-    /// Deliveries read for update too, and come from anywhere. So such reads alone show where the user
-    /// is only if they come from a reader, or in a long run from one place. In a hot group, runs are only retries.
-    pub(super) fn on_interest(&mut self, cx: &Cx, seat: RegionId, reads: u8, for_update: u8) {
-        let is_reader = self.planned_readers().contains(seat);
+    /// Takes note of reads that a region has served.
+    ///
+    /// Mail deliveries read for update too, and they come from anywhere. So reads for update alone show where
+    /// the user is only if they come from a lease region, or in a long run from one place. In a hot group,
+    /// such runs are only retries.
+    pub(super) fn on_interest(&mut self, cx: &Cx, region: RegionId, reads: u8, for_update: u8) {
+        let is_lease_region = self.planned_lease_regions().contains(region);
         let usage = &mut self.state.usage;
         usage.has_changed = true;
-        if reads > 0 || is_reader {
-            usage.hear_from(seat, reads.saturating_add(for_update));
-            let saved_ms = round_trips_of(cx, seat).map_or(0, floor_ms).max(1);
-            let credit = &mut usage.credit_ms[seat.index()];
+        if reads > 0 || is_lease_region {
+            usage.hear_from(region, reads.saturating_add(for_update));
+            let saved_ms = round_trips_of(cx, region).map_or(0, floor_ms).max(1);
+            let credit = &mut usage.credit_ms[region.index()];
             *credit =
                 (i32::from(*credit) + i32::from(reads) * i32::from(saved_ms)).min(DEBT_MS.into()) as i16;
         } else if !usage.is_hot(cx.now()) {
-            let before = if usage.streak.0 == seat { usage.streak.1 } else { 0 };
-            usage.streak = (seat, before.saturating_add(for_update));
+            let before = if usage.streak.0 == region { usage.streak.1 } else { 0 };
+            usage.streak = (region, before.saturating_add(for_update));
             if usage.streak.1 >= SILENT {
-                usage.hear_from(seat, u8::MAX);
-                usage.credit_ms[seat.index()] = DEBT_MS;
+                usage.hear_from(region, u8::MAX);
+                usage.credit_ms[region.index()] = DEBT_MS;
             }
         }
     }
 
     pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
-        let readers = self.planned_readers();
+        let readers = self.planned_lease_regions();
         let usage = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
         if usage.writes.iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW {
@@ -137,16 +145,18 @@ impl Group {
             usage.streak.1 = 0;
         }
         let round_trips = cx.env.round_trips_ms();
-        for seat in cx.seat().others().filter(|&seat| cx.healthy_peer(seat).is_some()) {
-            let lost_ms = round_trips[seat.index()].saturating_sub(floor_ms(round_trips));
-            // A calm group holds no debt against a newcomer, so that a traveller is served at once.
-            let lowest = if readers.contains(seat) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
-            let credit = &mut usage.credit_ms[seat.index()];
+        for region in cx.region().others().filter(|&region| cx.healthy_peer(region).is_some()) {
+            let lost_ms = round_trips[region.index()].saturating_sub(floor_ms(round_trips));
+            // A region that is not yet a lease region builds up no debt in a calm group, so that a user who
+            // travels there is served at once.
+            let lowest = if readers.contains(region) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
+            let credit = &mut usage.credit_ms[region.index()];
             *credit = credit.saturating_sub_unsigned(lost_ms).max(lowest);
         }
     }
 
-    /// Every seat sees every transaction, so a new leader already knows whether the group is hot.
+    /// Counts applied transactions. Every replica does so, and a new leader therefore knows already whether
+    /// the group is hot.
     pub(super) fn note_applied(&mut self, cx: &Cx, txns: usize) {
         let usage = &mut self.state.usage;
         usage.has_changed = true;
@@ -160,13 +170,13 @@ impl Group {
         }
     }
 
-    /// The readers as they will be once all that this seat has proposed is released.
-    fn planned_readers(&self) -> RegionSet {
-        let ((slot, readers), released) = (self.proposer.last_readers, self.learner.released);
+    /// The lease regions as they will be once all that this replica has proposed is released.
+    fn planned_lease_regions(&self) -> RegionSet {
+        let ((slot, readers), released) = (self.proposer.last_lease_regions, self.learner.released);
         if slot > released.applied { readers } else { released.readers }
     }
 
-    pub(super) fn first_readers(&self, cx: &Cx, origin: RegionId) -> RegionSet {
+    pub(super) fn first_lease_regions(&self, cx: &Cx, origin: RegionId) -> RegionSet {
         match cx.env.settings.readers {
             ReaderPolicy::Adaptive => RegionSet::NONE.with(origin),
             ReaderPolicy::All => RegionSet::ALL,
@@ -174,70 +184,72 @@ impl Group {
         }
     }
 
-    fn wanted_readers(&self, cx: &Cx) -> RegionSet {
+    fn wanted_lease_regions(&self, cx: &Cx) -> RegionSet {
         if cx.env.settings.readers != ReaderPolicy::Adaptive {
-            return self.first_readers(cx, cx.seat());
+            return self.first_lease_regions(cx, cx.region());
         }
-        let (usage, readers) = (&self.state.usage, self.planned_readers());
+        let (usage, readers) = (&self.state.usage, self.planned_lease_regions());
         let silent = SILENT * readers.count().saturating_sub(1).max(1) as u8;
-        let is_wanted = |&seat: &RegionId| {
-            let credit = usage.credit_ms[seat.index()];
-            let pays = if readers.contains(seat) {
+        let is_wanted = |&region: &RegionId| {
+            let credit = usage.credit_ms[region.index()];
+            let pays = if readers.contains(region) {
                 let is_cut_off = |node| !cx.env.is_reachable(node) && cx.env.is_cut_from(node);
-                credit > -DEBT_MS && (seat == cx.seat() || !cx.replica.holder(seat).is_some_and(is_cut_off))
+                credit > -DEBT_MS
+                    && (region == cx.region() || !cx.replica.holder(region).is_some_and(is_cut_off))
             } else {
-                credit > 0 && round_trips_of(cx, seat).is_some()
+                credit > 0 && round_trips_of(cx, region).is_some()
             };
-            (pays && usage.silence[seat.index()] < silent) || (seat == cx.seat() && usage.is_hot(cx.now()))
+            (pays && usage.silence[region.index()] < silent)
+                || (region == cx.region() && usage.is_hot(cx.now()))
         };
         RegionSet::ALL.iter().filter(is_wanted).collect()
     }
 
-    /// A calm group is led by the reader that writes most.
+    /// A calm group is led by the lease region that writes most.
     fn leader_for_user(&self, cx: &Cx) -> Option<RegionId> {
         let usage = &self.state.usage;
-        let readers = Some(self.planned_readers())
+        let readers = Some(self.planned_lease_regions())
             .filter(|&readers| readers != RegionSet::NONE)
             .unwrap_or(RegionSet::ALL);
-        let writes = |seat: RegionId| usage.writes[seat.index()];
+        let writes = |region: RegionId| usage.writes[region.index()];
         let is_clearly_ahead =
-            |seat: RegionId| writes(seat) >= 12 && writes(seat) >= writes(cx.seat()) * 3 / 2 + 4;
-        let others = readers.iter().filter(|&seat| cx.healthy_peer(seat).is_some());
+            |region: RegionId| writes(region) >= 12 && writes(region) >= writes(cx.region()) * 3 / 2 + 4;
+        let others = readers.iter().filter(|&region| cx.healthy_peer(region).is_some());
         others
-            .max_by_key(|&seat| writes(seat))
-            .filter(|&seat| !readers.contains(cx.seat()) || is_clearly_ahead(seat))
+            .max_by_key(|&region| writes(region))
+            .filter(|&region| !readers.contains(cx.region()) || is_clearly_ahead(region))
     }
 
     /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
     fn leader_for_crowd(&self, cx: &Cx) -> Option<RegionId> {
         let writes = self.state.usage.writes.map(u64::from);
         let total = Some(writes.iter().sum::<u64>()).filter(|&total| total >= HOT_TXNS.into())?;
-        let cost = |seat: RegionId| {
-            let trips = round_trips_of(cx, seat)?;
+        let cost = |region: RegionId| {
+            let trips = round_trips_of(cx, region)?;
             let to_leader: u64 =
                 writes.iter().zip(trips).map(|(writes, trip)| writes * u64::from(trip.min(1000)) / 2).sum();
-            Some(if writes[seat.index()] * 4 >= total * 3 {
+            Some(if writes[region.index()] * 4 >= total * 3 {
                 0
             } else {
                 to_leader + total * u64::from(floor_ms(trips))
             })
         };
-        let (least, best) = cx.seat().others().filter_map(|seat| Some((cost(seat)?, seat))).min()?;
-        (least < cost(cx.seat())? / 8 * 7).then_some(best)
+        let (least, best) = cx.region().others().filter_map(|region| Some((cost(region)?, region))).min()?;
+        (least < cost(cx.region())? / 8 * 7).then_some(best)
     }
 
-    /// Changes the readers, and once they are right, the leader.
+    /// Changes the lease regions, and once they are right, the leader.
     pub(super) fn place(&mut self, cx: &mut Cx) {
         let leader = self.state.leader;
         let is_due = self.proposer.readers.is_none() && std::mem::take(&mut self.state.usage.has_changed);
-        if !is_due || leader.round == 0 || leader.region != cx.seat() {
+        if !is_due || leader.round == 0 || leader.region != cx.region() {
             return;
         }
-        let wanted = self.wanted_readers(cx);
-        if wanted != self.planned_readers() {
+        let wanted = self.wanted_lease_regions(cx);
+        if wanted != self.planned_lease_regions() {
             if cx.env.changes_left > 0 && cx.env.is_well() {
                 cx.env.changes_left -= 1;
-                cx.env.count(Event::ReadersChanged);
+                cx.env.count(Event::LeaseRegionsChanged);
                 self.proposer.readers = Some(wanted);
                 self.state.usage.has_changed = true;
             }
@@ -249,13 +261,14 @@ impl Group {
         let is_hot = self.state.usage.is_hot(cx.now());
         let successor = if is_hot { self.leader_for_crowd(cx) } else { self.leader_for_user(cx) };
         if let Some(peer) = successor
-            .and_then(|seat| cx.healthy_peer(seat))
+            .and_then(|region| cx.healthy_peer(region))
             .filter(|_| cx.env.changes_left > 0 && self.is_cheap_to_move(cx))
         {
             cx.env.changes_left -= 1;
             cx.env.count(Event::Invited);
             self.state.usage.next_invite = cx.now() + INVITE_EVERY;
-            // Behind this seat's votes, so that what is in flight reaches the others before the new Prepare.
+            // The invitation waits for this replica's votes, so that the slots in flight reach the others
+            // before the new Prepare.
             let invite = Message::Group(self.id, GroupMessage::Invite { leader });
             cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, invite));
         }

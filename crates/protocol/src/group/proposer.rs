@@ -11,15 +11,16 @@ use crate::{
     Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Slot, Vote,
 };
 
-/// A link loses nothing while it is up, but a peer may have declined to answer.
+/// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
+/// to answer.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const CHOOSE_WITHIN: Duration = Duration::from_millis(500);
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
 const SPACING: Duration = Duration::from_millis(3);
-/// No slot is begun while this much is in flight. A promise carries all of it in the stream, ahead of
-/// the pings, and if that took seconds, every campaign would set off the next.
+/// No slot is begun while this many bytes are in flight. A promise carries all of them in the stream, ahead
+/// of the pings. If that took seconds, every campaign would set off the next.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default)]
@@ -31,10 +32,10 @@ pub(super) struct Proposer {
     /// Somebody waits for every slot up to this one to get a value.
     pub fill_to: Slot,
     pub asked_to_fill: Option<Instant>,
-    /// Readers to put in the next entry.
+    /// Lease regions to put in the next entry.
     pub readers: Option<RegionSet>,
-    /// The last slot in which it proposed readers, and those.
-    pub last_readers: (Slot, RegionSet),
+    /// The last slot in which this replica proposed lease regions, and the regions that it proposed.
+    pub last_lease_regions: (Slot, RegionSet),
     last_proposal: Instant,
     /// When all that is in flight was last sent.
     sent: Option<Sent>,
@@ -46,23 +47,24 @@ struct Campaign {
     promises: [Option<Promised>; REGIONS],
     began: Instant,
     sent: Option<Sent>,
-    /// The group has got nowhere, perhaps because a peer promises a slot as applied and cannot send it.
-    is_choosy: bool,
+    /// The group has stalled, perhaps because a peer reports a slot as applied and cannot send it. See
+    /// `is_won`.
+    prefers_laggards: bool,
 }
 
 impl Campaign {
-    /// Whether it has the promises that it needs. A choosy one keeps the majority that is furthest behind,
-    /// whose votes let it decide again what the others would have to send.
+    /// Whether the campaign has the promises that it needs. One that prefers laggards keeps the majority that
+    /// is furthest behind, whose votes let it decide again the slots that the others would have had to send.
     /// Script: health/a_slot_that_cannot_be_fetched_is_decided_again
     fn is_won(&mut self, cx: &Cx) -> bool {
         let count = self.promises.iter().flatten().count() + 1;
-        if count < MAJORITY || !self.is_choosy {
+        if count < MAJORITY || !self.prefers_laggards {
             return count >= MAJORITY;
         }
-        // A seat whose disk hangs still promises, though it counts as out of reach.
-        // Script: health/a_campaign_waits_for_each_seat_in_reach
-        let is_awaited = |seat: RegionId| self.promises[seat.index()].is_none();
-        if cx.reachable().without(cx.seat()).iter().any(is_awaited)
+        // A replica whose disk hangs still promises, though it counts as out of reach.
+        // Script: health/a_campaign_waits_for_each_replica_in_reach
+        let is_awaited = |region: RegionId| self.promises[region.index()].is_none();
+        if cx.reachable().without(cx.region()).iter().any(is_awaited)
             && cx.now().since(self.began) < CHOOSE_WITHIN
         {
             return false;
@@ -96,7 +98,8 @@ impl Sent {
     }
 }
 
-/// The seats that may lack a request: they have come since it was sent, or have long had time to answer.
+/// The regions that may lack a request, because their link has come up since it was sent, or they have long
+/// had time to answer.
 fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
     let Some(Sent { at, epoch }) = sent else { return RegionSet::ALL };
     let is_due = |&peer: &NodeId| {
@@ -116,7 +119,7 @@ impl Proposer {
 
     pub fn outbid(&mut self, cx: &mut Cx) {
         self.readers = None;
-        self.last_readers = Default::default();
+        self.last_lease_regions = Default::default();
         self.asked_to_fill = None;
         if self.campaign.take().is_some() {
             cx.env.count(Event::Outbid);
@@ -124,9 +127,9 @@ impl Proposer {
         }
     }
 
-    pub fn forget_promises(&mut self, seats: RegionSet) {
+    pub fn forget_promises(&mut self, regions: RegionSet) {
         if let Some(campaign) = &mut self.campaign {
-            seats.iter().for_each(|seat| campaign.promises[seat.index()] = None);
+            regions.iter().for_each(|region| campaign.promises[region.index()] = None);
         }
     }
 
@@ -137,22 +140,23 @@ impl Proposer {
 }
 
 impl Group {
-    /// Prepare need not wait for this seat's own promise: its first votes follow that to the disk.
+    /// Begins a Prepare under a new ballot. It need not wait for this replica's own promise to be durable,
+    /// because the replica's first votes follow that promise to the disk.
     pub(super) fn campaign(&mut self, cx: &mut Cx) {
-        let (old, is_choosy) = (self.state.leader, self.is_stalled(cx));
-        cx.env.count(if old.round > 0 && old.region != cx.seat() {
+        let (old, prefers_laggards) = (self.state.leader, self.is_stalled(cx));
+        cx.env.count(if old.round > 0 && old.region != cx.region() {
             Event::Takeover
         } else {
             Event::Campaign
         });
         let ballot = Ballot {
             round: old.round.saturating_add(1),
-            region: cx.seat(),
-            incarnation: cx.replica.incarnation(cx.seat()),
+            region: cx.region(),
+            incarnation: cx.replica.incarnation(cx.region()),
         };
         self.state.leader = ballot;
         self.promise(ballot);
-        self.save_pledge(cx);
+        self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.attempts += 1;
         self.proposer.campaign = Some(Box::new(Campaign {
@@ -160,7 +164,7 @@ impl Group {
             promises: Default::default(),
             began: cx.now(),
             sent: None,
-            is_choosy,
+            prefers_laggards,
         }));
         self.advance_campaign(cx, true);
     }
@@ -173,7 +177,8 @@ impl Group {
         applied: Slot,
         votes: Vec<Vote>,
     ) {
-        // After a crash a seat may use a ballot again, and may have released less than it had told its peers.
+        // After a crash a replica may use a ballot again, and may have released less than it told its peers
+        // the first time. A promise to that earlier campaign then leaves out votes that this one needs.
         // Script: basics/a_promise_to_a_forgotten_campaign_is_ignored
         if released > self.learner.released.applied && !Rule::PromiseCoversUnreleased.is_off() {
             return;
@@ -186,13 +191,13 @@ impl Group {
     pub(super) fn advance_campaign(&mut self, cx: &mut Cx, is_needed: bool) {
         let Some(mut campaign) = self.proposer.campaign.take() else { return };
         if campaign.is_won(cx) {
-            return self.take_office(cx, *campaign);
+            return self.begin_leading(cx, *campaign);
         }
         let due = due(campaign.sent, cx);
         if due != RegionSet::NONE {
             campaign.sent = Sent::now(cx);
-            for seat in due.iter().filter(|seat| campaign.promises[seat.index()].is_none()) {
-                if let Some(peer) = cx.replica.peer(seat) {
+            for region in due.iter().filter(|region| campaign.promises[region.index()].is_none()) {
+                if let Some(peer) = cx.replica.peer(region) {
                     let released = self.learner.released.applied;
                     cx.tell(peer, self.id, GroupMessage::Prepare { ballot: campaign.ballot, released });
                 }
@@ -203,8 +208,9 @@ impl Group {
         }
     }
 
-    /// Becomes the leader in one write with its votes on every slot that may have been chosen.
-    fn take_office(&mut self, cx: &mut Cx, campaign: Campaign) {
+    /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
+    /// have been chosen.
+    fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
         let mut decided = self.learner.released.applied;
         let mut votes = self.learner.own_votes();
         for promised in campaign.promises.into_iter().flatten() {
@@ -219,10 +225,10 @@ impl Group {
         let last = likeliest.keys().copied().fold(decided.max(pledge.highest), Slot::max);
         pledge.leading = true;
         pledge.highest = last;
-        self.save_pledge(cx);
+        self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.sent = Sent::now(cx);
-        self.state.usage.take_office(cx.now());
+        self.state.usage.begin_leading(cx.now());
         for slot in (decided.0 + 1..=last.0).map(Slot) {
             let entry = likeliest.remove(&slot);
             cx.env.count(if entry.is_some() { Event::Finished } else { Event::NoOp });
@@ -248,7 +254,7 @@ impl Group {
                 .proposer
                 .readers
                 .take()
-                .or_else(|| (last == Slot(0)).then(|| self.first_readers(cx, origin)));
+                .or_else(|| (last == Slot(0)).then(|| self.first_lease_regions(cx, origin)));
             if txns.is_empty() && readers.is_none() && !is_filling {
                 return;
             }
@@ -265,7 +271,7 @@ impl Group {
     fn put(&mut self, cx: &mut Cx, slot: Slot, entry: Entry) {
         let ballot = self.state.leader;
         if let Some(readers) = entry.readers {
-            self.proposer.last_readers = (slot, readers);
+            self.proposer.last_lease_regions = (slot, readers);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
         self.vote(cx, Vote { slot, ballot, entry }, Some(RegionSet::ALL));
@@ -282,7 +288,7 @@ impl Group {
             if vote.ballot == self.state.leader && vote.slot > self.learner.released.applied {
                 cx.env.count(Event::Reproposed);
                 let voters = self.learner.voters(vote.slot, vote.ballot);
-                self.vote(cx, vote, Some(due.iter().filter(|&seat| !voters.contains(seat)).collect()));
+                self.vote(cx, vote, Some(due.iter().filter(|&region| !voters.contains(region)).collect()));
             }
         }
     }
@@ -293,7 +299,7 @@ impl Group {
             return cx.tell(peer, self.id, GroupMessage::Decided { slot: released });
         }
         if slot > self.learner.heard {
-            self.learner.hear_say(slot);
+            self.learner.learn_of(slot);
         }
         self.proposer.fill_to = self.proposer.fill_to.max(slot);
     }

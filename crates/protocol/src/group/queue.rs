@@ -22,16 +22,17 @@ const ENTRY_BYTES: usize = 1 << 20;
 const QUEUE_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Asker {
+pub(super) enum Requester {
     Client(Ticket),
-    /// With the serial of its `Forward`.
+    /// A peer, with the serial number of its `Forward`.
     Peer(NodeId, u32),
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
     pending: BTreeMap<TxnId, Pending>,
-    /// In order of arrival. It may name transactions that have been answered or sent since.
+    /// The transactions that wait to be proposed or forwarded, in order of arrival. It may also name some
+    /// that have been answered or sent since.
     unsent: VecDeque<TxnId>,
     bytes: usize,
     /// The leader and the route when all that is pending was last looked at.
@@ -41,11 +42,12 @@ pub(super) struct Queue {
 #[derive(Clone, Debug)]
 struct Pending {
     txn: Txn,
-    askers: Vec<Asker>,
-    /// Tells a refusal of this from a late one of the same transaction, which was given up on here.
+    requesters: Vec<Requester>,
+    /// A random number that tells a refusal of this copy from a late refusal of an earlier copy, which has
+    /// been given up.
     serial: u32,
     expires: Instant,
-    /// How often it has left the queue.
+    /// How often the transaction has been proposed or forwarded.
     copies: u32,
     /// Where its newest copy went, and under which leader.
     sent: Option<(Ballot, Place)>,
@@ -75,7 +77,7 @@ impl Queue {
         }
     }
 
-    /// The first in the queue that is wanted. The others keep their places.
+    /// Takes the first unsent transaction that is wanted. The others keep their places.
     fn next_unsent(&mut self, is_wanted: impl Fn(&Pending) -> bool) -> Option<&mut Pending> {
         let unsent = |id: &TxnId| self.pending.get(id).filter(|pending| pending.sent.is_none());
         while self.unsent.pop_front_if(|id| unsent(id).is_none()).is_some() {}
@@ -90,16 +92,16 @@ impl Queue {
 
 impl Pending {
     fn origin(&self, here: RegionId) -> RegionId {
-        if let Asker::Peer(peer, _) = self.askers[0] { peer.region } else { here }
+        if let Requester::Peer(peer, _) = self.requesters[0] { peer.region } else { here }
     }
 }
 
-impl Asker {
-    /// `None`: it was shed.
+impl Requester {
+    /// Sends the outcome, or with `None` says that the transaction was shed.
     fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
         match self {
-            Asker::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
-            Asker::Peer(peer, serial) => {
+            Requester::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
+            Requester::Peer(peer, serial) => {
                 // An outcome can have megabytes, which must not hold up votes and pongs.
                 let lane = cx.env.lane_for(outcome.as_ref().map_or(0, Bytes::len));
                 let decided = outcome.map(|outcome| GroupMessage::Outcome { id, outcome });
@@ -111,8 +113,8 @@ impl Asker {
 }
 
 impl Group {
-    pub(super) fn on_txn(&mut self, cx: &mut Cx, asker: Asker, txn: Txn, patience: Duration) {
-        if let Asker::Client(ticket) = asker
+    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, patience: Duration) {
+        if let Requester::Client(ticket) = requester
             && (!cx.replica.is_good() || self.catch_up.is_transferring())
         {
             cx.env.count(Event::Elsewhere);
@@ -121,32 +123,38 @@ impl Group {
         let expires = cx.now() + patience;
         let queue = &mut self.queue;
         if let Some(pending) = queue.pending.get_mut(&txn.id) {
-            // A peer's resends must not keep a client, or each other, waiting for ever.
-            if !pending.askers.contains(&asker) {
-                pending.askers.push(asker);
+            // The deadline stays as it is, or resends between peers could keep a transaction waiting for
+            // ever.
+            if !pending.requesters.contains(&requester) {
+                pending.requesters.push(requester);
             }
         } else if queue.len() >= cx.env.settings.queue || queue.bytes >= QUEUE_BYTES {
             cx.env.count(Event::Shed);
-            asker.reply(cx, self.id, txn.id, None);
+            requester.reply(cx, self.id, txn.id, None);
         } else {
             queue.bytes += txn.body.len();
             queue.unsent.push_back(txn.id);
-            let (askers, serial) = (vec![asker], cx.env.random.draw() as u32);
-            queue.pending.insert(txn.id, Pending { txn, askers, serial, expires, copies: 0, sent: None });
+            let (requesters, serial) = (vec![requester], cx.env.random.draw() as u32);
+            queue.pending.insert(txn.id, Pending { txn, requesters, serial, expires, copies: 0, sent: None });
         }
     }
 
-    /// The origin often learns it first, by counting votes and applying the entry itself.
+    /// Answers whoever waits for a transaction. The region that it came from often learns the outcome before
+    /// the leader's reply, by counting votes and applying the entry itself.
     pub(super) fn on_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: Bytes) {
         if self.is_stopped(cx) {
             self.give_up(cx, |pending| pending.txn.id == id);
         } else if let Some(pending) = self.queue.remove(id) {
             self.progressed = cx.now();
-            pending.askers.into_iter().for_each(|asker| asker.reply(cx, self.id, id, Some(outcome.clone())));
+            pending
+                .requesters
+                .into_iter()
+                .for_each(|requester| requester.reply(cx, self.id, id, Some(outcome.clone())));
         }
     }
 
-    /// It is shed here too only if that was its only copy.
+    /// A peer has refused a forwarded transaction. The refusal is passed on only if that was the only copy,
+    /// since another might still be applied.
     pub(super) fn on_shed(&mut self, cx: &mut Cx, peer: NodeId, id: TxnId, serial: u32) {
         let is_only_copy = |pending: &Pending| {
             pending.copies == 1
@@ -156,7 +164,7 @@ impl Group {
         if self.queue.pending.get(&id).is_some_and(is_only_copy)
             && let Some(pending) = self.queue.remove(id)
         {
-            pending.askers.into_iter().for_each(|asker| asker.reply(cx, self.id, id, None));
+            pending.requesters.into_iter().for_each(|requester| requester.reply(cx, self.id, id, None));
         }
     }
 
@@ -173,8 +181,8 @@ impl Group {
         let Queue { pending, unsent, bytes, .. } = &mut self.queue;
         for (_, given_up) in pending.extract_if(.., |_, pending| should(pending)) {
             *bytes -= given_up.txn.body.len();
-            for asker in given_up.askers {
-                if let Asker::Client(ticket) = asker {
+            for requester in given_up.requesters {
+                if let Requester::Client(ticket) = requester {
                     cx.env.count(Event::TimedOut);
                     cx.env.answer(ticket, cx.unavailable());
                 }
@@ -194,7 +202,7 @@ impl Group {
                 _ if ballot < leader => true,
                 // A leader that has lost its majority hands on what it has proposed.
                 Place::Slot(slot) => {
-                    slot <= applied || (ballot.region == cx.seat() && matches!(route, Route::Via(_)))
+                    slot <= applied || (ballot.region == cx.region() && matches!(route, Route::Via(_)))
                 }
                 Place::Peer(peer, at) => {
                     route != Route::Via(peer)
@@ -245,17 +253,18 @@ impl Group {
         let turn = self.state.turns.current(cx.now());
         while txns.len() < cx.env.settings.batch
             && bytes < ENTRY_BYTES
-            && let Some(pending) =
-                self.queue.next_unsent(|pending| turn.is_none_or(|seat| pending.origin(cx.seat()) == seat))
+            && let Some(pending) = self
+                .queue
+                .next_unsent(|pending| turn.is_none_or(|region| pending.origin(cx.region()) == region))
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
-            let origin = pending.origin(cx.seat());
+            let origin = pending.origin(cx.region());
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());
             self.note_write(cx, origin);
         }
-        (txns, first.unwrap_or(cx.seat()))
+        (txns, first.unwrap_or(cx.region()))
     }
 }

@@ -1,5 +1,5 @@
-//! Current reads. Each takes a horizon, from a lease or a barrier, and then waits for whichever of
-//! the slots known by then could change its answer.
+//! Current reads. Each read first learns which slots exist, from a lease or a barrier. The last of those that
+//! could change its answer is its *horizon*, and the read waits until that slot is applied.
 
 use std::collections::VecDeque;
 
@@ -11,7 +11,7 @@ use crate::{Answer, Footprint, Freshness, Instant, NodeId, ReaderPolicy, Slot, T
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
-    /// With the round of pings that each needs, in order.
+    /// The reads that wait for a barrier, in order, each with the round of pings that it needs.
     at_barrier: VecDeque<(u64, Read)>,
     waiting: Vec<Waiting>,
     /// Barriers from this round on also wait for this leader, which has been asked for a turn.
@@ -37,7 +37,7 @@ impl Reads {
         self.at_barrier.is_empty() && self.waiting.is_empty()
     }
 
-    /// Whether any of them waits for a slot.
+    /// Whether any read waits for a slot to be applied.
     pub fn are_blocked(&self) -> bool {
         !self.waiting.is_empty()
     }
@@ -76,7 +76,9 @@ impl Group {
         } else {
             self.lead_again(cx);
         }
-        if self.is_reader(cx) && cx.env.settings.readers != ReaderPolicy::None && cx.replica.is_leased(cx.env)
+        if self.is_lease_region(cx)
+            && cx.env.settings.readers != ReaderPolicy::None
+            && cx.replica.is_leased(cx.env)
         {
             cx.env.count(Event::LeaseRead);
             self.take_horizon(cx, read, true);
@@ -87,11 +89,11 @@ impl Group {
         }
     }
 
-    fn is_reader(&self, cx: &Cx) -> bool {
-        self.state.head.readers.contains(cx.seat())
+    fn is_lease_region(&self, cx: &Cx) -> bool {
+        self.state.head.readers.contains(cx.region())
     }
 
-    /// Returns the round of pings that it waits for.
+    /// Makes a read wait for a barrier, and returns the round of pings that it needs.
     fn begin_barrier(&mut self, cx: &mut Cx, read: Read) -> u64 {
         cx.env.count(Event::BarrierRead);
         let round = cx.env.links.hurry(cx.replica.peers());
@@ -103,7 +105,7 @@ impl Group {
     }
 
     fn take_horizon(&mut self, cx: &mut Cx, read: Read, by_lease: bool) {
-        let slot = self.learner.last_relevant(self.applied(), cx.seat(), &read.footprint);
+        let slot = self.learner.last_relevant(self.applied(), cx.region(), &read.footprint);
         if slot < self.learner.heard {
             cx.env.count(Event::ReadSkipped);
         }
@@ -135,8 +137,9 @@ impl Group {
         let ready: Vec<Waiting> =
             self.reads.waiting.extract_if(.., |waiting| waiting.slot <= applied).collect();
         for Waiting { read, by_lease, .. } in ready {
-            // Slots after the one that dropped this reader were released without regard to its lease.
-            if by_lease && !self.is_reader(cx) && !Rule::StillReader.is_off() {
+            // This region has been dropped from the lease regions meanwhile. Later slots were released
+            // without regard to its lease, so the read needs a barrier.
+            if by_lease && !self.is_lease_region(cx) && !Rule::StillLeaseRegion.is_off() {
                 cx.env.count(Event::ReadLostLease);
                 self.begin_barrier(cx, read);
             } else {

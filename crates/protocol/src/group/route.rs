@@ -1,4 +1,5 @@
-//! Who should propose: this seat, the leader, or this seat after taking over. Safety never depends on it.
+//! Who should propose: this replica, the leader, or this replica after taking over. Safety never depends on
+//! it.
 
 use std::time::Duration;
 
@@ -8,14 +9,16 @@ use crate::context::Cx;
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
-/// How much a promise may have to carry for a change of leader that is only an optimisation. It is 1 MiB by default.
+/// A change of leader that is only an optimisation may make each promise carry this many large entries, which
+/// is 1 MiB by default.
 const LARGE_ENTRIES_TO_PROMISE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
     Propose,
     Campaign,
-    /// The leader, or a peer that is better placed to reach it or to replace it.
+    /// Forward to this node. It is the leader, or a peer that is better placed to reach the leader or to
+    /// replace it.
     Via(NodeId),
     Wait,
 }
@@ -23,7 +26,8 @@ pub(super) enum Route {
 impl Group {
     pub(super) fn route(&mut self, cx: &Cx) -> Route {
         let has_majority = cx.has_majority();
-        // A new leader would not shorten a long apply, and each promise to it would carry every unapplied entry.
+        // Waiting for the disk is no stall. A new leader would not shorten a long apply, and each promise to
+        // it would carry every unapplied entry.
         // Script: placement/a_long_apply_is_no_reason_to_take_over
         if !has_majority || self.learner.is_applying() {
             self.progressed = cx.now();
@@ -36,7 +40,7 @@ impl Group {
         let leader = self.state.leader;
         if may_campaign && self.is_stalled(cx) && fitter().is_none() {
             Route::Campaign
-        } else if leader.round > 0 && leader.region != cx.seat() {
+        } else if leader.round > 0 && leader.region != cx.region() {
             self.route_to_leader(cx, is_well).unwrap_or(campaign)
         } else if let Some(peer) = fitter() {
             Route::Via(peer)
@@ -47,22 +51,26 @@ impl Group {
         }
     }
 
-    /// A write is coming. If it will need a Prepare, that can share the round trip of its read.
+    /// Called when a transaction reads, so a write is coming. If that write will need a Prepare, the Prepare
+    /// can share the read's round trip.
     pub(super) fn prepare_ahead(&mut self, cx: &mut Cx) {
         if !self.is_leading(cx) && self.route(cx) == Route::Campaign {
             self.campaign(cx);
         }
     }
 
-    /// Takes back a group that this seat lost by recovering, or to a stand-in while it was away, so that
-    /// the user's next write finds its leader at home.
+    /// Takes back the lead of a group that this replica lost by recovering, or while its region was away.
+    ///
+    /// Say that Ada's mailbox is led from us-east. If us-east goes dark, another region takes over. Once
+    /// us-east has its lease again, her next request there moves the lead back, so that her next write needs
+    /// no detour.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
         let (leader, readers) = (self.state.leader, self.learner.released.readers);
-        let is_lost = if leader.region == cx.seat() {
-            leader.incarnation < cx.replica.incarnation(cx.seat())
+        let is_lost = if leader.region == cx.region() {
+            leader.incarnation < cx.replica.incarnation(cx.region())
         } else {
             let is_stand_in = !readers.contains(leader.region) && !self.state.usage.is_hot(cx.now());
-            readers.contains(cx.seat()) && is_stand_in && cx.replica.is_leased(cx.env)
+            readers.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env)
         };
         let is_settled = self.learner.heard <= self.learner.released.applied;
         if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
@@ -77,21 +85,22 @@ impl Group {
 
     /// Each promise carries the entries that are not yet applied, in front of every other group's votes. So a
     /// leader that has not failed is replaced only while those are small.
-    /// Script: placement/a_reader_does_not_take_a_group_back_while_large_entries_wait
+    /// Script: placement/a_lease_region_does_not_take_a_group_back_while_large_entries_wait
     pub(super) fn is_cheap_to_move(&self, cx: &Cx) -> bool {
         self.learner.own_bytes() <= LARGE_ENTRIES_TO_PROMISE * cx.env.settings.large_entry
     }
 
-    /// `None` if a majority finds the leader unhealthy, or nobody can reach it.
+    /// How to reach the leader. It is `None` if a majority finds the leader unhealthy, or nobody can reach
+    /// it.
     fn route_to_leader(&self, cx: &Cx, is_well: bool) -> Option<Route> {
-        let seat = self.state.leader.region;
-        if let Some(leader) = cx.healthy_peer(seat) {
+        let region = self.state.leader.region;
+        if let Some(leader) = cx.healthy_peer(region) {
             return Some(Route::Via(leader));
         }
-        let holder = cx.replica.holder(seat)?;
-        let direct = cx.replica.peer(seat).filter(|&leader| cx.env.is_reachable(leader));
-        if cx.replica.peer(seat).is_none() && cx.replica.knows(holder) {
-            // It says itself that it is not in good standing.
+        let holder = cx.replica.holder(region)?;
+        let direct = cx.replica.peer(region).filter(|&leader| cx.env.is_reachable(leader));
+        if cx.replica.peer(region).is_none() && cx.replica.knows(holder) {
+            // The leader itself says that it is not in good standing.
             return None;
         }
         let trusts = |peer: NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(holder));
@@ -107,11 +116,12 @@ impl Group {
     }
 
     pub(super) fn is_stalled(&self, cx: &Cx) -> bool {
-        // The clock stops when the last client gives up, so it has to run out before that.
+        // The stall is no longer timed once the last client has given up, so the limit must be shorter than a
+        // client's.
         let stalled = STALLED.min(cx.env.settings.patience / 2);
-        // Seats lose patience one after the other.
+        // Each region waits a little longer than the one before it, so that they do not all campaign at once.
         let patience =
-            stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.seat().index() as u32;
+            stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.region().index() as u32;
         cx.has_waited(self.progressed, patience)
     }
 }

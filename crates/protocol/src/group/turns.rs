@@ -10,7 +10,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::{GroupMessage, Instant, NodeId, RegionId, RegionSet};
 
-/// For the slots in flight to be released, and for the client between its read and its commit.
+/// A turn lasts a round trip and this much more. That is time for the slots in flight to be released, and for
+/// the client to go from its read to its commit.
 const SLACK: Duration = Duration::from_millis(60);
 const LONGEST_TURN: Duration = Duration::from_millis(300);
 /// Turns take at most one part in this many of a group's time.
@@ -18,7 +19,7 @@ const SHARE: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Turns {
-    /// This seat's recent transactions, and how many of them met a conflict.
+    /// This replica's recent transactions, and how many of them met a conflict.
     tries: u8,
     losses: u8,
     /// At the leader: whose turn it is, until when, and when the next may begin.
@@ -40,15 +41,16 @@ impl Turns {
         self.losses = self.tries.min(self.losses + 1);
     }
 
-    /// The only seat whose transactions may be proposed now, if any.
+    /// The only region whose transactions may be proposed now, if it is some region's turn.
     pub fn current(&self, now: Instant) -> Option<RegionId> {
         (now < self.until).then_some(self.region)
     }
 }
 
 impl Group {
-    /// Returns the leader, if it has been asked. The read must then wait for the leader's next pong,
-    /// which comes behind all that was proposed before the turn.
+    /// Asks the leader for a turn if this region keeps losing, and returns the leader if it was asked. The
+    /// read must then wait for the leader's next pong, which arrives behind everything that was proposed
+    /// before the turn.
     pub(super) fn ask_for_turn(&mut self, cx: &mut Cx) -> Option<NodeId> {
         let Turns { tries, losses, .. } = self.state.turns;
         let leader =

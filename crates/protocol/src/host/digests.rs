@@ -15,16 +15,17 @@ const MAX_UNSENT: usize = 256;
 /// A node whose disk cannot keep up drops the digests beyond this many messages. Its own still go out.
 const MAX_COMPARING: usize = 1024;
 
-/// A link that breaks may have lost what was sent for this long before, and so that is sent again.
+/// When a link breaks, the digests of this long before are sent again, since they may have been lost.
 const KEEP_SENT: Duration = Duration::from_secs(15);
 const MAX_SENT: usize = 65_536;
-/// A slot that a peer applied before its link broke has been applied here this much later.
+/// Those digests are collected this long after the break. By then this replica has applied every slot that
+/// the peer had.
 const SETTLE_AFTER_BREAK: Duration = Duration::from_millis(1500);
 
 /// Digests on their way out, and on their way to being compared.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Digests {
-    /// With each, whether it comes from catching up in the background.
+    /// The digests that wait to be sent, each with whether it comes from catching up in the background.
     unsent: Vec<(SlotDigest, bool)>,
     sent: VecDeque<(Instant, SlotDigest)>,
     /// When the link to each of these peers broke, until what it may have missed has been set aside for it.
@@ -53,7 +54,7 @@ impl Host {
     }
 
     /// An operator chooses this node's copy of the group. Each peer keeps its own aside, and takes this one.
-    /// Returns the seats that were told, or `None` if this seat is not in good standing.
+    /// Returns the replicas that were told, or `None` if this replica is not in good standing.
     pub fn overrule(&mut self, now: Instant, group: GroupId) -> Option<RegionSet> {
         self.begin(now);
         let mut told = None;
@@ -97,7 +98,8 @@ impl Host {
         messages.into_iter().for_each(|(peer, digests)| self.env.send(peer, Message::Digests(digests)));
     }
 
-    /// Without this, a difference that arose just before a cut or a crash would show only at the next write.
+    /// Sends a peer that has come back the digests that it may have missed. Otherwise a difference that arose
+    /// just before a cut or a crash would show only at the group's next write.
     /// Script: divergence/copies_do_not_outvote_the_truth
     pub(super) fn resend_missed_digests(&mut self) {
         let (now, Digests { sent, broken, missed, .. }) = (self.env.now, &mut self.digests);

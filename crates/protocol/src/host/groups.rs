@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 
 use super::Host;
-use super::seats::MIN_WINDOW;
+use super::replicas::MIN_WINDOW;
 use crate::cache::Cache;
 use crate::context::Cx;
 use crate::group::{Group, Input};
@@ -13,10 +13,11 @@ use crate::{
     Answer, GroupId, GroupMessage, Instant, NodeId, RegionSet, ReplicaStatus, Report, Shard, Slot, Stored,
 };
 
-/// An idle group leaves the cache after one or two turns of this many seconds, even if there is room.
-const TURN_SECONDS: usize = 600;
+/// An idle group leaves the cache after one or two sweeps of this many seconds, even if there is room.
+const SWEEP_SECONDS: usize = 600;
 const MAX_POLLED: usize = 1024;
-/// Without a few, nodes that are full of different groups could wait for each other for ever.
+/// A host that is full still takes on this many groups in each poll. Otherwise nodes that are full of
+/// different groups could wait for each other for ever.
 const OVER_LIMIT_PER_POLL: usize = 4;
 const HOT_REPORTED: usize = 10;
 
@@ -25,7 +26,7 @@ pub(super) struct Groups {
     busy: FxHashMap<GroupId, Box<Group>>,
     /// What has arrived for groups that are being read from the disk.
     loading: FxHashMap<GroupId, Vec<Input>>,
-    /// It may also hold an old copy of a busy group.
+    /// The idle groups. It may also hold an outdated copy of a busy group.
     cache: Cache,
     /// Groups taken on since the last poll, although there was no room.
     over_limit: usize,
@@ -36,7 +37,8 @@ impl Groups {
         self.busy.contains_key(&id)
     }
 
-    /// A load counts, since its clients must be turned away in time if the disk hangs.
+    /// Whether any group needs to be polled. One that is being loaded does, because its clients must be sent
+    /// elsewhere in time if the disk hangs.
     /// Script: health/a_hung_load_is_noticed_without_links
     pub fn has_busy(&self) -> bool {
         !self.busy.is_empty() || !self.loading.is_empty()
@@ -50,7 +52,8 @@ impl Groups {
         self.busy.iter().map(|(&id, group)| (id, group.heard())).chain(self.loading.iter().map(queued))
     }
 
-    /// For a slot that the group has heard of: it does not rest before it has applied them all.
+    /// Whether the group has applied a slot that it has heard of. It stays busy until it has applied all of
+    /// those.
     pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|group| group.applied() >= slot)
     }
@@ -60,7 +63,7 @@ impl Groups {
     }
 
     pub fn report(&self, now: Instant) -> Report {
-        let mut hot: Vec<_> = self.busy.values().filter_map(|group| group.heat(now)).collect();
+        let mut hot: Vec<_> = self.busy.values().filter_map(|group| group.hot_report(now)).collect();
         hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
         hot.truncate(HOT_REPORTED);
         let busy_groups = self.busy.len() + self.loading.len();
@@ -69,14 +72,15 @@ impl Groups {
 }
 
 impl Host {
-    /// Hands an input to a group, behind any mark that a summary has left for it.
+    /// Hands an input to a group, which is first woken or loaded if need be. If the group is marked as stale,
+    /// it learns that first.
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {
         let shard = id.shard(self.env.settings.shards);
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         let (env, groups) = (&mut self.env, &mut self.groups);
         let mark = replica.marks.remove(id).inspect(|&slot| env.backlog.admit(id, slot));
         let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
-        // Another region's client may be waiting for this seat's vote.
+        // Another region's client may be waiting for this replica's vote.
         let is_awaited = is_client || matches!(input, Input::Message(..));
         let inputs = mark.map(Input::Mark).into_iter().chain([input]);
         let mut woken = None;
@@ -84,8 +88,8 @@ impl Host {
             &mut **group
         } else if let Some(queued) = groups.loading.get_mut(&id) {
             return queued.extend(inputs);
-        } else if let Some(&resting) = groups.cache.get(id) {
-            woken.insert(Group::wake(id, resting, env.now))
+        } else if let Some(&idle) = groups.cache.get(id) {
+            woken.insert(Group::wake(id, idle, env.now))
         } else {
             let background = !is_awaited && env.backlog.admitted.contains_key(&id);
             env.start(Work::Load { group: id, background });
@@ -108,17 +112,18 @@ impl Host {
                 groups.cache.remove(id);
             }
             (None, None) => {}
-            (Some(resting), woken) => {
+            (Some(idle), woken) => {
                 if woken.is_none() {
                     groups.busy.remove(&id);
                 }
-                groups.cache.put(id, resting, is_client);
+                groups.cache.put(id, idle, is_client);
                 groups.cache.shrink_to(env.settings.cached_groups, env.writer.synced());
             }
         }
     }
 
-    /// Reads go last: they take their horizon now, so they must know of every vote that has arrived by now.
+    /// Hands a group that has been loaded the inputs that waited for it. Reads go last: they take their
+    /// horizon now, so they must know of every vote that has arrived by now.
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
         let inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
@@ -148,8 +153,9 @@ impl Host {
         self.enter(group, Input::Written(change));
     }
 
-    /// Nothing has been done yet for a client whose group is being loaded, so another region can serve it.
-    pub(super) fn turn_away_loading(&mut self) {
+    /// Sends the clients of groups that are being loaded to another region. That is safe, because nothing has
+    /// been done for them yet.
+    pub(super) fn redirect_loading(&mut self) {
         for inputs in self.groups.loading.values_mut() {
             inputs.retain(|input| {
                 let (Input::Read(ticket, ..) | Input::Commit(ticket, _)) = input else { return true };
@@ -160,8 +166,8 @@ impl Host {
         }
     }
 
-    /// A node with too many groups under way takes on no more for its peers. It keeps only a mark of
-    /// what it hears, and catches up later. Peers send again what they still need.
+    /// Handles a peer's message about a group. A host with too many busy groups takes on no more for its
+    /// peers. It only marks the group as stale, and catches up later. Peers send again what they still need.
     pub(super) fn hear(&mut self, peer: NodeId, id: GroupId, message: GroupMessage) {
         let shard = id.shard(self.env.settings.shards);
         let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.region) == Some(peer));
@@ -180,12 +186,13 @@ impl Host {
         if let GroupMessage::Vote { slot, .. } = message {
             replica.marks.add(id, slot);
             replica.least_window = replica.least_window.max(MIN_WINDOW);
-            self.restless.insert(shard);
+            self.unfinished.insert(shard);
         }
     }
 
-    /// Takes only so many at a time, those that have waited longest, or a backlog would leave time for
-    /// nothing but polling it. Clients need a quick failover, so their groups are polled more often.
+    /// Lets busy groups check their time-outs. It polls only those that have waited longest, or a backlog
+    /// would leave time for nothing else. Groups with clients are polled more often, because clients need a
+    /// quick failover.
     pub(super) fn poll_groups(&mut self) {
         self.groups.over_limit = 0;
         let (mut with_clients, mut without) = (Vec::new(), Vec::new());
@@ -205,26 +212,26 @@ impl Host {
         }
     }
 
-    /// Makes a shard's groups forget what they have heard from seats that have changed hands.
+    /// Makes a shard's groups forget what they have heard from replicas that have changed hands.
     pub(super) fn forget_replaced(&mut self, shard: Shard) {
         let Some(replica) =
             self.replicas.get_mut(&shard).filter(|replica| replica.replaced != RegionSet::NONE)
         else {
             return;
         };
-        let (seats, shards) = (std::mem::take(&mut replica.replaced), self.env.settings.shards);
+        let (regions, shards) = (std::mem::take(&mut replica.replaced), self.env.settings.shards);
         let mut cx = Cx { env: &mut self.env, replica };
         for (_, group) in self.groups.busy.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
-            group.forget(&mut cx, seats);
+            group.forget(&mut cx, regions);
         }
         for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
-            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if seats.contains(peer.region)));
+            inputs.retain(|input| !matches!(input, Input::Message(peer, _) if regions.contains(peer.region)));
         }
     }
 
     pub(super) fn age_cache(&mut self) {
         let cache = &mut self.groups.cache;
         cache.shrink_to(self.env.settings.cached_groups, self.env.writer.synced());
-        cache.turn(cache.len().div_ceil(TURN_SECONDS).min(cache.len() / 64), self.env.writer.synced());
+        cache.sweep(cache.len().div_ceil(SWEEP_SECONDS).min(cache.len() / 64), self.env.writer.synced());
     }
 }

@@ -2,7 +2,7 @@
 
 mod digests;
 mod groups;
-mod seats;
+mod replicas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,16 +27,16 @@ use crate::{
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
-const POLL_SEATS_EVERY: Duration = Duration::from_millis(10);
-const CHORES_EVERY: Duration = Duration::from_secs(1);
-/// Each change of a group's readers or leader is a write, so a node makes only so many a second.
+const POLL_REPLICAS_EVERY: Duration = Duration::from_millis(10);
+const HOUSEKEEPING_EVERY: Duration = Duration::from_secs(1);
+/// Each change of a group's lease regions or leader is a write, so a node makes only so many a second.
 const CHANGES_PER_SECOND: u32 = 2000;
 const STOPPED_REPORTED: usize = 10;
 
-/// All the seats of one node. No call blocks, and every call may add to [`Host::output`], make a
-/// [`Batch`] and bring the [`Host::deadline`] forward.
+/// The replicas of one partition on one node. No call blocks. Every call may add to [`Host::output`], make a
+/// [`Batch`], and bring the [`Host::deadline`] forward.
 ///
-/// `now` must be read after the event that is reported, and must never go back.
+/// The `now` of a call must be read after the event that the call reports, and must never go back.
 #[derive(Clone, Debug)]
 pub struct Host {
     env: Env,
@@ -44,16 +44,17 @@ pub struct Host {
     groups: Groups,
     digests: Digests,
     /// The shards that are recovering, filling a gap or catching up.
-    restless: BTreeSet<Shard>,
+    unfinished: BTreeSet<Shard>,
     /// The shards that have reads at a barrier.
     at_barrier: BTreeSet<Shard>,
     groups_due: Instant,
-    seats_due: Instant,
-    chores_due: Instant,
+    replicas_due: Instant,
+    housekeeping_due: Instant,
 }
 
 impl Host {
-    /// Every seat recovers, unless the freshness counter shows that the disk has lost nothing.
+    /// Starts a host from what its disk holds. Every replica recovers, unless the freshness counter shows
+    /// that the disk has lost nothing. `seed` must be different at every start.
     pub fn new(settings: Settings, me: NodeId, saved: Saved, seed: u64, now: Instant) -> Host {
         assert!(settings.lease <= LONGEST_LEASE, "a lease lasts one second at most");
         let mut random = Random(seed);
@@ -66,7 +67,7 @@ impl Host {
         let has_lost_writes = !is_fresh
             && saved.counter.is_some_and(|counter| counter.life == saved.stamp.life)
             && !Rule::ProvedOldCountsAsLost.is_off();
-        // The new life reaches the disk, and so the counter, only together with the seats' new standing.
+        // The new life reaches the disk, and so the counter, only together with the replicas' new status.
         let life = if is_fresh && saved.stamp.life != 0 { saved.stamp.life } else { random.draw() };
         let env = Env {
             now,
@@ -88,11 +89,11 @@ impl Host {
             replicas: BTreeMap::new(),
             groups: Groups::default(),
             digests: Digests::default(),
-            restless: BTreeSet::new(),
+            unfinished: BTreeSet::new(),
             at_barrier: BTreeSet::new(),
             groups_due: now,
-            seats_due: now,
-            chores_due: now + CHORES_EVERY,
+            replicas_due: now,
+            housekeeping_due: now + HOUSEKEEPING_EVERY,
         };
         for (shard, mut record) in saved.seats {
             if record.standing == ReplicaStatus::Good && !is_fresh {
@@ -100,7 +101,7 @@ impl Host {
             }
             record.has_lost_writes |= has_lost_writes;
             host.replicas.insert(shard, Replica::new(&mut host.env, shard, record));
-            host.restless.insert(shard);
+            host.unfinished.insert(shard);
         }
         for (group, _) in saved.unsettled {
             host.enter(group, Input::Poll);
@@ -113,7 +114,8 @@ impl Host {
         self.replicas.values().flat_map(|replica| replica.contacts(self.env.me)).collect()
     }
 
-    /// A session has begun. Nothing that was output before this call may be sent in it.
+    /// Reports that a session with `peer` has begun. Nothing that was output before this call may be sent in
+    /// it.
     pub fn link_up(&mut self, now: Instant, peer: NodeId) {
         assert!(peer.region != self.env.me.region, "links are between regions");
         self.link_down(now, peer);
@@ -122,7 +124,7 @@ impl Host {
         self.finish();
     }
 
-    /// A session has ended. Nothing of it may be delivered after this call.
+    /// Reports that the session with `peer` has ended. Nothing of it may be delivered after this call.
     pub fn link_down(&mut self, now: Instant, peer: NodeId) {
         self.begin(now);
         if self.env.links.is_up(peer) {
@@ -133,11 +135,14 @@ impl Host {
         }
     }
 
+    /// Handles a message from `peer`. Those of the [stream](Lane::Stream) must be handed over in the order in
+    /// which they were sent.
     pub fn receive(&mut self, now: Instant, peer: NodeId, message: Message) {
         self.begin(now);
         match message {
             _ if !self.env.links.is_up(peer) => {}
-            // Peers would go on sending it writes and fetches for as long as it answered.
+            // A host whose disk hangs falls silent. Peers would go on sending it writes and fetches for as
+            // long as it answered.
             Message::Ping(_) if self.env.is_disk_hung() => {}
             Message::Ping(ping) => self.env.on_ping(peer, ping),
             Message::Pong(pong) => {
@@ -160,12 +165,12 @@ impl Host {
             }),
             Message::Overrule(group) => self
                 .hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.region)))),
-            Message::Fetch { wants, background } => self.env.start(Work::Supply { peer, wants, background }),
-            Message::Supply { goods, background } => {
-                self.env.backlog.on_supply(now, peer, size_of_all(&goods), background);
-                for (group, goods) in goods {
+            Message::Fetch { items, background } => self.env.start(Work::Supply { peer, items, background }),
+            Message::Supply { goods: fetched, background } => {
+                self.env.backlog.on_fetch_reply(now, peer, size_of_all(&fetched), background);
+                for (group, fetched) in fetched {
                     if self.groups.is_busy(group) {
-                        self.enter(group, Input::Fetched(peer, goods));
+                        self.enter(group, Input::Fetched(peer, fetched));
                     }
                 }
             }
@@ -173,7 +178,8 @@ impl Host {
         self.finish();
     }
 
-    /// Asks when the applied state will do for a read of `footprint`. There is exactly one answer.
+    /// Asks when the applied state will be fresh enough for a read of `footprint`. Exactly one [`Answer`]
+    /// comes back with `ticket`.
     pub fn read(
         &mut self,
         now: Instant,
@@ -185,13 +191,13 @@ impl Host {
         self.request(now, ticket, group, Input::Read(ticket, freshness, footprint));
     }
 
-    /// Puts a transaction in the group's log. There is exactly one answer.
+    /// Puts a transaction in the group's log. Exactly one [`Answer`] comes back with `ticket`.
     pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn) {
         self.request(now, ticket, group, Input::Commit(ticket, txn));
     }
 
-    /// A transaction that was committed here has been aborted by a conflict, which only the caller can
-    /// tell from its outcome. A seat that keeps losing gets a turn.
+    /// Reports that a transaction which was committed here has been aborted by a conflict. Only the caller
+    /// can tell that from the outcome. A region that keeps losing gets a turn at the leader.
     pub fn note_conflict(&mut self, now: Instant, group: GroupId) {
         self.begin(now);
         self.enter(group, Input::Conflict);
@@ -209,8 +215,9 @@ impl Host {
         self.finish();
     }
 
-    /// A region that returns may be asked for more stale groups than it can fetch. The others have them,
-    /// and have been serving those clients. Script: catch_up/too_many_stale_groups_are_served_elsewhere
+    /// Why a client must ask another region, if it must. A region that returns may be asked for more stale
+    /// groups than it can fetch. The other regions have those groups, and have been serving their clients.
+    /// Script: catch_up/too_many_stale_groups_are_served_elsewhere
     fn refusal(&mut self, group: GroupId, is_read: bool) -> Option<Event> {
         let env = &mut self.env;
         let replica = self.replicas.get_mut(&group.shard(env.settings.shards));
@@ -226,15 +233,18 @@ impl Host {
         (is_stale && !env.backlog.demand(group, env.settings.demand_window)).then_some(Event::StaleElsewhere)
     }
 
+    /// The effects that have built up. The caller drains the lists, and carries them out.
     pub fn output(&mut self) -> &mut Output {
         &mut self.env.out
     }
 
+    /// Whether [`Host::take_batch`] would return a batch.
     pub fn has_batch(&self) -> bool {
         self.env.writer.has_batch()
     }
 
-    /// All that has not been taken yet. Taking one whenever the disk is free makes group commit.
+    /// Takes all the records that wait for the disk, as one batch. A caller that takes a batch whenever its
+    /// disk is free gets group commit.
     pub fn take_batch(&mut self) -> Option<Batch> {
         self.env.writer.take_batch()
     }
@@ -251,13 +261,15 @@ impl Host {
         seq <= self.env.writer.synced()
     }
 
-    /// The batch with that stamp is durable, with all before it, and the freshness counter says so.
+    /// Reports that the batch with that number is durable, with all before it, and that the freshness counter
+    /// says so.
     pub fn synced(&mut self, now: Instant, seq: Seq) {
         self.begin(now);
         self.env.writer.on_synced(seq);
         self.finish();
     }
 
+    /// Hands back the result of a [`Job`](crate::Job).
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
         if !matches!(done.0, Finished::WrittenAtLength(_)) {
@@ -271,18 +283,18 @@ impl Host {
             Finished::HistoryRead { group, purpose, history } => {
                 self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
             }
-            Finished::Supplied { peer, mut goods, needs, background } => {
-                for ((group, goods), need) in goods.iter_mut().zip(needs) {
-                    goods.heed(self.env.disputes.stop(*group), need);
+            Finished::FetchAnswered { peer, mut fetched, needs, background } => {
+                for ((group, fetched), need) in fetched.iter_mut().zip(needs) {
+                    fetched.withhold_if_stopped(self.env.disputes.stop(*group), need);
                 }
-                let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&goods)) };
-                self.env.send_on(lane, peer, Message::Supply { goods, background });
+                let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };
+                self.env.send_on(lane, peer, Message::Supply { goods: fetched, background });
             }
-            Finished::Surveyed { peer, shard, life, listing } => {
-                self.with_replica(shard, |replica, env| replica.on_surveyed(env, peer, life, listing));
+            Finished::GroupsListed { peer, shard, life, listing } => {
+                self.with_replica(shard, |replica, env| replica.on_groups_listed(env, peer, life, listing));
             }
-            Finished::Sifted { shard, token, items } => {
-                self.with_replica(shard, |replica, env| replica.on_sifted(env, token, items));
+            Finished::KnownDropped { shard, token, items } => {
+                self.with_replica(shard, |replica, env| replica.on_known_dropped(env, token, items));
             }
         }
         self.finish();
@@ -291,26 +303,32 @@ impl Host {
     /// When [`Host::tick`] is next due.
     pub fn deadline(&self) -> Instant {
         let groups = self.groups.has_busy().then_some(self.groups_due);
-        let seats = (!self.restless.is_empty() || self.env.backlog.has_wants()).then_some(self.seats_due);
-        [groups, seats, self.env.links.next_ping()].into_iter().flatten().fold(self.chores_due, Instant::min)
+        let replicas =
+            (!self.unfinished.is_empty() || self.env.backlog.has_queued()).then_some(self.replicas_due);
+        [groups, replicas, self.env.links.next_ping()]
+            .into_iter()
+            .flatten()
+            .fold(self.housekeeping_due, Instant::min)
     }
 
+    /// Does whatever is due by now: pings, time-outs, recovery and catch-up. The caller calls it at the
+    /// [`Host::deadline`].
     pub fn tick(&mut self, now: Instant) {
         self.begin(now);
         self.env.review_links();
         if self.env.is_disk_hung() {
-            self.turn_away_loading();
+            self.redirect_loading();
         }
         if self.groups_due <= now {
             self.groups_due = now + POLL_GROUPS_EVERY;
             self.poll_groups();
         }
-        if self.seats_due <= now {
-            self.seats_due = now + POLL_SEATS_EVERY;
-            self.poll_seats();
+        if self.replicas_due <= now {
+            self.replicas_due = now + POLL_REPLICAS_EVERY;
+            self.poll_replicas();
         }
-        if self.chores_due <= now {
-            self.chores_due = now + CHORES_EVERY;
+        if self.housekeeping_due <= now {
+            self.housekeeping_due = now + HOUSEKEEPING_EVERY;
             self.env.changes_left = CHANGES_PER_SECOND;
             self.env.links.age();
             self.save_cursors();
@@ -324,31 +342,32 @@ impl Host {
         self.finish();
     }
 
-    /// Before a graceful stop: gives up all leases, and lets the peers take its groups over at once.
+    /// Gives up all leases before a graceful stop, and lets the peers take this node's groups over at once.
     pub fn resign(&mut self, now: Instant) {
         self.begin(now);
         self.env.links.resign();
         self.finish();
     }
 
+    /// Changes [`Settings::catch_up_window`] and [`Settings::demand_window`].
     pub fn set_windows(&mut self, catch_up: usize, demand: usize) {
         self.env.settings.catch_up_window = catch_up;
         self.env.settings.demand_window = demand;
     }
 
     /// The round trip to a node of that region, if one can be heard.
-    pub fn round_trip(&self, now: Instant, seat: RegionId) -> Option<Duration> {
-        self.env.links.round_trip(now, seat)
+    pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
+        self.env.links.round_trip(now, region)
     }
 
-    /// Health and leases are as of the last call that was told the time.
+    /// Describes the host for operators. Health and leases are as of the last call that was told the time.
     pub fn report(&self, now: Instant) -> Report {
         let link = |(&peer, link): (&NodeId, &crate::link::Link)| LinkReport {
             peer,
             up: link.since.is_some(),
             healthy: self.env.is_healthy(peer),
             round_trip: link.round_trip().filter(|_| link.is_reachable(now)),
-            shunned: link.lease.is_shunned(now),
+            shunned: link.lease.is_suspended(now),
         };
         Report {
             links: self.env.links.all.iter().map(link).collect(),
@@ -366,7 +385,8 @@ impl Host {
         self.env.now = now;
     }
 
-    /// Ends every call, so that no pong can name a position whose votes are not yet in the stream.
+    /// Sends what has become durable. Every call ends with this, so that no pong can name a position whose
+    /// votes are not yet in the stream.
     fn finish(&mut self) {
         while let Some(action) = self.env.writer.next_due() {
             match action {
@@ -380,7 +400,8 @@ impl Host {
         self.env.send_due_pings();
     }
 
-    /// A vote enters the stream, with the grants as they are now: a pong may have left since it was cast.
+    /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left
+    /// since the vote was cast.
     fn send_vote(&mut self, vote: OwnVote) {
         let OwnVote { group, slot, ballot, cast, request } = vote;
         let env = &mut self.env;
@@ -396,7 +417,7 @@ impl Host {
         for peer in replica.peers() {
             let mut entry = request
                 .as_ref()
-                .filter(|(_, seats)| seats.contains(peer.region))
+                .filter(|(_, regions)| regions.contains(peer.region))
                 .map(|(entry, _)| entry.clone());
             if let Some(entry) = entry.take_if(|entry| env.lane_for(entry.size()) == Lane::Bulk) {
                 env.count(Event::LargeEntry);
@@ -414,6 +435,6 @@ impl Host {
     }
 }
 
-fn size_of_all(goods: &[(GroupId, Fetched)]) -> usize {
-    goods.iter().map(|(_, goods)| goods.size()).sum()
+fn size_of_all(fetched: &[(GroupId, Fetched)]) -> usize {
+    fetched.iter().map(|(_, fetched)| fetched.size()).sum()
 }

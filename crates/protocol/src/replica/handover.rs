@@ -1,4 +1,4 @@
-//! While a seat moves, its votes are on the old node's disk, and not yet on the new one's.
+//! While a replica moves, its votes are on the old node's disk, and not yet on the new one's.
 //!
 //! Three peers in good standing make up for that. Without them, a recovery that counts the new node
 //! copies from the old one as well. So a shard survives two lost disks during a move too.
@@ -23,7 +23,7 @@ impl Claim {
 }
 
 impl Replica {
-    /// Returns whether that is a change, which is then on its way to the disk.
+    /// Changes the handover. Returns whether that is a change, which is then on its way to the disk.
     pub(super) fn set_handover(&mut self, env: &mut Env, handover: Option<Handover>) -> bool {
         let is_change = self.replace_handover(handover) != handover;
         if is_change {
@@ -33,7 +33,8 @@ impl Replica {
         is_change
     }
 
-    /// Returns the handover that there was. A replica that names no predecessor any more forgets the earlier ones too.
+    /// Returns the handover that there was. A replica that names no predecessor any more forgets the earlier
+    /// ones too.
     pub(super) fn replace_handover(&mut self, handover: Option<Handover>) -> Option<Handover> {
         if handover.and_then(Handover::predecessor).is_none() {
             self.displaced.clear();
@@ -45,7 +46,7 @@ impl Replica {
     /// only a disk from before the end of the move remembers. A rebuild never forgets one.
     pub(super) fn review_predecessor(&mut self, env: &mut Env, nodes: [NodeId; REGIONS], mandate: Mandate) {
         if self.handover == Some(Handover::Left) && matches!(mandate, Mandate::Replace(_)) {
-            // The seat counts as a lost disk from now on, and this node is to fill it.
+            // The replica counts as a lost disk from now on, and this node is to fill it.
             self.set_handover(env, None);
         }
         let Some(predecessor) = self.handover.and_then(Handover::predecessor) else { return };
@@ -62,7 +63,7 @@ impl Replica {
 
     /// Says that this node is moving in after `holder`, which it must do durably before it fences that node.
     /// Returns whether that is a change, which is then on its way to the disk.
-    /// Script: recovery/a_seat_can_move_back_half_way
+    /// Script: recovery/a_replica_can_move_back_half_way
     pub(super) fn follow(&mut self, env: &mut Env, holder: Holder) -> bool {
         if self.displaced.last() == Some(&holder) {
             return false;
@@ -76,18 +77,20 @@ impl Replica {
         true
     }
 
-    /// It outlasts a change of standing: after a crash, a node may not know that it has already fenced.
+    /// The handover, if it names a predecessor. That outlasts a change of status, because after a crash a
+    /// node may not know that it has already fenced.
     /// Script: recovery/a_crash_does_not_forget_the_predecessor
     pub(super) fn inheritance(&self) -> Option<Handover> {
         self.handover.filter(|handover| handover.predecessor().is_some())
     }
 
-    /// There are no links within a region, so such a seat cannot copy from its own predecessor.
+    /// Whether this replica's votes are still on a predecessor's disk. There are no links within a region, so
+    /// it cannot copy from that node itself.
     pub(super) fn is_moving_in(&self) -> bool {
         self.inheritance().is_some() && !Rule::AskThePredecessor.is_off()
     }
 
-    /// The nodes that other seats are moving away from, while this one recovers.
+    /// The nodes that other replicas are moving away from, while this one recovers.
     pub(super) fn predecessors(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.claims
             .values()
@@ -100,13 +103,14 @@ impl Replica {
         claim.has_votes() && self.predecessors().any(|known| known == node)
     }
 
-    /// Adds to `counted` the nodes that have the votes of an empty seat, and returns whether they have all of them.
-    /// It is an error if that cannot be told, because a predecessor does not answer.
+    /// Adds to `counted` the nodes that have the votes of an empty replica, and returns whether they have all
+    /// of them. It is an error if that cannot be told, because a predecessor does not answer.
     ///
-    /// A predecessor may itself have been displaced while it was moving in, so this walks back through the holders
-    /// until it reaches the last one that was in good standing. A node may have been the holder more than once. Each
-    /// time it drew its incarnation just after it had named the one before, so the incarnations tell its visits apart.
-    /// Scripts: recovery/an_interrupted_rebuild_still_leads_to_the_votes, recovery/a_seat_that_goes_back_and_forth_is_not_empty,
+    /// A predecessor may itself have been displaced while it was moving in, so this walks back through the
+    /// holders until it reaches the last one that was in good standing. A node may have been the holder more
+    /// than once. Each time it drew its incarnation just after it had named the one before, so the
+    /// incarnations tell its visits apart.
+    /// Scripts: recovery/an_interrupted_rebuild_still_leads_to_the_votes, recovery/a_replica_that_goes_back_and_forth_is_not_empty,
     /// recovery/a_rebuild_that_goes_back_and_forth_still_leads_to_the_votes, recovery/an_older_copy_does_not_stand_in_for_a_newer_one
     pub(super) fn count_predecessors(
         &self,
@@ -127,7 +131,7 @@ impl Replica {
                 ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }
             );
             if !claim.has_votes() && !has_stopped {
-                // It has yet to hear that it is superseded, and could still gain votes.
+                // This node has yet to hear that it is superseded, and could still gain votes.
                 return Err(Obstacle::SilentPredecessor);
             }
             if claim.has_votes() && counted.iter().all(|peer| peer.node != node) {
@@ -140,7 +144,8 @@ impl Replica {
         Ok(claim.has_votes() && !claim.has_lost_writes)
     }
 
-    /// A node says where it stands only to those that it knows of, or that have spoken first.
+    /// Sends this replica's claim to the predecessors that it has not heard from. A node sends its own claim
+    /// only to nodes that it knows of, or that have spoken first.
     pub(super) fn greet_predecessors(&self, env: &mut Env) {
         for node in self.predecessors().filter(|&node| !self.knows(node)) {
             self.tell(env, node, self.claim());

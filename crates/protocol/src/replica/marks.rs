@@ -1,18 +1,20 @@
-//! The stale groups of a shard. A node may have millions, so each takes little more than its 24 bytes.
+//! The stale groups of a shard, each *marked* with the slot that it is known to have reached. A node may have
+//! millions of marks, so each takes little more than its 24 bytes.
 
 use std::collections::BTreeMap;
 
 use crate::{GroupId, Slot};
 
-/// Moving this many marks to make room for one costs about as much as finding its place.
+/// Marks are kept in sorted runs of at most this many. Shifting so many to make room for one costs about as
+/// much as finding its place.
 const LONGEST_RUN: usize = 256;
 /// A run grows by this many at a time, since doubling would leave up to half of it unused.
 const GROWTH: usize = 32;
 
 type Run = Vec<(GroupId, Slot)>;
 
-/// A sorted map from each group to the slot that it is known to have reached. A `BTreeMap` of single
-/// marks would take twice the memory: keys that come in order, as a summary's do, leave its leaves half empty.
+/// A sorted map from each group to the slot that it is known to have reached. A `BTreeMap` of single marks
+/// would take twice the memory: keys that come in order, as a summary's do, leave its leaves half empty.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Marks {
     /// Each run is sorted, not empty, and holds the groups from its key up to the next run's.
@@ -37,8 +39,9 @@ impl Marks {
         self.runs.values().next().map(|run| run[0].0)
     }
 
-    /// Raises the marks that there are, and leaves in `items` those that are new. Every request waits
-    /// while a summary's millions pass through here, so it walks beside them and searches for none.
+    /// Raises the marks that exist, and leaves in `items` the groups that have none. Every request waits
+    /// while the millions of groups in a summary pass through here, so this walks both lists in step instead
+    /// of searching.
     pub fn raise_known(&mut self, items: &mut Vec<(GroupId, Slot)>) {
         let Some(&(first, _)) = items.first() else { return };
         let from = self.find(first).map_or(first, |(key, ..)| key);
@@ -49,7 +52,7 @@ impl Marks {
         });
     }
 
-    /// A mark never falls.
+    /// Marks a group, or raises its mark. A mark never falls.
     pub fn add(&mut self, group: GroupId, slot: Slot) {
         match self.find(group) {
             Some((_, run, Ok(index))) => return run[index].1 = slot.max(run[index].1),
@@ -65,7 +68,7 @@ impl Marks {
                 }
                 run.insert(index, (group, slot));
             }
-            // It comes after a full run, or before every run. The new one takes the whole gap.
+            // The group comes after a full run, or before every run. Its new run covers the whole gap.
             before => {
                 let last = before.map(|(_, run, _)| number(run[LONGEST_RUN - 1].0));
                 let key = GroupId(last.map_or(0, |last| last + 1).to_be_bytes());
@@ -97,7 +100,7 @@ impl Marks {
     }
 }
 
-/// In the same order as the ids, and quicker to compare.
+/// The group's id as a number, which has the same order and is quicker to compare.
 fn number(group: GroupId) -> u128 {
     u128::from_be_bytes(group.0)
 }

@@ -1,4 +1,4 @@
-//! One node's seat in one shard: its standing, and which nodes count as the other four.
+//! One node's replica of one shard: its status, and which nodes count as its four peers.
 
 mod handover;
 mod mandate;
@@ -24,8 +24,8 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
     Claim, Cursor, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items, LONGEST_LEASE, Lane,
-    MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord, ReplicaReport,
-    ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Survey, Table,
+    ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord,
+    ReplicaReport, ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Table,
 };
 
 #[derive(Clone, Debug)]
@@ -41,35 +41,36 @@ pub(crate) struct Replica {
     salvage: Option<Salvage>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
-    /// A peer has told of an incarnation of this very node that its disk knew nothing of, and the seat has not
-    /// recovered since. No rule of the protocol depends on it.
+    /// A peer has told of an incarnation of this very node that its disk knew nothing of, and the replica has
+    /// not recovered since. No rule of the protocol depends on it.
     pub has_been_doubled: bool,
     life: u64,
-    /// The shard map's row. It says whom to ask while the table is empty or out of date.
+    /// The nodes that the shard map names. They are asked while the table is empty or out of date.
     hints: Option<[NodeId; REGIONS]>,
     /// The latest claim in each session that is up.
     claims: BTreeMap<NodeId, Claim>,
     streams: [Stream; REGIONS],
-    /// Rises whenever a peer comes or goes, and so may have missed what was sent.
+    /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
-    /// Until when earlier holders of each seat may have a grant from this node.
+    /// Until when earlier holders of each replica may have a grant from this node.
     former_grants: BTreeMap<NodeId, Instant>,
     /// The last write that recorded a vote here.
     pub touched: Seq,
     saved_cursors: [Option<Cursor>; REGIONS],
     checkpoint: Option<Checkpoint>,
-    /// A vote or a summary has come since the last checkpoint.
+    /// Whether a vote or a summary has come since the cursors were last made ready for saving.
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
     pub marks: Marks,
-    /// Until the marks are gone, the catch-up window is this wide for them, even if it is set narrower.
+    /// Until the marks are gone, the catch-up window is at least this wide for them, whatever the setting.
     pub least_window: usize,
-    /// What peers hold of some groups, still to be merged into this seat's own.
+    /// What peers hold of some groups, still to be merged into this replica's own.
     pub copies: VecDeque<(GroupId, Stored)>,
     /// The round of pings that each waiting read needs, in order.
     pub barriers: VecDeque<(u64, GroupId)>,
     recovery: Option<Recovery>,
-    /// Seats whose holder has changed, so that groups must forget what they heard from it.
+    /// The regions whose replica has a new holder, so that groups must forget what they heard from the old
+    /// one.
     pub replaced: RegionSet,
 }
 
@@ -113,30 +114,30 @@ impl Replica {
         self.standing == ReplicaStatus::Good
     }
 
-    /// The incarnation in that seat, as far as this node knows.
-    pub fn incarnation(&self, seat: RegionId) -> Incarnation {
-        self.table[seat.index()].map(|holder| holder.incarnation).unwrap_or_default()
+    /// The incarnation of that region's replica, as far as this node knows.
+    pub fn incarnation(&self, region: RegionId) -> Incarnation {
+        self.table[region.index()].map(|holder| holder.incarnation).unwrap_or_default()
     }
 
-    pub fn holder(&self, seat: RegionId) -> Option<NodeId> {
-        self.table[seat.index()].map(|holder| holder.node)
+    pub fn holder(&self, region: RegionId) -> Option<NodeId> {
+        self.table[region.index()].map(|holder| holder.node)
     }
 
-    /// The node whose votes count for that seat: linked, in good standing and not superseded.
-    pub fn peer(&self, seat: RegionId) -> Option<NodeId> {
-        self.streams[seat.index()].peer()
+    /// The node whose votes count for that region: it is linked, in good standing and not superseded.
+    pub fn peer(&self, region: RegionId) -> Option<NodeId> {
+        self.streams[region.index()].peer()
     }
 
     pub fn peers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.streams.iter().filter_map(Stream::peer)
     }
 
-    /// Whether this seat has heard where that node stands.
+    /// Whether that node has sent a claim in its present session.
     pub fn knows(&self, node: NodeId) -> bool {
         self.claims.contains_key(&node)
     }
 
-    /// The nodes that it needs links to.
+    /// The nodes that this replica needs links to.
     pub fn contacts(&self, me: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let holders = self.table.iter().flatten().map(|holder| holder.node);
         let others = self.hints.iter().flatten().copied().chain(self.predecessors());
@@ -160,17 +161,19 @@ impl Replica {
     pub fn grants(&self, env: &Env, now: Instant) -> Grants {
         let forgotten =
             if Rule::RestartAssumesGrants.is_off() { env.started } else { env.started + LONGEST_LEASE };
-        Grants::new(now, |seat| self.granted_until(env, seat).max(forgotten))
+        Grants::new(now, |region| self.granted_until(env, region).max(forgotten))
     }
 
-    fn granted_until(&self, env: &Env, seat: RegionId) -> Instant {
-        let former = self.former_grants.iter().filter(|(node, _)| node.region == seat);
+    fn granted_until(&self, env: &Env, region: RegionId) -> Instant {
+        let former = self.former_grants.iter().filter(|(node, _)| node.region == region);
         let former = former.map(|(&node, &until)| until.min(self.usable_until(env, node)));
-        former.chain(self.holder(seat).map(|node| self.usable_until(env, node))).max().unwrap_or_default()
+        former.chain(self.holder(region).map(|node| self.usable_until(env, node))).max().unwrap_or_default()
     }
 
-    /// Grants belong to the link, but a process that says it is not in good standing here uses none of
-    /// them for this shard until it has had our summary. So writes need not wait for a seat that moves.
+    /// When the last of this node's grants that `node` can use in this shard ends.
+    ///
+    /// Grants belong to the link, but a process that says it is not in good standing here uses none of them
+    /// for this shard until it has had our summary. So writes need not wait for a replica that moves.
     fn usable_until(&self, env: &Env, node: NodeId) -> Instant {
         let Some(link) = env.links.get(node) else { return Instant::default() };
         match self.claims.get(&node) {
@@ -185,7 +188,7 @@ impl Replica {
         }
     }
 
-    /// Call it before the link forgets its position.
+    /// Forgets a peer's session. It must be called before the link forgets the peer's position.
     pub fn link_down(&mut self, env: &Env, peer: NodeId) {
         self.claims.remove(&peer);
         self.choose_peers(env);
@@ -201,7 +204,7 @@ impl Replica {
                 env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
             }
             ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
-            ShardMessage::Survey(survey) => self.on_survey(env, peer, survey),
+            ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request),
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
         }
     }
@@ -230,24 +233,28 @@ impl Replica {
         self.choose_peers(env);
     }
 
-    /// Takes the newer holder of each seat, and says so before it says anything else.
+    /// Takes the newer holder of each region's replica from a peer's table. Any change is announced ahead of
+    /// all later messages.
     fn merge(&mut self, env: &mut Env, table: Table) {
-        let newer: RegionSet =
-            RegionSet::ALL.iter().filter(|seat| table[seat.index()] > self.table[seat.index()]).collect();
+        let newer: RegionSet = RegionSet::ALL
+            .iter()
+            .filter(|region| table[region.index()] > self.table[region.index()])
+            .collect();
         if newer == RegionSet::NONE {
             return;
         }
-        for seat in newer.iter() {
+        for region in newer.iter() {
             self.former_grants.retain(|_, until| *until > env.now);
-            self.former_grants.extend(self.holder(seat).map(|node| (node, self.usable_until(env, node))));
-            self.table[seat.index()] = table[seat.index()];
-            self.replaced = self.replaced.with(seat);
+            self.former_grants.extend(self.holder(region).map(|node| (node, self.usable_until(env, node))));
+            self.table[region.index()] = table[region.index()];
+            self.replaced = self.replaced.with(region);
         }
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.region) && !Rule::StopWhenSuperseded.is_off() {
-            self.give_way(env);
+            self.step_down(env);
         }
-        // An attempt that this node has forgotten may have drawn the higher incarnation. Nobody else will come.
+        // An attempt that this node has forgotten may have drawn the higher incarnation. No other node will
+        // come to finish it, so this one must.
         let is_named = newer.contains(env.me.region) && self.holder(env.me.region) == Some(env.me);
         if is_named && self.standing == ReplicaStatus::Superseded {
             return self.revive(env, Mandate::Resume, !is_settled);
@@ -258,7 +265,7 @@ impl Replica {
         }
     }
 
-    fn give_way(&mut self, env: &mut Env) {
+    fn step_down(&mut self, env: &mut Env) {
         let is_whole =
             matches!(self.standing, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
         let handover = if is_whole { Some(Handover::Left) } else { self.handover };
@@ -356,12 +363,13 @@ impl Replica {
         env.writer.write(env.now, self.record());
     }
 
-    /// A summary goes only to a peer that is sent every later vote, so that the two leave no gap.
-    fn on_survey(&mut self, env: &mut Env, peer: NodeId, survey: Survey) {
-        if !self.is_alive(survey.life) {
+    /// Starts a scan for a peer. A summary goes only to a peer that is sent every later vote, so that the two
+    /// leave no gap.
+    fn on_list_groups(&mut self, env: &mut Env, peer: NodeId, request: ListGroups) {
+        if !self.is_alive(request.life) {
             return;
         }
-        if let Scope::Summary { since } = survey.scope {
+        if let Scope::Summary { since } = request.scope {
             if self.peer(peer.region) != Some(peer) {
                 return;
             }
@@ -370,17 +378,17 @@ impl Replica {
                 return self.tell(
                     env,
                     peer,
-                    ShardMessage::Listing { token: survey.token, items, next: None },
+                    ShardMessage::Listing { token: request.token, items, next: None },
                 );
             }
         }
         let (_, last) = self.shard.bounds(env.settings.shards);
-        env.start(Work::Survey { peer, shard: self.shard, survey, last });
+        env.start(Work::ListGroups { peer, shard: self.shard, request, last });
     }
 
-    /// The scan may have seen a vote that is not durable yet. If a crash took that back after a peer had
-    /// copied it, this seat could propose another entry under the same ballot.
-    pub fn on_surveyed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {
+    /// Sends a page once everything that the scan may have seen is durable. If a crash took back a vote after
+    /// a peer had copied it, this replica could propose another entry under the same ballot.
+    pub fn on_groups_listed(&self, env: &mut Env, peer: NodeId, life: u64, listing: ShardMessage) {
         if self.is_alive(life) {
             env.writer.after_sync(AfterSync::Send(Lane::Bulk, peer, Message::Shard(self.shard, listing)));
         }

@@ -8,26 +8,32 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::link::Link;
 use crate::report::Event;
-use crate::{GroupId, Instant, Items, MAJORITY, Message, NodeId, Scope, Shard, ShardMessage, Survey};
+use crate::{GroupId, Instant, Items, ListGroups, MAJORITY, Message, NodeId, Scope, Shard, ShardMessage};
 
-/// A link loses nothing, but a peer ignores a survey that crosses a change of its standing.
+/// A page is asked for again after this long. A link loses nothing, but a peer ignores a request that crosses
+/// a change of its status.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
-/// A first page is this many times smaller, so that hundreds of quiet shards can ask at once.
+/// A full page is this many times larger than a first page, which is small so that hundreds of quiet shards
+/// can ask at once.
 const FULL_PAGE: usize = 16;
-/// Pages under way from one peer, in first pages.
+/// How much may be under way from one peer, measured in first pages.
 const BUDGET: usize = 16 * FULL_PAGE;
 /// A group takes this many times less room in a summary than in an inventory.
 const SUMMARY_DISCOUNT: usize = 4;
-/// Full pages of summaries that are asked for in one poll. Taking one in holds up the whole node for a moment.
+/// How many full pages of summaries are asked for in one poll. Taking one in holds up the whole host for a
+/// moment.
 const PAGES_PER_POLL: usize = 6;
-/// Loading this few groups costs less than scanning the disk beside them.
+/// A page with this few groups is not compared with the disk first, because loading them costs less than a
+/// scan.
 const FEW: usize = 8;
-/// So does loading one in this many of a page.
+/// Nor is a page that has only one in this many of the groups that a full page has.
 const SPARSE: usize = 32;
-/// A page with more stale groups than this follows an absence. A seat that has just recovered finds fewer, and
-/// must not slow the recovery of the node's other seats.
+/// A page with more stale groups than this shows that the replica has been away, and catch-up then waits for
+/// the rest of the summary. A replica that has just recovered finds fewer, and must not slow the recovery of
+/// the node's other replicas.
 const MUCH_NEWS: usize = 64;
-/// Longer than the wait for a page, and short enough that a summary which is stuck holds up nothing.
+/// How long catch-up waits for the next page of such a summary. It is short, so that a summary which is stuck
+/// holds up nothing.
 const NEXT_PAGE_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug)]
@@ -44,7 +50,7 @@ pub(super) struct Pull {
 enum Stage {
     Due,
     Asked { token: u64, at: Instant },
-    Sifting { token: u64, next: Option<GroupId> },
+    DroppingKnown { token: u64, next: Option<GroupId> },
     Done,
 }
 
@@ -86,7 +92,7 @@ impl Pull {
         self.stage == Stage::Done
     }
 
-    /// In first pages.
+    /// The length of the next page, measured in first pages.
     fn length(&self) -> usize {
         if self.from.is_some() { FULL_PAGE } else { 1 }
     }
@@ -104,13 +110,13 @@ impl Pull {
         self.stage = Stage::Asked { token, at: env.now };
         let from = self.from.unwrap_or(shard.bounds(env.settings.shards).0);
         let limit = (env.settings.page * self.length()).div_ceil(FULL_PAGE) as u32;
-        let survey = Survey { token, life: self.life, scope: self.scope, from, limit };
-        env.send(self.peer, Message::Shard(shard, ShardMessage::Survey(survey)));
+        let request = ListGroups { token, life: self.life, scope: self.scope, from, limit };
+        env.send(self.peer, Message::Shard(shard, ShardMessage::ListGroups(request)));
     }
 }
 
 impl Replica {
-    /// Those that have not ended.
+    /// The pulls that have not ended.
     pub(super) fn pulls(&self) -> impl Iterator<Item = &Pull> {
         let inventories = self.recovery.iter().flat_map(|recovery| &recovery.inventories);
         self.streams
@@ -125,7 +131,8 @@ impl Replica {
         self.streams.iter_mut().filter_map(|stream| stream.gap.as_mut()).chain(inventories)
     }
 
-    /// Reads need two summaries, so those of the nearest peers get the first turn at the budget.
+    /// Asks for the summaries of the nearest peers, ahead of all other pulls, because reads need two
+    /// summaries.
     pub fn advance_urgent_pulls(&mut self, env: &mut Env, budget: &mut PageBudget) {
         let lacking = (MAJORITY - 1).saturating_sub(self.gapless().count());
         if lacking > 0 && self.copies.is_empty() {
@@ -148,25 +155,25 @@ impl Replica {
         let asked =
             |pull: &&mut Pull| matches!(pull.stage, Stage::Asked { token: asked, .. } if asked == token);
         let Some(pull) = self.pulls_mut().find(asked) else { return };
-        pull.stage = Stage::Sifting { token, next };
+        pull.stage = Stage::DroppingKnown { token, next };
         let few = FEW.min(env.settings.page / FULL_PAGE).max(items.len() / SPARSE);
         // Four peers list much the same groups, and the disk need be asked only once.
         if let Items::Summary(items) = &mut items {
             self.marks.raise_known(items);
         }
         if items.len() <= few {
-            self.on_sifted(env, token, items);
+            self.on_known_dropped(env, token, items);
         } else {
-            env.start(Work::Sift { shard: self.shard, token, items });
+            env.start(Work::DropKnown { shard: self.shard, token, items });
         }
     }
 
-    pub fn on_sifted(&mut self, env: &mut Env, token: u64, items: Items) {
-        let sifted = self.pulls_mut().find_map(|pull| match pull.stage {
-            Stage::Sifting { token: sifting, next } if sifting == token => Some((pull, next)),
+    pub fn on_known_dropped(&mut self, env: &mut Env, token: u64, items: Items) {
+        let waiting = self.pulls_mut().find_map(|pull| match pull.stage {
+            Stage::DroppingKnown { token: awaited, next } if awaited == token => Some((pull, next)),
             _ => None,
         });
-        let Some((pull, next)) = sifted else { return };
+        let Some((pull, next)) = waiting else { return };
         pull.from = next;
         pull.stage = if next.is_some() { Stage::Due } else { Stage::Done };
         let (shards, shard) = (env.settings.shards, self.shard);

@@ -1,7 +1,7 @@
-//! Which peers a recovering seat may rely on.
+//! Which peers a recovering replica may rely on.
 //!
 //! A majority of peers in good standing has every chosen value between them. So have all the peers
-//! in any state, as long as only a minority of the disks are lost. Beyond that a seat refuses to
+//! in any state, as long as only a minority of the disks are lost. Beyond that a replica refuses to
 //! recover, until an operator accepts the loss.
 
 use std::fmt;
@@ -19,7 +19,7 @@ pub(super) struct Counted {
     pub life: u64,
     pub good: bool,
     pub handover: Option<Handover>,
-    /// It has no seat any more, and stands behind a counted node that is moving in.
+    /// The node no longer holds the replica, but has the votes of a counted node that is moving in.
     pub is_predecessor: bool,
     /// Once it has recorded the new incarnation: when the grants that it gave before will have run out.
     pub recorded: Option<Instant>,
@@ -35,12 +35,12 @@ impl Counted {
     }
 }
 
-/// One loss of a majority of a shard's disks, named by the lives of the peers that remain or have started empty.
-/// A disk loses nothing within a life, so a further loss always has another name.
+/// One loss of a majority of a shard's disks, identified by the lives of all the peers at that time. A disk
+/// loses nothing within a life, so a further loss always has other lives.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Loss(Vec<u64>);
 
-/// Why a seat cannot begin to recover. It is shown after the words "waits for".
+/// Why a replica cannot begin to recover. It is shown after the words "waits for".
 #[derive(Debug)]
 pub(super) enum Obstacle {
     MoveLacksPeers { good: usize },
@@ -54,18 +54,18 @@ impl fmt::Display for Obstacle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Obstacle::MoveLacksPeers { good } => {
-                write!(f, "a move needs the other four seats in good standing, and {good} are")
+                write!(f, "a move needs the other four replicas in good standing, and {good} are")
             }
             Obstacle::TooFewPeers { answering, good } => write!(
                 f,
-                "three other seats in good standing, or all four in any state: {answering} answer, {good} in \
+                "three other replicas in good standing, or all four in any state: {answering} answer, {good} in \
                  good standing"
             ),
             Obstacle::MovingIn { good } => {
-                write!(f, "three other seats in good standing, since it is moving in: {good} are")
+                write!(f, "three other replicas in good standing, since it is moving in: {good} are")
             }
             Obstacle::SilentPredecessor => {
-                f.write_str("a node that another seat is moving away from, which has its votes")
+                f.write_str("a node that another replica is moving away from, which has its votes")
             }
             Obstacle::TooManyEmpty(_) => f.write_str(
                 "a disk with the data: three of the five are empty or have lost writes, so some of it may be on \
@@ -76,9 +76,10 @@ impl fmt::Display for Obstacle {
 }
 
 impl Replica {
-    /// The node to ask for a seat: its holder, or else one that is recovering into it.
-    pub(super) fn candidate(&self, env: &Env, seat: RegionId) -> Option<(NodeId, &Claim)> {
-        let claims = self.claims.iter().filter(|(node, _)| node.region == seat && env.is_reachable(**node));
+    /// The node to ask in a region: the holder of its replica, or else a node that is recovering in order to
+    /// become that.
+    pub(super) fn candidate(&self, env: &Env, region: RegionId) -> Option<(NodeId, &Claim)> {
+        let claims = self.claims.iter().filter(|(node, _)| node.region == region && env.is_reachable(**node));
         let usable = claims.filter(|(node, claim)| {
             let is_recovering = matches!(claim.standing, ReplicaStatus::Recovering { .. });
             // One that waits to move back in is counted only as a predecessor.
@@ -90,7 +91,7 @@ impl Replica {
 
     /// The peers that an attempt which began now would record its incarnation at, and copy from.
     pub(super) fn choose_counted(&self, env: &Env, recovery: &Recovery) -> Result<Vec<Counted>, Obstacle> {
-        let candidates = env.me.region.others().filter_map(|seat| self.candidate(env, seat));
+        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
         let all: Vec<Counted> = candidates.map(|(node, claim)| Counted::new(node, claim)).collect();
         let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
         let is_fencing_a_live_node =
@@ -118,7 +119,8 @@ impl Replica {
         }
     }
 
-    /// Adds to all the peers the predecessors of those that are moving in.
+    /// Checks that only a minority of the disks is lost, and adds to `counted` the predecessors of the peers
+    /// that are moving in.
     fn with_enough_disks(
         &self,
         env: &Env,
@@ -147,7 +149,7 @@ impl Replica {
         }
     }
 
-    /// The loss that keeps this seat from recovering, if nothing else does.
+    /// The loss that keeps this replica from recovering, if nothing else does.
     pub(super) fn unaccepted_loss(&self, env: &Env) -> Option<Loss> {
         match self.choose_counted(env, self.recovery.as_ref()?) {
             Err(Obstacle::TooManyEmpty(loss)) => Some(loss),
@@ -155,7 +157,7 @@ impl Replica {
         }
     }
 
-    /// Lets the seat recover in spite of the loss that stops it now. Returns whether one does.
+    /// Lets the replica recover in spite of the loss that stops it now. Returns whether one does.
     pub fn accept_loss(&mut self, env: &Env) -> bool {
         let Some((loss, recovery)) = self.unaccepted_loss(env).zip(self.recovery.as_mut()) else {
             return false;

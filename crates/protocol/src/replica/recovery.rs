@@ -1,6 +1,6 @@
 //! One procedure for a reboot, an old disk, an empty disk, a replaced node and a moved shard.
 //!
-//! The seat fences its past by recording a new incarnation at enough peers, and then copies from
+//! The replica fences its past by recording a new incarnation at enough peers, and then copies from
 //! those same peers whatever its past may have promised or voted for. Every majority that the old
 //! incarnation was part of has a member among them. That member either acted before the record, and
 //! the copy shows it, or after, and then told its listeners first not to count the old incarnation.
@@ -25,9 +25,9 @@ pub(super) struct Recovery {
     pub accepted: Option<Loss>,
     /// Until this write is durable, the disk may show a shard that was deleted, or lack a handover.
     begins_after: Seq,
-    /// The first, long copy is behind it.
+    /// Whether the first, long copy has been made, or is not needed.
     warm: bool,
-    /// Names this attempt.
+    /// A random number that names this attempt.
     token: u64,
     /// The peers that this attempt relies on.
     counted: Vec<Counted>,
@@ -41,7 +41,7 @@ pub(super) struct Recovery {
 enum Step {
     /// Waits for enough peers.
     Gathering,
-    /// Copies from one peer before it fences anybody, so that the seat is out of use only briefly.
+    /// Copies from one peer before it fences anybody, so that the replica is out of use only briefly.
     Warming,
     Recording,
     /// Copies from every counted peer, while the grants of and to the old incarnation run out.
@@ -75,9 +75,11 @@ impl Recovery {
         holder == me || self.mandate.displaces() == Some(holder)
     }
 
-    /// Two leases can outlast the record: the old incarnation's own, and one that a seat which has not heard
-    /// of the record holds with its help. Each needs a grant that a counted peer sent before its new table.
-    /// A peer in good standing knows when those end.
+    /// When the leases that depend on the old incarnation have run out.
+    ///
+    /// Two leases can outlast the record: the old incarnation's own, and one that a replica which has not
+    /// heard of the record holds with its help. Each needs a grant that a counted peer sent before its new
+    /// table. A peer in good standing knows when those grants end.
     /// Scripts: recovery/a_successor_waits_for_the_old_lease, recovery/a_successor_waits_for_leases_that_the_old_node_helps
     fn old_leases_end(&self, now: Instant) -> Instant {
         let end =
@@ -113,8 +115,8 @@ impl Replica {
         }
     }
 
-    /// Tells the nodes that the shard map names where this one stands. Their answers tell a node that has been
-    /// away that it is superseded, even if all the peers that it remembers have gone.
+    /// Sends this replica's claim to the nodes that the shard map names. Their answers tell a node that has
+    /// been away that it is superseded, even if all the peers that it remembers have gone.
     pub fn introduce(&mut self, env: &mut Env, nodes: [NodeId; REGIONS]) {
         if self.hints.replace(nodes) != Some(nodes) {
             self.announce(env);
@@ -126,11 +128,13 @@ impl Replica {
         self.recovery.iter_mut().for_each(|recovery| recovery.mandate = Mandate::Resume);
     }
 
-    /// Takes a superseded seat into recovery. `blank`: another node has had it, and may have voted.
+    /// Takes a superseded replica into recovery. `blank` says that another node has held the replica since,
+    /// and may have voted.
     pub(super) fn revive(&mut self, env: &mut Env, mandate: Mandate, blank: bool) {
         self.life = env.random.draw();
         self.recovery = Some(Recovery::new(env, mandate));
-        // A node that is to move back in goes on standing behind the one that took its seat.
+        // A node that is to move back in goes on offering its votes, as the predecessor of the one that
+        // displaced it.
         let handover = if mandate.predecessor().is_some() { self.handover } else { self.inheritance() };
         self.stand(env, ReplicaStatus::Recovering { blank }, handover);
     }
@@ -150,17 +154,17 @@ impl Replica {
         is_own
     }
 
-    /// Whether it has drawn a new incarnation, and is not yet in good standing under it.
+    /// Whether the replica has drawn a new incarnation, and is not yet in good standing under it.
     pub fn has_fenced(&self) -> bool {
         self.recovery.as_ref().is_some_and(|recovery| recovery.drawn.is_some())
     }
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
         let expiries = grants.expiries(env.now);
-        let seats = RegionId::ALL
+        let regions = RegionId::ALL
             .into_iter()
-            .filter(|&seat| seat == env.me.region || !Rule::RecoveryWaitsOutAllSeats.is_off());
-        let last = seats.map(|seat| expiries[seat.index()]).max();
+            .filter(|&region| region == env.me.region || !Rule::RecoveryWaitsOutAllRegions.is_off());
+        let last = regions.map(|region| expiries[region.index()]).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
         for counted in
             attempt.flat_map(|recovery| &mut recovery.counted).filter(|counted| counted.node == peer)
@@ -172,9 +176,9 @@ impl Replica {
     pub(super) fn advance_recovery(&mut self, env: &mut Env) {
         let Some(mut recovery) = self.recovery.take() else { return };
         if self.holder(env.me.region).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
-            return self.give_way(env);
+            return self.step_down(env);
         }
-        if !recovery.is_ending() && !self.still_stands(env, &recovery) {
+        if !recovery.is_ending() && !self.is_attempt_valid(env, &recovery) {
             env.count(Event::RecoveryRestarted);
             self.drop_goals(env);
             let Recovery { mandate, accepted, begins_after, warm, .. } = recovery;
@@ -260,7 +264,8 @@ impl Replica {
         table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
         recovery.counted = counted;
-        // It is used up. Two nodes that each held one against the other would fence each other for ever.
+        // The mandate is used up. Two nodes that each kept one against the other would fence each other for
+        // ever.
         recovery.mandate = Mandate::Resume;
         for peer in &recovery.counted {
             self.tell(env, peer.node, ShardMessage::Record { token: recovery.token });
@@ -275,15 +280,16 @@ impl Replica {
         self.claims.get(&peer.node).filter(|claim| claim.life == peer.life || Rule::PeerKeepsItsLife.is_off())
     }
 
-    /// A peer that is recovering too may have been counted before the table named it.
+    /// Whether the table names every counted peer. One that is recovering too may have been counted before
+    /// the table named it.
     fn counts_only_holders(&self, recovery: &Recovery) -> bool {
         let is_holder =
             |peer: &Counted| self.claim_of(peer).is_some_and(|claim| self.is_current(peer.node, claim));
         recovery.counted.iter().all(|peer| peer.is_predecessor || is_holder(peer))
     }
 
-    /// An attempt stands while its incarnation is the newest, and its peers are who they were.
-    fn still_stands(&self, env: &Env, recovery: &Recovery) -> bool {
+    /// An attempt is valid while its incarnation is the newest, and its peers are who they were.
+    fn is_attempt_valid(&self, env: &Env, recovery: &Recovery) -> bool {
         let is_unchanged = |peer: &Counted| {
             let is_chosen =
                 || self.candidate(env, peer.node.region).is_none_or(|(node, _)| node == peer.node);
@@ -308,7 +314,7 @@ impl Replica {
         }
     }
 
-    /// The record of good standing is durable, and with it everything that was copied.
+    /// Ends the recovery. The record of good standing is durable now, and with it everything that was copied.
     pub fn reinstate(&mut self, env: &mut Env, token: u64) {
         if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
             env.count(Event::Recovered);
@@ -328,7 +334,7 @@ impl Replica {
             Step::Warming => "a first copy from the nearest peer".into(),
             Step::Recording => "its peers to record its new incarnation".into(),
             Step::Copying { .. } if !self.counts_only_holders(recovery) => {
-                "the holder of another seat, or the node that is to take that seat from it".into()
+                "the holder of another replica, or the node that is to take that replica from it".into()
             }
             Step::Copying { .. } => "a copy of its peers' votes, and old leases to run out".into(),
             Step::Ending => "its disk".into(),

@@ -1,4 +1,4 @@
-//! The other seats' streams. Live votes resume at once after a gap, and a summary fills it.
+//! The other replicas' streams. Live votes resume at once after a gap, and a summary fills it.
 
 use super::Replica;
 use super::pull::Pull;
@@ -8,13 +8,13 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{Cursor, GroupId, Incarnation, MAJORITY, NodeId, REGIONS, RegionId, Scope, Slot};
 
-/// What this seat has heard from one other.
+/// What this replica has heard from one peer.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stream {
     source: Option<Source>,
     /// Every vote up to here is applied, marked, or known to a group in memory.
     cursor: Option<Cursor>,
-    /// The shard's epoch in which the source came.
+    /// The replica's epoch in which this source began.
     epoch: u64,
     /// The summary of what was missed, until all of it is here.
     pub gap: Option<Pull>,
@@ -65,31 +65,32 @@ impl Stream {
 }
 
 impl Replica {
-    /// Decides, from the claims and the table, whose stream counts for each seat.
+    /// Decides, from the claims and the table, whose stream counts for each region.
     pub(super) fn choose_peers(&mut self, env: &Env) {
-        for seat in env.me.region.others() {
-            let mut claims = self.claims.iter().filter(|(node, _)| node.region == seat && self.is_good());
+        for region in env.me.region.others() {
+            let mut claims = self.claims.iter().filter(|(node, _)| node.region == region && self.is_good());
             let source =
                 claims.find(|(node, claim)| self.is_good_peer(**node, claim)).map(|(&node, claim)| Source {
                     node,
-                    incarnation: claim.table[seat.index()]
+                    incarnation: claim.table[region.index()]
                         .map(|holder| holder.incarnation)
                         .unwrap_or_default(),
                     life: claim.life,
                 });
-            if self.streams[seat.index()].source != source {
-                self.streams[seat.index()].switch(env, source);
+            if self.streams[region.index()].source != source {
+                self.streams[region.index()].switch(env, source);
                 self.epoch += 1;
-                self.streams[seat.index()].epoch = self.epoch;
+                self.streams[region.index()].epoch = self.epoch;
             }
         }
     }
 
-    pub fn has_come_since(&self, seat: RegionId, epoch: u64) -> bool {
-        self.streams[seat.index()].epoch > epoch
+    pub fn has_come_since(&self, region: RegionId, epoch: u64) -> bool {
+        self.streams[region.index()].epoch > epoch
     }
 
-    /// The peers of whom this seat knows every vote, up to their newest message.
+    /// The peers whose streams have no gap: this replica knows of all their votes, up to their newest
+    /// message.
     pub fn gapless(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.streams
             .iter()
@@ -97,7 +98,8 @@ impl Replica {
             .filter_map(Stream::peer)
     }
 
-    /// Every chosen slot has a vote from one of any three seats: this one and two such peers.
+    /// Whether this replica makes a majority with peers that have no gap and whose links satisfy `counts`.
+    /// Every chosen slot has a vote from some member of any majority.
     fn has_gapless_majority(&self, env: &Env, counts: impl Fn(&Link) -> bool) -> bool {
         self.gapless().filter_map(|peer| env.links.get(peer)).filter(|link| counts(link)).count() + 1
             >= MAJORITY
@@ -108,23 +110,25 @@ impl Replica {
         self.has_gapless_majority(env, |_| true)
     }
 
-    /// Whether it has a majority again, and does not know yet what it has missed.
+    /// Whether the replica has a majority again, and does not know yet what it has missed.
     pub fn awaits_summaries(&self, env: &Env) -> bool {
         !self.can_read(env) && self.peers().count() + 1 >= MAJORITY
     }
 
-    /// Whether this seat knows of every slot that was chosen before that round of pings was sent.
+    /// Whether this replica knows of every slot that was chosen before that round of pings was sent.
     pub fn has_passed(&self, env: &Env, round: u64) -> bool {
         self.has_gapless_majority(env, |link| link.has_answered(round))
     }
 
-    /// Whether it knows of every released slot in the groups that it is a reader of.
+    /// Whether the replica holds a lease. It then knows of every released slot in the groups that have its
+    /// region among their lease regions.
     pub fn is_leased(&self, env: &Env) -> bool {
         self.has_gapless_majority(env, |link| link.lease.is_held(env.now))
     }
 
-    /// Marks are not on the disk, so a cursor is saved only when all that it has passed is applied.
-    /// `unsettled` is what the groups in memory have heard of and not applied.
+    /// Saves the cursors if they are ready, and makes the next ones ready. Marks are not on the disk, so a
+    /// cursor is saved only when everything that it has passed is applied. `unsettled` is what the groups in
+    /// memory have heard of and not applied.
     pub fn save_cursors(
         &mut self,
         env: &mut Env,
@@ -142,8 +146,9 @@ impl Replica {
         }
         if self.checkpoint.is_none() && self.is_good() && (self.marks.is_empty() || careless) {
             self.streams.iter_mut().for_each(|stream| stream.advance_cursor(env));
-            let cursors = std::array::from_fn(|seat| self.streams[seat].cursor);
-            // Saving cursors moves this node's own position, so peers would keep each other busy for ever.
+            let cursors = std::array::from_fn(|region| self.streams[region].cursor);
+            // Saving cursors moves this node's own position. Without the test for news, idle peers would keep
+            // each other saving for ever.
             if cursors != self.saved_cursors && std::mem::take(&mut self.heard_news) {
                 self.checkpoint = Some(Checkpoint { cursors, goals: unsettled });
             }

@@ -76,7 +76,7 @@ async fn neither_silence_nor_an_order_writes_off_the_last_copy() {
     rig.becomes_absent("us-west-2").await;
     let heir_waits = async || {
         let waiting_for = rig.status(UsWest).map(|status| status.waiting_for).unwrap_or_default();
-        waiting_for.keys().any(|what| what.contains("three other seats in good standing"))
+        waiting_for.keys().any(|what| what.contains("three other replicas in good standing"))
     };
     eventually("the rebuild waits for a majority", heir_waits).await;
     assert!(rig.refusal("replace us-west-2").contains("last copy"));

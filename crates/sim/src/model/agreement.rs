@@ -1,7 +1,7 @@
 //! Each slot gets one value, although a promise covers all slots, a leader skips Prepare for as long
-//! as its disk says that it leads, and a seat forgets its vote in a slot that it has applied.
+//! as its disk says that it leads, and a replica forgets its vote in a slot that it has applied.
 //!
-//! Each ballot has a value of its own, and its leader stands outside the five seats. A request and
+//! Each ballot has a value of its own, and its leader stands outside the five replicas. A request and
 //! its answer are one step, since a late answer is the same as a leader that is late to act on it.
 
 use quorate_protocol::rules::Rule;
@@ -54,13 +54,13 @@ pub struct State {
 pub enum Action {
     Promise(Ballot, usize),
     Lead(Ballot),
-    Vote { ballot: Ballot, slot: usize, seat: usize },
+    Vote { ballot: Ballot, slot: usize, region: usize },
     Apply(usize),
 }
 
 impl Agreement {
-    fn promise(&self, state: &mut State, ballot: Ballot, seat: usize) -> Option<()> {
-        let (leader, acceptor) = (&mut state.leaders[usize::from(ballot) - 1], &mut state.acceptors[seat]);
+    fn promise(&self, state: &mut State, ballot: Ballot, region: usize) -> Option<()> {
+        let (leader, acceptor) = (&mut state.leaders[usize::from(ballot) - 1], &mut state.acceptors[region]);
         (!leader.leading && acceptor.promise <= ballot).then_some(())?;
         acceptor.promise = ballot;
         acceptor.counted |= 1 << ballot;
@@ -82,8 +82,8 @@ impl Agreement {
         (promises >= needed).then_some(())
     }
 
-    fn vote(&self, state: &mut State, ballot: Ballot, slot: usize, seat: usize) -> Option<()> {
-        let (leader, acceptor) = (state.leaders[usize::from(ballot) - 1], &mut state.acceptors[seat]);
+    fn vote(&self, state: &mut State, ballot: Ballot, slot: usize, region: usize) -> Option<()> {
+        let (leader, acceptor) = (state.leaders[usize::from(ballot) - 1], &mut state.acceptors[region]);
         let (_, value) = leader.values[slot].filter(|_| leader.leading)?;
         (acceptor.promise <= ballot && slot >= acceptor.applied).then_some(())?;
         (acceptor.promise, acceptor.votes[slot]) = (ballot, Some((ballot, value)));
@@ -110,9 +110,9 @@ impl Model for Agreement {
         actions.extend((0..REGIONS).map(Action::Apply));
         for ballot in 1..=self.ballots {
             actions.push(Action::Lead(ballot));
-            for seat in 0..REGIONS {
-                actions.push(Action::Promise(ballot, seat));
-                actions.extend((0..self.slots).map(|slot| Action::Vote { ballot, slot, seat }));
+            for region in 0..REGIONS {
+                actions.push(Action::Promise(ballot, region));
+                actions.extend((0..self.slots).map(|slot| Action::Vote { ballot, slot, region }));
             }
         }
     }
@@ -120,11 +120,11 @@ impl Model for Agreement {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut state = *state;
         match action {
-            Action::Promise(ballot, seat) => self.promise(&mut state, ballot, seat)?,
+            Action::Promise(ballot, region) => self.promise(&mut state, ballot, region)?,
             Action::Lead(ballot) => self.lead(&mut state, ballot)?,
-            Action::Vote { ballot, slot, seat } => self.vote(&mut state, ballot, slot, seat)?,
-            Action::Apply(seat) => {
-                let acceptor = &mut state.acceptors[seat];
+            Action::Vote { ballot, slot, region } => self.vote(&mut state, ballot, slot, region)?,
+            Action::Apply(region) => {
+                let acceptor = &mut state.acceptors[region];
                 state.chosen.get(acceptor.applied).filter(|chosen| **chosen != 0)?;
                 acceptor.votes[acceptor.applied] = None;
                 acceptor.applied += 1;

@@ -14,13 +14,13 @@ const MAX_ATTEMPTS: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CreationBug {
     /// Fault 21 of the outside audit. Every start of an empty node asks the other founders, and founds its
-    /// seats if all but one of them do not remember it.
+    /// replicas if all but one of them do not remember it.
     FoundOnTheWordOfWitnesses,
-    /// Any empty founder founds its seats when it gets a map, whatever ticket the map names.
+    /// Any empty founder founds its replicas when it gets a map, whatever ticket the map names.
     IgnoreTheTicket,
     /// The disk's half of the ticket is enough to vote at once, so an early copy of the disk votes again.
     TrustTheDiskAlone,
-    /// The disk's half counts for nothing, so a restart during creation leaves a founder's seats empty.
+    /// The disk's half counts for nothing, so a restart during creation leaves a founder's replicas empty.
     TrustTheProcessAlone,
     /// A founder that hands in its ticket still takes a map that was on its way from an earlier attempt.
     KeepLateMaps,
@@ -45,7 +45,7 @@ struct Ticket {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum RegionSet {
+enum Replicas {
     /// They were founded by the process that the first map names, and vote at once.
     Founded,
     /// They hold data, and recover as after a reboot.
@@ -58,7 +58,7 @@ enum RegionSet {
 struct Disk {
     id: u8,
     map: Option<Attempt>,
-    seats: Option<RegionSet>,
+    replicas: Option<Replicas>,
     /// Only with witnesses: the founders that this one remembers, as bits.
     witnessed: u8,
 }
@@ -103,8 +103,8 @@ pub enum Action {
         member: usize,
     },
     SaveMap(usize),
-    /// A node that has a map and no seats decides what its seats are worth.
-    TakeSeats(usize),
+    /// A node that has a map and no replicas decides what its replicas are worth.
+    FoundReplicas(usize),
     Testify {
         witness: usize,
         founder: usize,
@@ -126,26 +126,26 @@ impl Creation {
         self.bug == Some(bug)
     }
 
-    fn seats(&self, enlisted: Ticket, own: Ticket) -> RegionSet {
+    fn replicas(&self, enlisted: Ticket, own: Ticket) -> Replicas {
         if enlisted == own || self.has(CreationBug::IgnoreTheTicket) {
-            RegionSet::Founded
+            Replicas::Founded
         } else if enlisted.disk != own.disk || self.has(CreationBug::TrustTheProcessAlone) {
-            RegionSet::Empty
+            Replicas::Empty
         } else if self.has(CreationBug::TrustTheDiskAlone) {
-            RegionSet::Founded
+            Replicas::Founded
         } else {
-            RegionSet::Doubted
+            Replicas::Doubted
         }
     }
 }
 
 impl State {
-    /// Recovery is checked by its own model. Here it is enough that any seats may vote sooner or later.
-    fn take_seats(&mut self, index: usize, cluster: Attempt, seats: RegionSet) {
+    /// Recovery is checked by its own model. Here it is enough that any replicas may vote sooner or later.
+    fn found_replicas(&mut self, index: usize, cluster: Attempt, replicas: Replicas) {
         let node = &mut self.nodes[index];
-        self.has_voted_twice |= seats == RegionSet::Founded && node.has_voted & (1 << cluster) != 0;
+        self.has_voted_twice |= replicas == Replicas::Founded && node.has_voted & (1 << cluster) != 0;
         node.has_voted |= 1 << cluster;
-        node.disk.seats = Some(seats);
+        node.disk.replicas = Some(replicas);
     }
 
     /// Starts a new process on `disk`. Numbers stand for random ones, so none is used twice.
@@ -174,7 +174,8 @@ impl Model for Creation {
             }
             if self.has(CreationBug::FoundOnTheWordOfWitnesses) {
                 // The founders are alike here, so it is enough to follow one of them.
-                let witnesses = founders.clone().skip(1).filter(|_| index == 0 && node.disk.seats.is_none());
+                let witnesses =
+                    founders.clone().skip(1).filter(|_| index == 0 && node.disk.replicas.is_none());
                 actions.extend(witnesses.map(|witness| Action::Testify { witness, founder: index }));
                 continue;
             }
@@ -182,7 +183,7 @@ impl Model for Creation {
                 actions.push(Action::Backup(index));
             }
             if node.disk.map.is_some() {
-                actions.extend(node.disk.seats.is_none().then_some(Action::TakeSeats(index)));
+                actions.extend(node.disk.replicas.is_none().then_some(Action::FoundReplicas(index)));
                 continue;
             }
             actions.extend(node.incoming.map(|_| Action::SaveMap(index)));
@@ -190,7 +191,7 @@ impl Model for Creation {
             if index == 0 && node.incoming.is_some() && node.incoming == node.awaits {
                 continue;
             }
-            let members = founders.clone().filter(|&member| state.nodes[member].disk.seats.is_some());
+            let members = founders.clone().filter(|&member| state.nodes[member].disk.replicas.is_some());
             actions.extend(members.map(|member| Action::Join { node: index, member }));
             if index > 0 {
                 let unanswered = (0..state.attempts).filter(|&it| state.tickets[it][index].is_none());
@@ -231,10 +232,10 @@ impl Model for Creation {
                 let node = &mut state.nodes[index];
                 (node.disk.map, node.awaits) = (node.incoming.take(), None);
             }
-            Action::TakeSeats(index) => {
+            Action::FoundReplicas(index) => {
                 let cluster = state.nodes[index].disk.map?;
-                let seats = self.seats(state.tickets[cluster][index]?, state.nodes[index].ticket());
-                state.take_seats(index, cluster, seats);
+                let replicas = self.replicas(state.tickets[cluster][index]?, state.nodes[index].ticket());
+                state.found_replicas(index, cluster, replicas);
             }
             Action::Testify { witness, founder } => {
                 if state.nodes[witness].disk.witnessed & (1 << founder) != 0 {
@@ -243,7 +244,7 @@ impl Model for Creation {
                 state.nodes[witness].disk.witnessed |= 1 << founder;
                 state.nodes[founder].testimonies |= 1 << witness;
                 if state.nodes[founder].testimonies.count_ones() as usize == self.founders - 2 {
-                    state.take_seats(founder, 0, RegionSet::Founded);
+                    state.found_replicas(founder, 0, Replicas::Founded);
                 }
             }
             Action::Backup(index) => state.nodes[index].backup = Some(state.nodes[index].disk),
@@ -256,14 +257,14 @@ impl Model for Creation {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        fn seats<'a>(
+        fn replicas<'a>(
             model: &Creation,
             state: &'a State,
-        ) -> impl Iterator<Item = Option<RegionSet>> + use<'a> {
-            state.nodes[..model.founders].iter().map(|node| node.disk.seats)
+        ) -> impl Iterator<Item = Option<Replicas>> + use<'a> {
+            state.nodes[..model.founders].iter().map(|node| node.disk.replicas)
         }
         vec![
-            Property::always("no node founds seats after it may have voted", |_, state: &State| {
+            Property::always("no node founds replicas after it may have voted", |_, state: &State| {
                 !state.has_voted_twice
             }),
             Property::always("while no disk is lost, there is at most one cluster", |_, state: &State| {
@@ -272,19 +273,20 @@ impl Model for Creation {
                 state.has_lost_a_disk || clusters.all(|cluster| Some(cluster) == first)
             }),
             Property::always(
-                "while no disk is lost, no founder's seats are empty",
+                "while no disk is lost, no founder's replicas are empty",
                 |model, state: &State| {
-                    state.has_lost_a_disk || seats(model, state).all(|seats| seats != Some(RegionSet::Empty))
+                    state.has_lost_a_disk
+                        || replicas(model, state).all(|replicas| replicas != Some(Replicas::Empty))
                 },
             ),
-            Property::sometimes("every founder founds its seats", |model, state| {
-                seats(model, state).all(|seats| seats == Some(RegionSet::Founded))
+            Property::sometimes("every founder founds its replicas", |model, state| {
+                replicas(model, state).all(|replicas| replicas == Some(Replicas::Founded))
             }),
             Property::sometimes("a wiped founder joins again", |model, state| {
-                seats(model, state).any(|seats| seats == Some(RegionSet::Empty))
+                replicas(model, state).any(|replicas| replicas == Some(Replicas::Empty))
             }),
-            Property::sometimes("a founder that restarted keeps its seats", |model, state| {
-                seats(model, state).any(|seats| seats == Some(RegionSet::Doubted))
+            Property::sometimes("a founder that restarted keeps its replicas", |model, state| {
+                replicas(model, state).any(|replicas| replicas == Some(Replicas::Doubted))
             }),
         ]
     }

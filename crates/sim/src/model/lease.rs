@@ -1,8 +1,8 @@
 //! A read under a lease reflects every slot that was released before it began.
 //!
-//! One seat reads, the other four grant, and there are two slots: the first may add or drop the
-//! reader. Time is true time, in halves of a lease, so the margins for drift are not modelled. A ping
-//! and its pong take no time, since delay only shortens a lease. The reader hears of a vote as late
+//! One replica reads, the other four grant, and there are two slots: the first may add or drop the
+//! lease region. Time is true time, in halves of a lease, so the margins for drift are not modelled. A ping
+//! and its pong take no time, since delay only shortens a lease. The lease region hears of a vote as late
 //! as it can: with the next pong, or with the summary after a gap.
 
 use quorate_protocol::rules::Rule;
@@ -14,15 +14,15 @@ const SLOTS: usize = 2;
 
 pub struct Leases {
     pub without: Option<Rule>,
-    /// Whether the seat is a reader before the first slot, and after it.
-    pub is_reader: [bool; SLOTS],
+    /// Whether the replica is a lease region before the first slot, and after it.
+    pub is_lease_region: [bool; SLOTS],
     /// Broken sessions and restarts of grantors, in all.
     pub faults: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Grantor {
-    /// Time left, as it knows and as the reader knows.
+    /// Time left, as it knows and as the lease region knows.
     granted: u8,
     held: u8,
     gap: bool,
@@ -38,8 +38,8 @@ pub struct State {
     /// Time left until the grants that each slot's votes reported have run out.
     waits: [u8; SLOTS],
     released: u8,
-    reader_voted: [bool; SLOTS],
-    /// The highest slot that the reader has heard of, and the highest that it has applied.
+    lease_region_voted: [bool; SLOTS],
+    /// The highest slot that the lease region has heard of, and the highest that it has applied.
     heard: u8,
     applied: u8,
     /// The slot that a read waits for, and what had been released when it began.
@@ -58,7 +58,7 @@ pub enum Action {
     Break(usize),
     Restart(usize),
     Summary(usize),
-    ReaderVotes(u8),
+    LeaseRegionVotes(u8),
     Release,
     Apply,
     Begin,
@@ -87,19 +87,19 @@ impl Leases {
         self.without != Some(rule)
     }
 
-    fn is_reader_after(&self, slots: u8) -> bool {
-        self.is_reader[usize::from(slots).min(SLOTS - 1)]
+    fn is_lease_region_after(&self, slots: u8) -> bool {
+        self.is_lease_region[usize::from(slots).min(SLOTS - 1)]
     }
 
     fn may_release(&self, state: &State) -> bool {
         let index = usize::from(state.released);
         let votes = state.grantors.iter().filter(|grantor| grantor.voted[index]).count();
         let settled_by =
-            if self.keeps(Rule::ReadersOfEarlierSlots) { state.released } else { state.released + 1 };
+            if self.keeps(Rule::LeaseRegionsOfEarlierSlots) { state.released } else { state.released + 1 };
         let waited = state.waits[index] == 0 || !self.keeps(Rule::WaitOut);
-        let reader_voted = state.reader_voted[index];
-        votes + usize::from(reader_voted) >= MAJORITY
-            && (reader_voted || waited || !self.is_reader_after(settled_by))
+        let lease_region_voted = state.lease_region_voted[index];
+        votes + usize::from(lease_region_voted) >= MAJORITY
+            && (lease_region_voted || waited || !self.is_lease_region_after(settled_by))
     }
 
     fn is_leased(&self, state: &State) -> bool {
@@ -121,7 +121,7 @@ impl Leases {
                 }
             }
             Action::Break(_) => (grantor.gap, grantor.held) = (true, 0),
-            // The reader may not notice for a while, but whatever it hears next is in a new session.
+            // The lease region may not notice for a while, but whatever it hears next is in a new session.
             Action::Restart(_) => {
                 grantor.granted = if self.keeps(Rule::RestartAssumesGrants) { LEASE } else { 0 }
             }
@@ -150,7 +150,7 @@ impl Model for Leases {
             return;
         }
         actions.extend([Tick, Release, Apply, Begin, Answer]);
-        actions.extend((0..SLOTS as u8).map(ReaderVotes));
+        actions.extend((0..SLOTS as u8).map(LeaseRegionVotes));
         for (index, grantor) in state.grantors.iter().enumerate() {
             actions.extend([Grant(index), Break(index), Restart(index), Summary(index)]);
             for slot in (0..SLOTS as u8).filter(|slot| !grantor.voted[usize::from(*slot)]) {
@@ -173,15 +173,15 @@ impl Model for Leases {
             | Summary(index) => {
                 self.grantor_acts(&mut next, index, action)?;
             }
-            ReaderVotes(slot) => {
-                (next.reader_voted[usize::from(slot)], next.heard) = (true, state.heard.max(slot + 1))
+            LeaseRegionVotes(slot) => {
+                (next.lease_region_voted[usize::from(slot)], next.heard) = (true, state.heard.max(slot + 1))
             }
             Release if usize::from(state.released) < SLOTS && self.may_release(state) => next.released += 1,
             Apply if state.applied < state.released => next.applied += 1,
-            Begin if self.is_reader_after(state.applied) && self.is_leased(state) => {
+            Begin if self.is_lease_region_after(state.applied) && self.is_leased(state) => {
                 next.read = Some((state.heard, state.released));
             }
-            Answer if self.is_reader_after(state.applied) || !self.keeps(Rule::StillReader) => {
+            Answer if self.is_lease_region_after(state.applied) || !self.keeps(Rule::StillLeaseRegion) => {
                 let (_, floor) = state.read.filter(|(horizon, _)| state.applied >= *horizon)?;
                 next = State { answer: Some((state.applied, floor)), ..State::default() };
             }

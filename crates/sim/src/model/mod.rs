@@ -20,14 +20,20 @@ use self::recovery::{Mishap, Recovery};
 /// One model, with its bounds.
 #[derive(Clone, Debug)]
 pub enum Check {
+    /// One value is chosen in each of so many slots, with so many ballots.
     Agreement { slots: usize, ballots: u8 },
+    /// Creating a cluster never lets a node vote twice. `bug` plants a known fault.
     Creation { founders: usize, attempts: usize, mishaps: u8, bug: Option<CreationBug> },
-    Leases { is_reader: [bool; 2], faults: u8 },
+    /// A read under a lease is never stale.
+    Leases { is_lease_region: [bool; 2], faults: u8 },
+    /// Recovery keeps majorities intersecting, through these mishaps.
     Recovery { mishaps: &'static [(Mishap, usize)], draws: u8 },
 }
 
+/// The result of checking one model.
 #[derive(Debug)]
 pub struct Verdict {
+    /// How many distinct states were visited.
     pub states: usize,
     /// The steps to a state that breaks the model's promise.
     pub counterexample: Option<String>,
@@ -40,7 +46,7 @@ impl Check {
         &[
             Check::Agreement { slots: 1, ballots: 3 },
             Check::Creation { founders: 3, attempts: 2, mishaps: 2, bug: None },
-            Check::Leases { is_reader: [true, false], faults: 1 },
+            Check::Leases { is_lease_region: [true, false], faults: 1 },
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 0)], draws: 2 },
@@ -56,9 +62,9 @@ impl Check {
             Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
             Check::Creation { founders: 3, attempts: 3, mishaps: 1, bug: None },
             Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
-            Check::Leases { is_reader: [true, false], faults: 3 },
-            Check::Leases { is_reader: [true, true], faults: 2 },
-            Check::Leases { is_reader: [false, true], faults: 2 },
+            Check::Leases { is_lease_region: [true, false], faults: 3 },
+            Check::Leases { is_lease_region: [true, true], faults: 2 },
+            Check::Leases { is_lease_region: [false, true], faults: 2 },
             Check::Recovery { mishaps: &[(Replace, 0), (Replace, 1)], draws: 3 },
             Check::Recovery { mishaps: &[(Replace, 0), (Reboot, 1), (Replace, 2)], draws: 2 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1), (Wipe, 2)], draws: 3 },
@@ -70,13 +76,16 @@ impl Check {
         ]
     };
 
+    /// Visits every state of the model, perhaps with one safety rule switched off.
     pub fn run(&self, without: Option<Rule>, threads: usize) -> Verdict {
         match *self {
             Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
             Check::Creation { founders, attempts, mishaps, bug } => {
                 explore(Creation { bug, founders, attempts, mishaps }, threads)
             }
-            Check::Leases { is_reader, faults } => explore(Leases { without, is_reader, faults }, threads),
+            Check::Leases { is_lease_region, faults } => {
+                explore(Leases { without, is_lease_region, faults }, threads)
+            }
             Check::Recovery { mishaps, draws } => {
                 explore(Recovery { without, mishaps: mishaps.to_vec(), draws }, threads)
             }

@@ -4,9 +4,9 @@
 //! report that vote, cannot both be gathered from majorities. Barriers rest on the same. So the model
 //! has just those two deeds, and a disk that holds either refuses the other.
 //!
-//! A request and its answer are one step, and whoever gathers a deed stands outside the seats and
+//! A request and its answer are one step, and whoever gathers a deed stands outside the replicas and
 //! learns tables only from answers. Delay and gossip would only make it discard more. A page of an
-//! inventory brings no table, since it may overtake one. Any node may try to take its seat at any time.
+//! inventory brings no table, since it may overtake one. Any node may try to take its replica at any time.
 
 use quorate_protocol::rules::Rule;
 use quorate_protocol::{MAJORITY, REGIONS};
@@ -26,7 +26,7 @@ pub enum Mishap {
     Reboot,
     /// The node's disk is as it was at the start, which an empty one soon is too.
     Wipe,
-    /// Another node begins to recover the seat, and the old one runs on.
+    /// Another node begins to recover the replica, and the old one runs on.
     Replace,
     /// The same, but the old node's disk does not count as lost.
     Move,
@@ -43,7 +43,7 @@ struct Holder {
 type Table = [Holder; REGIONS];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Standing {
+enum Status {
     Good,
     Recovering,
     Superseded,
@@ -57,9 +57,9 @@ pub enum Deed {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Node {
-    seat: u8,
+    region: u8,
     number: u8,
-    standing: Standing,
+    standing: Status,
     /// The incarnation under which it acts or recovers.
     own: Holder,
     table: Table,
@@ -86,7 +86,7 @@ struct Attempt {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Tally {
     table: Table,
-    seats: [bool; REGIONS],
+    regions: [bool; REGIONS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,7 +94,7 @@ pub struct State {
     nodes: Vec<Node>,
     /// By deed. `None` once it has had a majority.
     tallies: [Option<Tally>; 2],
-    /// The seats whose newest node has lost its disk and not recovered since.
+    /// The replicas whose newest node has lost its disk and not recovered since.
     lost: [bool; REGIONS],
     mishaps: u8,
     draws: u8,
@@ -130,18 +130,18 @@ fn members(set: u8) -> impl Iterator<Item = usize> + Clone {
 }
 
 impl Node {
-    fn new(seat: usize, number: u8, standing: Standing) -> Node {
+    fn new(region: usize, number: u8, standing: Status) -> Node {
         let (own, table, holds) = Default::default();
-        Node { seat: seat as u8, number, standing, own, table, holds, predecessor: None, attempt: None }
+        Node { region: region as u8, number, standing, own, table, holds, predecessor: None, attempt: None }
     }
 
-    fn seat(&self) -> usize {
-        usize::from(self.seat)
+    fn region(&self) -> usize {
+        usize::from(self.region)
     }
 }
 
 impl State {
-    /// No mishap strikes the seats from `first` on, so they are alike, and may be put in order.
+    /// No mishap strikes the replicas from `first` on, so they are alike, and may be put in order.
     fn sort(&mut self, first: usize) {
         for one in (first..REGIONS).flat_map(|_| first..REGIONS - 1) {
             if self.describe(one) > self.describe(one + 1) {
@@ -150,17 +150,17 @@ impl State {
         }
     }
 
-    fn describe(&self, seat: usize) -> impl Ord {
+    fn describe(&self, region: usize) -> impl Ord {
         let attempts = self.nodes.iter().filter_map(|node| node.attempt);
         let sets = attempts.flat_map(|attempt| [attempt.counted, attempt.unrecorded, attempt.uncopied]);
-        let memberships = sets.fold(0u32, |bits, set| bits << 1 | u32::from(set >> seat & 1));
-        (self.nodes[seat].holds, memberships, self.nodes[seat].table)
+        let memberships = sets.fold(0u32, |bits, set| bits << 1 | u32::from(set >> region & 1));
+        (self.nodes[region].holds, memberships, self.nodes[region].table)
     }
 
     fn swap(&mut self, one: usize, other: usize) {
         self.nodes.swap(one, other);
-        (self.nodes[one].seat, self.nodes[other].seat) = (one as u8, other as u8);
-        self.tallies.iter_mut().flatten().for_each(|tally| tally.seats.swap(one, other));
+        (self.nodes[one].region, self.nodes[other].region) = (one as u8, other as u8);
+        self.tallies.iter_mut().flatten().for_each(|tally| tally.regions.swap(one, other));
         for attempt in self.nodes.iter_mut().filter_map(|node| node.attempt.as_mut()) {
             attempt.claims.swap(one, other);
             for set in [&mut attempt.counted, &mut attempt.unrecorded, &mut attempt.uncopied] {
@@ -177,13 +177,13 @@ impl Recovery {
     }
 
     fn merge(&self, node: &mut Node, table: Table) {
-        node.table = std::array::from_fn(|seat| node.table[seat].max(table[seat]));
-        let superseded = node.table[node.seat()] > node.own;
-        if superseded && node.standing == Standing::Good && self.keeps(Rule::StopWhenSuperseded) {
+        node.table = std::array::from_fn(|region| node.table[region].max(table[region]));
+        let superseded = node.table[node.region()] > node.own;
+        if superseded && node.standing == Status::Good && self.keeps(Rule::StopWhenSuperseded) {
             // What it holds matters only to a move, and would multiply the states.
             let has_moves = self.mishaps.iter().any(|(mishap, _)| matches!(mishap, Mishap::Move));
             let holds = node.holds.map(|holds| holds && has_moves);
-            *node = Node { holds, ..Node::new(node.seat(), node.number, Standing::Superseded) };
+            *node = Node { holds, ..Node::new(node.region(), node.number, Status::Superseded) };
         }
         let zombie = |(claim, newest): (&Option<Holder>, Holder)| claim.is_some_and(|claim| claim < newest);
         let counts_a_zombie =
@@ -196,8 +196,8 @@ impl Recovery {
     fn hear(&self, state: &mut State, node: usize, peer: usize) {
         let (peer, node) = (state.nodes[peer], &mut state.nodes[node]);
         match (peer.standing, &mut node.attempt) {
-            (Standing::Superseded, attempt) => *attempt = None,
-            (Standing::Good, Some(attempt)) => attempt.claims[peer.seat()] = Some(peer.own),
+            (Status::Superseded, attempt) => *attempt = None,
+            (Status::Good, Some(attempt)) => attempt.claims[peer.region()] = Some(peer.own),
             _ => {}
         }
         self.merge(node, peer.table);
@@ -205,29 +205,30 @@ impl Recovery {
 
     fn may_count(&self, state: &State, node: usize, counted: u8) -> bool {
         let peers = members(counted).map(|peer| &state.nodes[peer]);
-        let seats = peers.clone().fold(1 << state.nodes[node].seat, |seats, peer| seats | (1u8 << peer.seat));
+        let regions =
+            peers.clone().fold(1 << state.nodes[node].region, |regions, peer| regions | (1u8 << peer.region));
         let count = peers.clone().count();
-        let good = peers.clone().all(|peer| peer.standing == Standing::Good);
+        let good = peers.clone().all(|peer| peer.standing == Status::Good);
         let enough = match count {
             MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
             _ => {
                 count == REGIONS - 1
-                    && peers.filter(|peer| peer.standing == Standing::Good).count() < MAJORITY
+                    && peers.filter(|peer| peer.standing == Status::Good).count() < MAJORITY
                     && state.nodes[node].predecessor.is_none()
             }
         };
-        enough && seats.count_ones() as usize == count + 1
+        enough && regions.count_ones() as usize == count + 1
     }
 
     fn draw(&self, state: &mut State, node: usize, counted: u8, nonce: u8) -> Option<()> {
         let attempt = Attempt { counted, unrecorded: counted, uncopied: counted, ..Attempt::default() };
         members(counted).for_each(|peer| self.hear(state, node, peer));
-        let (seat, number) = (state.nodes[node].seat(), state.nodes[node].number);
-        let own = Holder { counter: state.nodes[node].table[seat].counter + 1, nonce, number };
+        let (region, number) = (state.nodes[node].region(), state.nodes[node].number);
+        let own = Holder { counter: state.nodes[node].table[region].counter + 1, nonce, number };
         let own =
             if self.keeps(Rule::IncarnationNonce) { own } else { Holder { nonce: 0, number: 0, ..own } };
         let drawer = &mut state.nodes[node];
-        (drawer.own, drawer.table[seat], drawer.attempt) = (own, own, Some(attempt));
+        (drawer.own, drawer.table[region], drawer.attempt) = (own, own, Some(attempt));
         members(counted).for_each(|peer| self.hear(state, node, peer));
         state.draws += 1;
         if counted.count_ones() as usize > MAJORITY {
@@ -243,33 +244,33 @@ impl Recovery {
         let Node { standing, holds, .. } = state.nodes[old];
         let node = &mut state.nodes[node];
         node.holds = [0, 1].map(|deed| node.holds[deed] || holds[deed]);
-        (standing == Standing::Superseded).then_some(())
+        (standing == Status::Superseded).then_some(())
     }
 
     fn suffer(&self, state: &mut State) -> Option<()> {
-        let &(mishap, seat) = self.mishaps.get(usize::from(state.mishaps))?;
+        let &(mishap, region) = self.mishaps.get(usize::from(state.mishaps))?;
         state.mishaps += 1;
-        let index = state.nodes.iter().rposition(|node| node.seat() == seat)?;
+        let index = state.nodes.iter().rposition(|node| node.region() == region)?;
         let old = state.nodes[index];
         match mishap {
-            Mishap::Reboot if old.standing == Standing::Superseded => return None,
+            Mishap::Reboot if old.standing == Status::Superseded => return None,
             Mishap::Reboot => {
-                state.nodes[index] = Node { standing: Standing::Recovering, attempt: None, ..old }
+                state.nodes[index] = Node { standing: Status::Recovering, attempt: None, ..old }
             }
-            Mishap::Wipe => state.nodes[index] = Node::new(seat, old.number, Standing::Recovering),
-            Mishap::Replace => state.nodes.push(Node::new(seat, old.number + 1, Standing::Recovering)),
+            Mishap::Wipe => state.nodes[index] = Node::new(region, old.number, Status::Recovering),
+            Mishap::Replace => state.nodes.push(Node::new(region, old.number + 1, Status::Recovering)),
             Mishap::Move => {
                 let predecessor = self.keeps(Rule::AskThePredecessor).then_some(index);
                 state
                     .nodes
-                    .push(Node { predecessor, ..Node::new(seat, old.number + 1, Standing::Recovering) });
+                    .push(Node { predecessor, ..Node::new(region, old.number + 1, Status::Recovering) });
             }
         }
         if matches!(mishap, Mishap::Reboot | Mishap::Wipe) && self.keeps(Rule::PeerKeepsItsLife) {
             let attempts = state.nodes.iter_mut().filter_map(|node| node.attempt.as_mut());
             attempts.for_each(|attempt| attempt.reborn |= attempt.counted & (1 << index));
         }
-        state.lost[seat] |= matches!(mishap, Mishap::Wipe | Mishap::Replace);
+        state.lost[region] |= matches!(mishap, Mishap::Wipe | Mishap::Replace);
         (state.lost.iter().filter(|lost| **lost).count() <= REGIONS - MAJORITY).then_some(())
     }
 
@@ -277,15 +278,15 @@ impl Recovery {
         let node = &mut state.nodes[node];
         let tally = state.tallies[deed as usize].as_mut()?;
         node.holds[deed as usize] = true;
-        for seat in (0..REGIONS).filter(|seat| self.keeps(Rule::TableFirst) || *seat == node.seat()) {
-            if node.table[seat] > tally.table[seat] {
-                tally.table[seat] = node.table[seat];
-                tally.seats[seat] &= !self.keeps(Rule::ForgetSuperseded);
+        for region in (0..REGIONS).filter(|region| self.keeps(Rule::TableFirst) || *region == node.region()) {
+            if node.table[region] > tally.table[region] {
+                tally.table[region] = node.table[region];
+                tally.regions[region] &= !self.keeps(Rule::ForgetSuperseded);
             }
         }
-        tally.seats[node.seat()] |=
-            node.own == tally.table[node.seat()] || !self.keeps(Rule::IgnoreSuperseded);
-        if tally.seats.iter().filter(|counted| **counted).count() >= MAJORITY {
+        tally.regions[node.region()] |=
+            node.own == tally.table[node.region()] || !self.keeps(Rule::IgnoreSuperseded);
+        if tally.regions.iter().filter(|counted| **counted).count() >= MAJORITY {
             state.tallies[deed as usize] = None;
         }
         Some(())
@@ -297,7 +298,7 @@ impl Recovery {
         for (deed, rule) in [(Deed::Vote, Rule::CopyVotes), (Deed::Promise, Rule::CopyPromises)] {
             node.holds[deed as usize] |= source.holds[deed as usize] && self.keeps(rule);
         }
-        (source.standing != Standing::Superseded).then_some(())
+        (source.standing != Status::Superseded).then_some(())
     }
 
     /// A disk only gains within one life, so the earliest copy is the worst, and the only one to try.
@@ -311,12 +312,12 @@ impl Recovery {
     fn finish(&self, state: &mut State, index: usize) -> Option<()> {
         let node = state.nodes[index];
         let is_named = |peer: &Node| {
-            node.table[peer.seat()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
+            node.table[peer.region()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
         };
         let named = members(node.attempt?.counted).all(|peer| is_named(&state.nodes[peer]));
-        state.nodes[index] = Node { standing: Standing::Good, predecessor: None, attempt: None, ..node };
-        let mut rivals = state.nodes.iter().filter(|rival| rival.seat == node.seat);
-        state.lost[node.seat()] &= rivals.any(|rival| rival.number > node.number || rival.own > node.own);
+        state.nodes[index] = Node { standing: Status::Good, predecessor: None, attempt: None, ..node };
+        let mut rivals = state.nodes.iter().filter(|rival| rival.region == node.region);
+        state.lost[node.region()] &= rivals.any(|rival| rival.number > node.number || rival.own > node.own);
         (named || !self.keeps(Rule::IgnoreSuperseded)).then_some(())
     }
 
@@ -329,16 +330,16 @@ impl Recovery {
         if attempt.unrecorded | attempt.uncopied == 0 {
             let unnamed = |peer: &usize| {
                 let peer = &state.nodes[*peer];
-                state.nodes[node].table[peer.seat()].number != peer.number
+                state.nodes[node].table[peer.region()].number != peer.number
             };
             actions.extend(alive(attempt.counted).filter(unnamed).map(|peer| Action::Hear { node, peer }));
             actions.push(Action::Finish(node));
         }
     }
 
-    /// Nonces matter only between nodes of one seat, which may draw them in either order.
-    fn nonces(&self, state: &State, seat: usize) -> Vec<u8> {
-        let has_rivals = self.mishaps.iter().filter(|(_, struck)| *struck == seat).count() > 1;
+    /// Nonces matter only between nodes of one region, which may draw them in either order.
+    fn nonces(&self, state: &State, region: usize) -> Vec<u8> {
+        let has_rivals = self.mishaps.iter().filter(|(_, struck)| *struck == region).count() > 1;
         let middle = self.draws;
         if has_rivals { vec![middle + state.draws + 1, middle - state.draws] } else { vec![middle] }
     }
@@ -349,7 +350,7 @@ impl Model for Recovery {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let nodes = (0..REGIONS).map(|seat| Node::new(seat, 0, Standing::Good)).collect();
+        let nodes = (0..REGIONS).map(|region| Node::new(region, 0, Status::Good)).collect();
         vec![State {
             nodes,
             tallies: [Some(Tally::default()); 2],
@@ -363,7 +364,7 @@ impl Model for Recovery {
         actions.push(Action::Suffer);
         for (index, node) in state.nodes.iter().enumerate() {
             match (node.standing, node.attempt) {
-                (Standing::Good, _) => {
+                (Status::Good, _) => {
                     let free = |deed: &Deed| !node.holds[1 - *deed as usize];
                     actions.extend(
                         [Deed::Vote, Deed::Promise]
@@ -372,15 +373,13 @@ impl Model for Recovery {
                             .map(|deed| Action::Do(deed, index)),
                     );
                 }
-                (Standing::Recovering, Some(attempt)) => {
-                    self.steps_of_attempt(state, index, attempt, actions)
-                }
-                (Standing::Recovering, None) if state.draws < self.draws => {
+                (Status::Recovering, Some(attempt)) => self.steps_of_attempt(state, index, attempt, actions),
+                (Status::Recovering, None) if state.draws < self.draws => {
                     let sets = (0..=u8::MAX >> (8 - state.nodes.len()))
                         .filter(|set| self.may_count(state, index, *set));
                     for counted in sets {
                         let draw = |nonce| Action::Draw { node: index, counted, nonce };
-                        actions.extend(self.nonces(state, node.seat()).into_iter().map(draw));
+                        actions.extend(self.nonces(state, node.region()).into_iter().map(draw));
                     }
                 }
                 _ => {}
@@ -405,7 +404,7 @@ impl Model for Recovery {
             Action::Copy { node, peer } => self.copy(&mut state, node, peer)?,
             Action::Finish(node) => self.finish(&mut state, node)?,
         }
-        state.sort(self.mishaps.iter().map(|(_, seat)| seat + 1).max().unwrap_or(0));
+        state.sort(self.mishaps.iter().map(|(_, region)| region + 1).max().unwrap_or(0));
         Some(state)
     }
 
@@ -414,7 +413,7 @@ impl Model for Recovery {
             Property::always("majorities intersect", |_, state: &State| state.tallies != [None, None]),
             Property::sometimes("a seat recovers and counts", |_, state: &State| {
                 let counts =
-                    |node: &Node| node.standing == Standing::Good && node.own.counter > 0 && node.holds[0];
+                    |node: &Node| node.standing == Status::Good && node.own.counter > 0 && node.holds[0];
                 state.tallies[0].is_none() && state.nodes.iter().any(counts)
             }),
         ]

@@ -29,8 +29,8 @@ impl Draw for Rng {
     }
 
     fn regions(&mut self) -> RegionSet {
-        let mut seats = RegionId::ALL;
-        self.shuffle(&mut seats);
-        seats[..self.usize(1..seats.len())].iter().copied().collect()
+        let mut regions = RegionId::ALL;
+        self.shuffle(&mut regions);
+        regions[..self.usize(1..regions.len())].iter().copied().collect()
     }
 }

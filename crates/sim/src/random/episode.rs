@@ -115,7 +115,7 @@ impl Episode {
 }
 
 fn bare_majority(random: &mut Rng) -> Vec<Fault> {
-    let mut regions = RegionId::ALL.map(|seat| Nodes::of_regions(RegionSet::NONE.with(seat)));
+    let mut regions = RegionId::ALL.map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
     random.shuffle(&mut regions);
     let mut faults = Vec::from_iter(random.percent(75).then_some(Fault::TimeOut));
     faults.extend([
@@ -154,7 +154,7 @@ fn displace(
 /// Another machine of the same region.
 fn neighbour(random: &mut Rng, node: Node) -> Node {
     Node::new(
-        node.seat(),
+        node.region(),
         (usize::from(node.id().number) + random.usize(1..Node::PER_REGION)) % Node::PER_REGION,
     )
 }

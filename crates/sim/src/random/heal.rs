@@ -60,25 +60,25 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         operator_due: None,
     };
     if plan.heal_majority_first {
-        let mut seats = RegionId::ALL;
-        random.shuffle(&mut seats);
-        healing.majority(seats[..MAJORITY].iter().copied().collect());
+        let mut regions = RegionId::ALL;
+        random.shuffle(&mut regions);
+        healing.majority(regions[..MAJORITY].iter().copied().collect());
     }
     healing.everything();
 }
 
 impl Healing<'_> {
     /// The other two regions stay as broken as they are.
-    fn majority(&mut self, seats: RegionSet) {
-        self.repair(Nodes::of_regions(seats));
-        // Three regions owe progress only while they have all their seats.
+    fn majority(&mut self, regions: RegionSet) {
+        self.repair(Nodes::of_regions(regions));
+        // Three regions owe progress only while they have all their replicas.
         // Nor do they for a group that one of them has stopped, since the witnesses may be among the others.
         let excused = |world: &World, group: GroupId| {
-            let holder = |seat| world.host(world.node_for(world.shard_of(group), seat));
-            unsettled(world, seats).is_some()
-                || seats.iter().filter_map(holder).any(|host| host.stop(group).is_some())
+            let holder = |region| world.host(world.node_for(world.shard_of(group), region));
+            unsettled(world, regions).is_some()
+                || regions.iter().filter_map(holder).any(|host| host.stop(group).is_some())
         };
-        if self.serve(seats, excused) {
+        if self.serve(regions, excused) {
             self.world.count("run: progress with three regions");
         }
     }
@@ -89,14 +89,14 @@ impl Healing<'_> {
         self.operator_due = Some(self.world.now() + OPERATOR_AFTER);
         let limit = Limit::from_now(self.world);
         while !self.settle() {
-            assert!(limit.allows(self.world), "no rest: seats go on asking for summaries");
+            assert!(limit.allows(self.world), "no rest: replicas go on asking for summaries");
         }
     }
 
     /// False if late news, of a broken session or a forgotten incarnation, has opened another gap.
     fn settle(&mut self) -> bool {
         self.wait("recovery", |world| unsettled(world, RegionSet::ALL).or_else(|| gap(world)));
-        let settled = self.world.last_survey;
+        let settled = self.world.last_list_request;
         let groups = self.groups.clone();
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
@@ -109,14 +109,14 @@ impl Healing<'_> {
                 .or_else(unequal)
                 .or_else(|| busy(world))
         };
-        self.wait("rest", |world| unrest(world).filter(|_| world.last_survey == settled));
+        self.wait("rest", |world| unrest(world).filter(|_| world.last_list_request == settled));
         self.wait("lease", unleased);
-        self.world.last_survey == settled
+        self.world.last_list_request == settled
     }
 
     fn repair(&mut self, nodes: Nodes) {
         let stopping = self.world.resigned() & nodes;
-        let needed = (self.world.mapped() | self.world.tenants()) & nodes;
+        let needed = (self.world.mapped() | self.world.last_holders()) & nodes;
         use Fault::{Crash, DiskDelay, Join, Resume, Start};
         for fault in [Join(nodes, nodes), Resume(nodes), DiskDelay(nodes, 0), Crash(stopping), Start(needed)]
         {
@@ -137,11 +137,12 @@ impl Healing<'_> {
     /// Only an operator can end a dispute that has no majority, or one that has left no copy to repair from.
     fn choose_copies(&mut self) {
         for group in self.groups.clone() {
-            let holders = RegionId::ALL.map(|seat| self.world.node_for(self.world.shard_of(group), seat));
+            let holders = RegionId::ALL.map(|region| self.world.node_for(self.world.shard_of(group), region));
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
             let copy = |node: Node| self.world.disk(node).groups.get(&group);
-            // No head may fall, so a sound copy is of no use if it is behind a slot that no log holds any more.
+            // No head may fall, so a sound copy is of no use if it is behind a slot that no log holds any
+            // more.
             let can_catch_up = |node: Node| {
                 let mut missing = self.world.disk(node).applied(group).0 + 1..=self.world.oracle.end(group).0;
                 missing
@@ -177,14 +178,15 @@ impl Healing<'_> {
 
     /// Each of these regions commits to every group, and then reads it, unless the group is excused.
     /// Says whether all did.
-    fn serve(&mut self, seats: RegionSet, excused: impl Fn(&World, GroupId) -> bool) -> bool {
+    fn serve(&mut self, regions: RegionSet, excused: impl Fn(&World, GroupId) -> bool) -> bool {
         let limit = Limit::from_now(self.world);
         let mut open = Vec::new();
-        for (group, seat) in self.groups.iter().flat_map(|group| seats.iter().map(move |seat| (*group, seat)))
+        for (group, region) in
+            self.groups.iter().flat_map(|group| regions.iter().map(move |region| (*group, region)))
         {
             self.last_value += 1;
             let ask = Ask::Commit(Write { keys: Keys(1), value: self.last_value }, 0);
-            open.push(Request { node: self.world.node_for(self.world.shard_of(group), seat), group, ask });
+            open.push(Request { node: self.world.node_for(self.world.shard_of(group), region), group, ask });
         }
         open.iter().for_each(|request| self.world.request(*request));
         let mut all_served = true;
@@ -217,12 +219,12 @@ impl Healing<'_> {
     }
 }
 
-fn unsettled(world: &World, seats: RegionSet) -> Option<String> {
-    let mut all = world.shards().flat_map(|shard| seats.iter().map(move |seat| (shard, seat)));
-    let (shard, seat) = all.find(|(shard, seat)| !world.is_settled(*shard, *seat))?;
-    let node = world.node_for(shard, seat);
-    let seats = world.report(node).map(|report| report.seats).unwrap_or_default();
-    let report = seats.into_iter().find(|report| report.shard == shard);
+fn unsettled(world: &World, regions: RegionSet) -> Option<String> {
+    let mut all = world.shards().flat_map(|shard| regions.iter().map(move |region| (shard, region)));
+    let (shard, region) = all.find(|(shard, region)| !world.is_settled(*shard, *region))?;
+    let node = world.node_for(shard, region);
+    let replicas = world.report(node).map(|report| report.seats).unwrap_or_default();
+    let report = replicas.into_iter().find(|report| report.shard == shard);
     Some(format!(
         "{node} does not have {shard:?}: {:?}",
         report.map(|report| (report.standing, report.waiting_for))
@@ -231,11 +233,11 @@ fn unsettled(world: &World, seats: RegionSet) -> Option<String> {
 
 fn gap(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
-        let mut seats = world.report(node)?.seats.into_iter();
-        let seat = seats.find(|seat| {
-            world.node_for(seat.shard, node.seat()) == node && seat.gapless.count() < REGIONS - 1
+        let mut replicas = world.report(node)?.seats.into_iter();
+        let replica = replicas.find(|replica| {
+            world.node_for(replica.shard, node.region()) == node && replica.gapless.count() < REGIONS - 1
         })?;
-        Some(format!("{node} has a gap in {:?}", seat.shard))
+        Some(format!("{node} has a gap in {:?}", replica.shard))
     })
 }
 
@@ -249,14 +251,14 @@ fn unleased(world: &World) -> Option<String> {
         return None;
     }
     let lacks_one = |report: &Report| {
-        report.seats.iter().any(|seat| seat.standing == ReplicaStatus::Good && !seat.leased)
+        report.seats.iter().any(|replica| replica.standing == ReplicaStatus::Good && !replica.leased)
     };
     reports.iter().find(|(_, report)| lacks_one(report)).map(|(node, _)| format!("{node} has none"))
 }
 
 fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
     let holders =
-        |group: GroupId| RegionId::ALL.map(|seat| (group, world.node_for(world.shard_of(group), seat)));
+        |group: GroupId| RegionId::ALL.map(|region| (group, world.node_for(world.shard_of(group), region)));
     let is_behind =
         |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
     let (group, node) = groups.iter().copied().flat_map(holders).find(is_behind)?;
@@ -272,9 +274,9 @@ fn stopped(world: &World) -> Option<String> {
 /// Every group has just been written, so a difference cannot have gone unnoticed.
 fn different(world: &World, groups: &[GroupId]) -> Option<String> {
     let is_split = |group: &&GroupId| {
-        let copy = |seat| world.disk(world.node_for(world.shard_of(**group), seat)).groups.get(group);
+        let copy = |region| world.disk(world.node_for(world.shard_of(**group), region)).groups.get(group);
         RegionId::ALL
-            .map(|seat| copy(seat).map(|copy| copy.mistake))
+            .map(|region| copy(region).map(|copy| copy.mistake))
             .windows(2)
             .any(|pair| pair[0] != pair[1])
     };
@@ -288,7 +290,7 @@ fn busy(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
         let report = world.report(node)?;
         let states = [
-            ("stale groups", report.seats.iter().any(|seat| seat.stale_groups > 0)),
+            ("stale groups", report.seats.iter().any(|replica| replica.stale_groups > 0)),
             ("busy groups", report.busy_groups > 0),
             ("too many groups in memory", report.groups_in_memory > world.setup.settings.cached_groups),
         ];

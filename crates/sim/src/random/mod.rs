@@ -25,10 +25,12 @@ pub struct Outcome {
     pub failure: Option<String>,
     /// How often each path was taken.
     pub counts: BTreeMap<String, u64>,
+    /// Everything that happened, if the run was traced.
     pub trace: Vec<String>,
 }
 
 impl Plan {
+    /// Runs the plan from start to end. A broken promise is caught, and returned in the outcome.
     pub fn run(&self, trace: bool) -> Outcome {
         let mut world = World::new(self.setup.clone(), trace);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -103,7 +105,7 @@ impl Storm<'_> {
             while let Some(faults) = self.due.first_entry().filter(|faults| *faults.key() <= self.world.now())
             {
                 for fault in faults.remove() {
-                    let is_barred = matches!(fault, Fault::Move(shard, to) if !self.world.may_move(Shard(shard), to.seat()));
+                    let is_barred = matches!(fault, Fault::Move(shard, to) if !self.world.may_move(Shard(shard), to.region()));
                     if !is_barred && self.world.inject(fault) {
                         users.saw(self.world, fault);
                     }

@@ -9,18 +9,23 @@ use super::draw::Draw;
 use super::episode::{Episode, Kind};
 use crate::world::{Cue, MILLIS, Micros, Pace, SECOND, Setup};
 
+/// One random run, before it has begun.
 #[derive(Clone, Debug)]
 pub struct Plan {
+    /// The cluster's settings and timing.
     pub setup: Setup,
+    /// How many groups the users work in.
     pub groups: u8,
     /// How long users and faults go on, before everything heals.
     pub length: Micros,
+    /// The faults.
     pub episodes: Vec<Episode>,
     /// Whether three regions must first make progress by themselves.
     pub heal_majority_first: bool,
 }
 
 impl Plan {
+    /// The plan that this seed stands for.
     pub fn draw(seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
         let settings = settings(random);

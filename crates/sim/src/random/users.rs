@@ -1,4 +1,5 @@
-//! The load of a random run: users who stay, travel or crowd into one group, and readers who lie in wait.
+//! The load of a random run: users who stay, travel or crowd into one group, and reads that are aimed at
+//! whichever node is behind.
 
 use std::mem;
 
@@ -120,11 +121,14 @@ impl Users {
 
     /// Mostly to the node that the map names, but a stale map may name any.
     fn send(&mut self, world: &mut World, regions: RegionSet, group: GroupId, ask: Ask) {
-        let seat = regions.iter().nth(self.random.usize(..regions.count())).expect("there is a region");
+        let region = regions.iter().nth(self.random.usize(..regions.count())).expect("there is a region");
         let shard = world.shard_of(group);
-        let other = Node::new(seat, self.random.usize(..Node::PER_REGION));
-        let node =
-            if world.disk(other).seats.contains_key(&shard) { other } else { world.node_for(shard, seat) };
+        let other = Node::new(region, self.random.usize(..Node::PER_REGION));
+        let node = if world.disk(other).replicas.contains_key(&shard) {
+            other
+        } else {
+            world.node_for(shard, region)
+        };
         world.request(Request { node, group, ask });
     }
 

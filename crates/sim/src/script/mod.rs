@@ -1,4 +1,5 @@
-//! Written schedules, on the same world and under the same checks as random runs, with nothing left to chance.
+//! Written schedules, on the same world and under the same checks as random runs, with nothing left to
+//! chance.
 //!
 //! A script's commands are those below, and every [`Fault`]. Time passes only where a command says
 //! so. Answers are printed when they come; with the tag `[timed]`, so is how long they took.
@@ -23,6 +24,7 @@ const LIMIT: Micros = 60 * SECOND;
 /// Quicker than any round trip between regions.
 const LOCAL: Micros = 10 * MILLIS;
 
+/// One line of a script.
 #[derive(goldenscript::Command)]
 pub enum Command {
     /// Creates a cluster with these settings, and lets it idle until it has its leases.
@@ -31,19 +33,21 @@ pub enum Command {
     Group(u8),
     /// Commits, and waits for the answer.
     Write(Node, Vec<(Keys, u32)>),
-    /// The same, without waiting.
+    /// Commits, and does not wait for the answer.
     Send(Node, Vec<(Keys, u32)>),
-    /// The same, for a transaction that needs a long apply.
+    /// Commits a transaction that needs a long apply, and does not wait for the answer.
     SendExpensive(Node, Vec<(Keys, u32)>),
     /// A current read, which waits for the answer.
     Read(Node, Keys),
-    /// The same, without waiting.
+    /// Makes a current read, and does not wait for the answer.
     Ask(Node, Keys),
+    /// Reads as a transaction that means to write does, and waits for the answer.
     ReadForUpdate(Node, Keys),
+    /// Prints what the node's disk shows now, without asking the protocol.
     Snapshot(Node, Keys),
     /// The node's last transaction has lost to another.
     Conflict(Node),
-    /// Each node reads and writes in turn, every so many milliseconds, and only failures are printed.
+    /// The readers read and the writers write, every so many milliseconds. Only failures are printed.
     Load {
         #[arg(key, optional)]
         readers: Nodes,
@@ -64,15 +68,18 @@ pub enum Command {
     Log,
     /// Who leads the group and who reads it.
     Roles,
+    /// Prints the status of each node's replica of the group's shard.
     Status(Nodes),
     /// Whether each node's copy of the group is right, whether it serves it, and what it has kept aside.
     Copies(Nodes),
     /// How often these paths have been taken.
     Count(Vec<String>),
+    /// Any other line is a [`Fault`].
     #[command(other)]
     Fault(goldenscript::Command),
 }
 
+/// Plays a script exactly as it is written.
 #[derive(Default)]
 pub struct Script {
     stage: Option<Stage>,
@@ -324,18 +331,19 @@ impl Stage {
         let entries = self.world.oracle.logs.get(&self.group).into_iter().flat_map(|log| &log.entries);
         let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
             let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
-            let parts: Vec<String> =
-                writes.chain(entry.readers.map(|seats| format!("(readers: {})", letters(seats)))).collect();
+            let parts: Vec<String> = writes
+                .chain(entry.readers.map(|replicas| format!("(readers: {})", letters(replicas))))
+                .collect();
             format!("slot {slot}: {}\n", if parts.is_empty() { "nothing".into() } else { parts.join(" ") })
         });
         lines.collect()
     }
 
     fn roles(&self) -> String {
-        let pledges = Nodes::ALL.iter().filter_map(|node| self.world.disk(node).groups.get(&self.group));
-        let ballot = pledges.filter(|group| group.pledge.leading).map(|group| group.pledge.promise).max();
+        let copies = Nodes::ALL.iter().filter_map(|node| self.world.disk(node).groups.get(&self.group));
+        let ballot = copies.filter(|group| group.pledge.leading).map(|group| group.pledge.promise).max();
         let log = self.world.oracle.logs.get(&self.group);
-        let readers = log.map(|log| log.readers_after(Slot(log.end().0))).unwrap_or_default();
+        let readers = log.map(|log| log.lease_regions_after(Slot(log.end().0))).unwrap_or_default();
         format!(
             "leader: {}, readers: {}",
             letters(ballot.iter().map(|ballot| ballot.region).collect()),
@@ -361,14 +369,14 @@ impl Stage {
 
     fn status(&self, node: Node) -> Option<String> {
         let shard = self.world.shard_of(self.group);
-        let seat = self.world.report(node)?.seats.into_iter().find(|seat| seat.shard == shard)?;
-        Some(match seat.standing {
-            ReplicaStatus::Good if seat.stale_groups > 0 => {
-                format!("{node}: good, stale groups: {}\n", seat.stale_groups)
+        let replica = self.world.report(node)?.seats.into_iter().find(|replica| replica.shard == shard)?;
+        Some(match replica.standing {
+            ReplicaStatus::Good if replica.stale_groups > 0 => {
+                format!("{node}: good, stale groups: {}\n", replica.stale_groups)
             }
             ReplicaStatus::Good => format!("{node}: good\n"),
             ReplicaStatus::Recovering { .. } => {
-                format!("{node}: waits for {}\n", seat.waiting_for.unwrap_or_default())
+                format!("{node}: waits for {}\n", replica.waiting_for.unwrap_or_default())
             }
             ReplicaStatus::Superseded => format!("{node}: superseded\n"),
         })

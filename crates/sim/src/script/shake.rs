@@ -17,6 +17,7 @@ use crate::random::plan;
 use crate::rows::{Keys, Write};
 use crate::world::{Ask, Fault, MILLIS, SECOND};
 
+/// Plays a script with random delays and disturbances.
 pub struct Shaken {
     random: Rng,
     /// How often something else happens after a command.

@@ -16,8 +16,8 @@ listed! {
     Invites,
     /// It is the first to apply a slot.
     Decides,
-    /// The same, for a slot that changes the readers.
-    ChangesReaders,
+    /// The same, for a slot that changes the lease regions.
+    ChangesLeaseRegions,
     Fetches,
     Installs,
     /// It has asked its peers to record a new incarnation.
@@ -25,7 +25,7 @@ listed! {
     /// It has said that it has recorded one.
     Records,
     /// It has asked for a page of a summary or an inventory.
-    Surveys,
+    AsksForList,
     /// It has sent one.
     Lists,
     /// It is about to be in good standing again.
@@ -46,7 +46,7 @@ impl Cue {
             Message::Fetch { .. } => Cue::Fetches,
             Message::Shard(_, ShardMessage::Record { .. }) => Cue::Fences,
             Message::Shard(_, ShardMessage::Recorded { .. }) => Cue::Records,
-            Message::Shard(_, ShardMessage::Survey(_)) => Cue::Surveys,
+            Message::Shard(_, ShardMessage::ListGroups(_)) => Cue::AsksForList,
             Message::Shard(_, ShardMessage::Listing { .. }) => Cue::Lists,
             _ => return None,
         })

@@ -11,9 +11,9 @@ use crate::names::{self, Node, Nodes};
 pub enum Fault {
     /// Holds up all messages between two sets of nodes.
     Cut(Nodes, Nodes),
-    /// The same, only from the first to the second.
+    /// Holds up the messages from the first set of nodes to the second.
     Mute(Nodes, Nodes),
-    /// The same, only on the bulk lane.
+    /// Holds up the bulk lane from the first set of nodes to the second.
     Clog(Nodes, Nodes),
     /// Cuts these nodes off from all others.
     Isolate(Nodes),
@@ -23,7 +23,7 @@ pub enum Fault {
     Join(Nodes, Nodes),
     /// Ends the sessions between two sets of nodes, which loses what is on its way.
     Reset(Nodes, Nodes),
-    /// The same, for every session that is cut.
+    /// Ends every session that is cut.
     TimeOut,
     Pause(Nodes),
     Resume(Nodes),
@@ -53,9 +53,9 @@ pub enum Fault {
     Restore(Node),
     Wipe(Node),
     Vouch(Node),
-    /// The map gives all of the first node's seats to the second, in the belief that it is dead.
+    /// The map gives all of the first node's replicas to the second, in the belief that it is dead.
     Replace(Node, Node),
-    /// The map moves a shard's seat to another node of its region.
+    /// The map moves a shard's replica to another node of its region.
     Move(u16, Node),
     /// Each of these nodes executes its next transaction wrongly, and no two in the same way.
     Misapply(Nodes),
@@ -63,14 +63,18 @@ pub enum Fault {
     Overrule(Node, u8),
     /// An operator has this node compare its copy of that group with the others.
     Compare(Node, u8),
-    /// The map gives all of the first node's seats to the second, because it is silent. Nothing is written off.
+    /// The map gives all of the first node's replicas to the second, because it is silent. Nothing is written
+    /// off.
     Rebuild(Node, Node),
-    /// Wipes disks however many are lost already. The checks still fail if a seat then recovers without a write.
+    /// Wipes disks however many are lost already. The checks still fail if a replica then recovers without a
+    /// write.
     Destroy(Nodes),
-    /// The same, with each node's backup in the place of its disk. The freshness counters survive.
+    /// Puts each node's backup in the place of its disk, however many are lost already. The freshness
+    /// counters survive.
     RollBack(Nodes),
-    /// An operator accepts, at these nodes, the loss that keeps their seats from recovering. The checks allow
-    /// no write to be lost, so this is within the fault model only while the disks that are left have them all.
+    /// An operator accepts, at these nodes, the loss that keeps their replicas from recovering. The checks
+    /// allow no write to be lost, so this is within the fault model only while the disks that are left have
+    /// them all.
     Salvage(Nodes),
 }
 
@@ -94,8 +98,8 @@ impl World {
         match fault {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
             Fault::Wipe(node) => self.can_lose_disk(node),
-            Fault::Replace(old, new) => old.seat() == new.seat() && self.can_lose_disk(old),
-            Fault::Rebuild(old, new) => old.seat() == new.seat() && self.may_rebuild(old),
+            Fault::Replace(old, new) => old.region() == new.region() && self.can_lose_disk(old),
+            Fault::Rebuild(old, new) => old.region() == new.region() && self.may_rebuild(old),
             Fault::Salvage(_) => self.has_a_copy_of_everything(),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
             Fault::Overrule(node, _) | Fault::Compare(node, _) => self.is_awake(node),
@@ -178,7 +182,7 @@ impl World {
 
     fn reassign_all(&mut self, old: Node, new: Node, mandate: fn(NodeId) -> Mandate) {
         for shard in self.shards() {
-            if self.node_for(shard, old.seat()) == old {
+            if self.node_for(shard, old.region()) == old {
                 self.reassign(shard, new, mandate);
             }
         }

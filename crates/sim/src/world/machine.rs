@@ -53,7 +53,7 @@ pub struct Process {
 impl Machine {
     pub fn new(node: Node, image: Image, clock: Clock, setup: &Setup) -> Machine {
         // Only a founder is told that its disk is fresh.
-        let counter = (!image.seats.is_empty()).then_some(image.stamp);
+        let counter = (!image.replicas.is_empty()).then_some(image.stamp);
         let first_export = (node.index() as u64) << 32;
         let drive = Drive::new(image, setup.settings.shards, setup.rows_per_page, first_export);
         Machine {

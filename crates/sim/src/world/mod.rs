@@ -7,7 +7,7 @@ mod cue;
 mod faults;
 mod machine;
 mod network;
-mod seats;
+mod placement;
 mod storage;
 mod time;
 
@@ -23,7 +23,7 @@ pub use self::cue::Cue;
 pub use self::faults::Fault;
 use self::machine::Machine;
 use self::network::Network;
-use self::seats::Placement;
+use self::placement::Placement;
 use self::storage::Stage;
 use self::time::Agenda;
 pub use self::time::{MILLIS, Micros, Pace, SECOND};
@@ -32,7 +32,7 @@ use crate::names::{Node, Nodes};
 use crate::oracle::Oracle;
 
 /// How often nodes dial their peers, time out silent links, and look at the shard map.
-const CHORES_EVERY: Micros = 100 * MILLIS;
+const HOUSEKEEPING_EVERY: Micros = 100 * MILLIS;
 
 /// What is fixed for a whole run.
 #[derive(Clone, Debug)]
@@ -44,13 +44,13 @@ pub struct Setup {
     pub rows_per_page: usize,
     /// A session whose messages are this overdue is reset.
     pub link_timeout: Micros,
-    /// Every seat says that its transactions keep losing, so that leaders give turns.
+    /// Every replica says that its transactions keep losing, so that leaders give turns.
     pub conflicts: bool,
     pub seed: u64,
 }
 
 enum Event {
-    Chores,
+    Housekeeping,
     /// Something may be due on the way from the first node to the second.
     Arrival(Node, Node),
     /// For one life of a node's process. It is dropped if that has ended, and waits while it is paused.
@@ -79,12 +79,12 @@ pub struct World {
     /// When a disk or a bulk lane last had work.
     pub last_busy: Micros,
     /// When a node last asked for a summary or an inventory.
-    pub last_survey: Micros,
+    pub last_list_request: Micros,
     agenda: Agenda<Event>,
     random: fastrand::Rng,
     machines: Vec<Machine>,
     network: Network,
-    /// The shard map, and who really has each seat.
+    /// The shard map, and who really has each replica.
     placements: Vec<[Placement; REGIONS]>,
     next_ticket: u64,
     /// Paths taken, by the world and by processes that have ended.
@@ -93,9 +93,9 @@ pub struct World {
 
 impl World {
     pub fn new(setup: Setup, trace: bool) -> World {
-        let founder = |shard: u16, seat| Node::new(seat, usize::from(shard) % setup.nodes);
+        let founder = |shard: u16, region| Node::new(region, usize::from(shard) % setup.nodes);
         let rows = (0..setup.settings.shards)
-            .map(|shard| quorate_protocol::RegionId::ALL.map(|seat| founder(shard, seat)));
+            .map(|shard| quorate_protocol::RegionId::ALL.map(|region| founder(shard, region)));
         let rows: Vec<[Node; REGIONS]> = rows.collect();
         let mut world = World {
             oracle: Oracle::default(),
@@ -103,7 +103,7 @@ impl World {
             cues: Vec::new(),
             trace: trace.then(Vec::new),
             last_busy: 0,
-            last_survey: 0,
+            last_list_request: 0,
             agenda: Agenda::default(),
             random: fastrand::Rng::with_seed(setup.seed),
             machines: Vec::new(),
@@ -115,13 +115,18 @@ impl World {
         };
         for node in Nodes::ALL.iter() {
             let held = (0..).map(Shard).zip(&rows).filter(|(_, row)| row.contains(&node));
-            let seats =
+            let replicas =
                 held.map(|(shard, row)| (shard, ReplicaRecord::founding(row.map(Node::id)))).collect();
             let clock = world.setup.pace.clock(&mut world.random);
-            world.machines.push(Machine::new(node, Image { seats, ..Image::default() }, clock, &world.setup));
+            world.machines.push(Machine::new(
+                node,
+                Image { replicas, ..Image::default() },
+                clock,
+                &world.setup,
+            ));
         }
         world.mapped().iter().for_each(|node| world.start(node));
-        world.agenda.add(0, Event::Chores);
+        world.agenda.add(0, Event::Housekeeping);
         world
     }
 
@@ -133,18 +138,18 @@ impl World {
     pub fn step(&mut self, limit: Micros) -> bool {
         let Some(event) = self.agenda.next(limit) else { return false };
         match event {
-            Event::Chores => self.chores(),
+            Event::Housekeeping => self.housekeeping(),
             Event::Arrival(from, to) => self.deliver(from, to),
             Event::Local(node, life, local) => self.handle(node, life, local),
         }
         true
     }
 
-    fn chores(&mut self) {
+    fn housekeeping(&mut self) {
         self.follow_map();
         self.tend_links();
         self.check_patience();
-        self.agenda.add(CHORES_EVERY, Event::Chores);
+        self.agenda.add(HOUSEKEEPING_EVERY, Event::Housekeeping);
     }
 
     /// How often each path was taken, by all processes so far.

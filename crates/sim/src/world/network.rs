@@ -45,19 +45,20 @@ impl Network {
 
 impl World {
     fn latency(&mut self, from: Node, to: Node) -> Micros {
-        self.setup.pace.one_way[from.seat().index()][to.seat().index()] + self.network.pipe(from, to).delay
+        self.setup.pace.one_way[from.region().index()][to.region().index()]
+            + self.network.pipe(from, to).delay
     }
 
     pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
-        assert!(from.seat() != to.seat(), "link: {from} sent to its own region");
+        assert!(from.region() != to.region(), "link: {from} sent to its own region");
         self.check_saved(from, &message);
         if let Message::Shard(shard, ShardMessage::Claim(claim)) = &message {
             self.announce(*shard, claim.table);
         }
         let cue = Cue::of_sending(&message);
         self.cues.extend(cue.map(|cue| (cue, from, None)));
-        if cue == Some(Cue::Surveys) {
-            self.last_survey = self.now();
+        if cue == Some(Cue::AsksForList) {
+            self.last_list_request = self.now();
         }
         let pipe = self.network.pipe(from, to);
         if !(pipe.up && pipe.open && pipe.known == pipe.session) {
@@ -186,12 +187,12 @@ impl World {
         }
         let (awake, patience) = (self.awake(), self.now().saturating_sub(self.setup.link_timeout));
         for (one, other) in running.iter().flat_map(|one| running.iter().map(move |other| (one, other))) {
-            let wants = wanted[one.index()].contains(other);
+            let items = wanted[one.index()].contains(other);
             let pipe = self.network.pipe(one, other);
             let stuck = pipe.lanes[0].front().is_some_and(|first| first.due < patience);
-            if pipe.open && (stuck || !(wants || wanted[other.index()].contains(one))) {
+            if pipe.open && (stuck || !(items || wanted[other.index()].contains(one))) {
                 self.reset(one, other);
-            } else if !pipe.open && wants && awake.contains(one) && awake.contains(other) {
+            } else if !pipe.open && items && awake.contains(one) && awake.contains(other) {
                 self.connect(one, other);
             }
         }

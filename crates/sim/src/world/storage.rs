@@ -151,7 +151,7 @@ impl World {
                         self.check_durable(group, end);
                         self.cues.push((Cue::Decides, node, Some(group)));
                         if entries.iter().any(|entry| entry.readers.is_some()) {
-                            self.cues.push((Cue::ChangesReaders, node, Some(group)));
+                            self.cues.push((Cue::ChangesLeaseRegions, node, Some(group)));
                         }
                     }
                 }

@@ -1,4 +1,4 @@
-//! What a host does for each of its seats: taking and leaving them, barriers, cursors and the backlog.
+//! What a host does for each of its replicas: taking and leaving them, barriers, cursors and the backlog.
 
 use std::collections::BTreeMap;
 
@@ -11,26 +11,30 @@ use crate::{
     Slot, Table,
 };
 
-/// Keeps one call short, however large the window is.
+/// At most this many stale groups are brought into memory in one poll, which keeps the call short however
+/// wide the window is.
 const ADMITTED_PER_POLL: usize = 1024;
 /// A node recovers, and makes up for votes that it dropped, even if the operator has turned catch-up off.
 pub(super) const MIN_WINDOW: usize = 16;
 
 impl Host {
+    /// The status of this node's replica of the shard, or `None` if it has none.
     pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
         self.replicas.get(&shard).map(|replica| replica.standing)
     }
 
+    /// The holders of the shard's replicas as far as this node knows, or `None` if it has nothing of the
+    /// shard.
     pub fn table(&self, shard: Shard) -> Option<Table> {
         self.replicas.get(&shard).map(|replica| replica.table)
     }
 
-    /// `None` if this node has nothing of the shard.
+    /// The state of this node's replica of the shard, or `None` if it has none.
     pub fn seat(&self, shard: Shard) -> Option<ReplicaState> {
         self.replicas.get(&shard).map(|replica| replica.state(&self.env))
     }
 
-    /// Makes a seat that this node has, in any standing, known to the nodes that the shard map names.
+    /// Makes a replica that this node has, in any status, known to the nodes that the shard map names.
     pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS]) {
         self.begin(now);
         self.replicas.entry(shard).and_modify(|replica| replica.introduce(&mut self.env, nodes));
@@ -42,15 +46,16 @@ impl Host {
         self.replicas.entry(shard).and_modify(Replica::renounce);
     }
 
-    /// The operator accepts that writes may be missing: a seat that refuses to recover because a majority of the
-    /// disks are empty goes ahead with the copies that are left. Returns whether the seat was refusing.
+    /// The operator accepts that writes may be missing: a replica that refuses to recover because a majority
+    /// of the disks are empty goes ahead with the copies that are left. Returns whether the replica was
+    /// refusing.
     pub fn salvage(&mut self, now: Instant, shard: Shard) -> bool {
         self.begin(now);
         self.replicas.get_mut(&shard).is_some_and(|replica| replica.accept_loss(&self.env))
     }
 
-    /// Recovers into this region's seat of a shard, unless it is in good standing there already.
-    /// `nodes` is the shard map's row, and says whom to ask.
+    /// Makes this node the holder of its region's replica of a shard, by recovery, unless it is in good
+    /// standing there already. `nodes` is the shard map's row, and says whom to ask.
     pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS], mandate: Mandate) {
         self.begin(now);
         let blank = ReplicaRecord::blank();
@@ -59,8 +64,8 @@ impl Host {
         self.finish();
     }
 
-    /// Deletes a shard that this node no longer holds, or gives up recovering into it. It is refused in
-    /// good standing, and for the moment that the shard's last jobs take.
+    /// Deletes a shard that this node no longer holds, or gives up recovering it. Returns false if the
+    /// replica is in good standing, and for the moment that the shard's last jobs take.
     pub fn release(&mut self, now: Instant, shard: Shard) -> bool {
         self.begin(now);
         match self.standing(shard) {
@@ -81,12 +86,13 @@ impl Host {
         is_quiet
     }
 
-    /// Whether peers have shown that this node has taken a seat with another disk since this one was written.
+    /// Whether peers have shown that this node has held a replica with another disk since this disk was
+    /// written.
     pub fn has_been_doubled(&self) -> bool {
         self.replicas.values().any(|replica| replica.has_been_doubled)
     }
 
-    /// The operator says that this disk has lost nothing. Returns how many seats stop recovering.
+    /// The operator says that this disk has lost nothing. Returns how many replicas stop recovering.
     pub fn vouch(&mut self, now: Instant) -> usize {
         self.begin(now);
         self.replicas.values_mut().map(|replica| usize::from(replica.vouch(&mut self.env))).sum()
@@ -95,21 +101,21 @@ impl Host {
     /// Whether a wide window would be of use now. Until a shard has two summaries, other regions must
     /// serve all its reads, stale or not, so catching up should leave the link and the cores to those.
     pub fn is_catching_up(&self) -> bool {
-        !self.restless.is_empty() && self.env.now >= self.env.backlog.summaries_first_until
+        !self.unfinished.is_empty() && self.env.now >= self.env.backlog.summaries_first_until
     }
 
-    /// Fetches the shard's stale groups in the background, as many at a time as it would for clients,
-    /// even if catch-up is turned off. Returns whether a seat in good standing has any, or cannot tell yet.
+    /// Fetches the shard's stale groups in the background, as many at a time as it would for clients, even if
+    /// catch-up is turned off. Returns whether a replica in good standing has any, or cannot tell yet.
     pub fn catch_up(&mut self, shard: Shard) -> bool {
         let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_good()) else {
             return false;
         };
         replica.least_window = self.env.settings.demand_window.max(MIN_WINDOW);
-        self.restless.insert(shard);
+        self.unfinished.insert(shard);
         replica.stale_groups(&self.env) > 0 || replica.awaits_summaries(&self.env)
     }
 
-    /// In all its shards.
+    /// How many groups are known to be behind, in all of this host's shards.
     pub fn stale_groups(&self) -> usize {
         self.replicas.values().map(|replica| replica.stale_groups(&self.env)).sum()
     }
@@ -117,7 +123,7 @@ impl Host {
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {
         if let Some(replica) = self.replicas.get_mut(&shard) {
             act(replica, &mut self.env);
-            self.restless.insert(shard);
+            self.unfinished.insert(shard);
             self.forget_replaced(shard);
         }
     }
@@ -142,10 +148,11 @@ impl Host {
         }
     }
 
-    pub(super) fn poll_seats(&mut self) {
-        let mut shards: Vec<Shard> = std::mem::take(&mut self.restless).into_iter().collect();
+    pub(super) fn poll_replicas(&mut self) {
+        let mut shards: Vec<Shard> = std::mem::take(&mut self.unfinished).into_iter().collect();
         shards.retain(|shard| self.replicas.contains_key(shard));
-        // A seat that has fenced its past is of use to nobody until it has finished, so it goes first.
+        // A replica that has fenced its predecessor is of use to nobody until it has recovered, so it goes
+        // first.
         shards.sort_by_key(|shard| !self.replicas[shard].has_fenced());
         let mut budget = PageBudget::default();
         shards.iter().for_each(|shard| budget.charge(&self.replicas[shard]));
@@ -167,7 +174,7 @@ impl Host {
                 .get_mut(&shard)
                 .is_some_and(|replica| replica.advance(&mut self.env, &mut budget))
             {
-                self.restless.insert(shard);
+                self.unfinished.insert(shard);
             }
             self.forget_replaced(shard);
         }

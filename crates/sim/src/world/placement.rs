@@ -11,19 +11,20 @@ use super::{Cue, World};
 use crate::disk::Image;
 use crate::names::{Node, Nodes, group_number};
 
-/// One seat of one shard.
+/// What the map says about one region's replica of one shard, and what is really so.
 pub struct Placement {
     /// Whom the map names, and what it tells that node to do.
     pub mapped: Node,
     mandate: Mandate,
     /// The latest incarnation that has been in good standing, and its node.
     incarnation: Incarnation,
-    tenant: Node,
+    last_holder: Node,
     /// Whether that node still has the disk that it had.
     intact: bool,
-    /// The seat is moving away from the tenant, and nothing else has happened to either node's disk.
+    /// The replica is moving away from its last holder, and nothing else has happened to either node's disk.
     handing_over: bool,
-    /// The nodes that the map has named since the seat began to move. Each may lead to the tenant's votes.
+    /// The nodes that the map has named since the replica began to move. Each may lead to the last holder's
+    /// votes.
     heirs: Nodes,
     /// The highest incarnation that has been sent to anybody. It may outlive every disk that knew it.
     announced: Holder,
@@ -37,7 +38,7 @@ impl Placement {
             mapped: node,
             mandate: Mandate::Resume,
             incarnation,
-            tenant: node,
+            last_holder: node,
             intact: true,
             handing_over: false,
             heirs: Nodes::default(),
@@ -46,7 +47,7 @@ impl Placement {
     }
 
     fn depends_on(&self, node: Node) -> bool {
-        self.tenant == node || self.mapped == node || (self.handing_over && self.heirs.contains(node))
+        self.last_holder == node || self.mapped == node || (self.handing_over && self.heirs.contains(node))
     }
 }
 
@@ -59,61 +60,65 @@ impl World {
         group.shard(self.setup.settings.shards)
     }
 
-    fn placement(&mut self, shard: Shard, seat: RegionId) -> &mut Placement {
-        &mut self.placements[usize::from(shard.0)][seat.index()]
+    fn placement(&mut self, shard: Shard, region: RegionId) -> &mut Placement {
+        &mut self.placements[usize::from(shard.0)][region.index()]
     }
 
     /// The node that the map names.
-    pub fn node_for(&self, shard: Shard, seat: RegionId) -> Node {
-        self.placements[usize::from(shard.0)][seat.index()].mapped
+    pub fn node_for(&self, shard: Shard, region: RegionId) -> Node {
+        self.placements[usize::from(shard.0)][region.index()].mapped
     }
 
     pub fn mapped(&self) -> Nodes {
         self.placements.iter().flatten().map(|placement| placement.mapped).collect()
     }
 
-    /// Those that have a seat, were the last to have it, or have been on their way into it.
-    pub fn tenants(&self) -> Nodes {
+    /// The nodes that hold a replica, were the last to hold it, or have been moving in.
+    pub fn last_holders(&self) -> Nodes {
         let moving = self.placements.iter().flatten().filter(|placement| placement.handing_over);
-        let tenants = self.placements.iter().flatten().map(|placement| placement.tenant);
-        tenants.chain(moving.flat_map(|placement| placement.heirs.iter())).collect()
+        let last_holders = self.placements.iter().flatten().map(|placement| placement.last_holder);
+        last_holders.chain(moving.flat_map(|placement| placement.heirs.iter())).collect()
     }
 
-    /// Whether the node that the map names has the seat, and no other node that it names doubts that.
-    pub fn is_settled(&self, shard: Shard, seat: RegionId) -> bool {
+    /// Whether the node that the map names has the replica, and no other node that it names doubts that.
+    pub fn is_settled(&self, shard: Shard, region: RegionId) -> bool {
         let row = &self.placements[usize::from(shard.0)];
-        let Placement { mapped, tenant, incarnation, .. } = row[seat.index()];
-        let mut holders = row.iter().filter_map(|other| self.host(other.mapped)?.table(shard)?[seat.index()]);
+        let Placement { mapped, last_holder, incarnation, .. } = row[region.index()];
+        let mut holders =
+            row.iter().filter_map(|other| self.host(other.mapped)?.table(shard)?[region.index()]);
         let standing = self.host(mapped).and_then(|host| host.standing(shard));
         standing == Some(ReplicaStatus::Good)
-            && mapped == tenant
+            && mapped == last_holder
             && holders.all(|holder| holder.incarnation <= incarnation)
     }
 
-    /// Whether another node has been told to take the seat, is still trying to, or has fenced its tenant.
-    fn is_contested(&self, shard: Shard, seat: RegionId) -> bool {
-        let Placement { mapped, tenant, incarnation, announced, .. } =
-            self.placements[usize::from(shard.0)][seat.index()];
+    /// Whether another node has been told to take the replica, is still trying to, or has fenced its last
+    /// holder.
+    fn is_contested(&self, shard: Shard, region: RegionId) -> bool {
+        let Placement { mapped, last_holder, incarnation, announced, .. } =
+            self.placements[usize::from(shard.0)][region.index()];
         let is_rival = |node: Node| {
             let standing = self.host(node).and_then(|host| host.standing(shard));
-            node.seat() == seat
-                && node != tenant
+            node.region() == region
+                && node != last_holder
                 && matches!(standing, Some(ReplicaStatus::Recovering { .. }))
         };
-        let is_fenced = announced.incarnation > incarnation && announced.node != tenant.id();
-        mapped != tenant || is_fenced || Nodes::ALL.iter().any(is_rival)
+        let is_fenced = announced.incarnation > incarnation && announced.node != last_holder.id();
+        mapped != last_holder || is_fenced || Nodes::ALL.iter().any(is_rival)
     }
 
-    /// Whether the real map would have a claim on the seat, as it also has while the seat moves back to its tenant.
-    fn is_claimed(&self, shard: Shard, seat: RegionId) -> bool {
-        let is_moving = self.placements[usize::from(shard.0)][seat.index()].handing_over;
-        self.is_contested(shard, seat) || (is_moving && self.is_vacant(shard, seat))
+    /// Whether the real map would have a claim on the replica, as it also has while the replica moves back to
+    /// its last holder.
+    fn is_claimed(&self, shard: Shard, region: RegionId) -> bool {
+        let is_moving = self.placements[usize::from(shard.0)][region.index()].handing_over;
+        self.is_contested(shard, region) || (is_moving && self.is_vacant(shard, region))
     }
 
     /// A real node deletes its copy only if the holder knows of every incarnation that it knows of itself.
     fn has_been_succeeded(&self, shard: Shard, node: Node) -> bool {
         let occupant = |node: Node| self.host(node).and_then(|host| host.seat(shard)?.occupant);
-        self.is_settled(shard, node.seat()) && occupant(self.node_for(shard, node.seat())) >= occupant(node)
+        self.is_settled(shard, node.region())
+            && occupant(self.node_for(shard, node.region())) >= occupant(node)
     }
 
     pub(super) fn announce(&mut self, shard: Shard, table: Table) {
@@ -123,92 +128,92 @@ impl World {
         }
     }
 
-    /// A seat that is changing nodes counts as a lost disk, unless that is one plain move.
-    fn is_lost(&self, shard: Shard, seat: RegionId) -> bool {
-        !self.placements[usize::from(shard.0)][seat.index()].handing_over && self.is_vacant(shard, seat)
+    /// A replica that is changing nodes counts as a lost disk, unless that is one plain move.
+    fn is_lost(&self, shard: Shard, region: RegionId) -> bool {
+        !self.placements[usize::from(shard.0)][region.index()].handing_over && self.is_vacant(shard, region)
     }
 
-    fn is_vacant(&self, shard: Shard, seat: RegionId) -> bool {
-        let Placement { tenant, intact, .. } = self.placements[usize::from(shard.0)][seat.index()];
-        let stored = || self.disk(tenant).seats.get(&shard).map(|record| record.standing);
-        let standing = self.host(tenant).and_then(|host| host.standing(shard)).or_else(stored);
+    fn is_vacant(&self, shard: Shard, region: RegionId) -> bool {
+        let Placement { last_holder, intact, .. } = self.placements[usize::from(shard.0)][region.index()];
+        let stored = || self.disk(last_holder).replicas.get(&shard).map(|record| record.standing);
+        let standing = self.host(last_holder).and_then(|host| host.standing(shard)).or_else(stored);
         let was_fenced =
             matches!(standing, Some(ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }));
-        !intact || was_fenced || self.is_contested(shard, seat)
+        !intact || was_fenced || self.is_contested(shard, region)
     }
 
-    /// Whether a shard would be left with at most two lost disks if this seat's were lost too.
-    fn can_spare(&self, shard: Shard, seat: RegionId) -> bool {
-        seat.others().filter(|other| self.is_lost(shard, *other)).count() < REGIONS - MAJORITY
+    /// Whether a shard would be left with at most two lost disks if this replica's were lost too.
+    fn can_spare(&self, shard: Shard, region: RegionId) -> bool {
+        region.others().filter(|other| self.is_lost(shard, *other)).count() < REGIONS - MAJORITY
     }
 
-    /// The map lets a shard move one seat at a time.
-    pub fn may_move(&self, shard: Shard, seat: RegionId) -> bool {
-        self.can_spare(shard, seat) && !seat.others().any(|other| self.is_claimed(shard, other))
+    /// The map lets a shard move one replica at a time.
+    pub fn may_move(&self, shard: Shard, region: RegionId) -> bool {
+        self.can_spare(shard, region) && !region.others().any(|other| self.is_claimed(shard, other))
     }
 
-    /// A rebuild waits for other moves, but may be ordered however many disks are lost. Only a seat that is
-    /// in doubt already makes it count as a loss.
+    /// A rebuild waits for other moves, but may be ordered however many disks are lost. Only a replica that
+    /// is in doubt already makes it count as a loss.
     pub(super) fn may_rebuild(&self, node: Node) -> bool {
-        let seat = node.seat();
-        self.shards().filter(|&shard| self.node_for(shard, seat) == node).all(|shard| {
-            !seat.others().any(|other| self.is_claimed(shard, other))
-                && (!self.is_lost(shard, seat) || self.can_spare(shard, seat))
+        let region = node.region();
+        self.shards().filter(|&shard| self.node_for(shard, region) == node).all(|shard| {
+            !region.others().any(|other| self.is_claimed(shard, other))
+                && (!self.is_lost(shard, region) || self.can_spare(shard, region))
         })
     }
 
     pub(super) fn can_lose_disk(&self, node: Node) -> bool {
         self.shards().all(|shard| {
-            let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
-            !placement.depends_on(node) || self.can_spare(shard, node.seat())
+            let placement = &self.placements[usize::from(shard.0)][node.region().index()];
+            !placement.depends_on(node) || self.can_spare(shard, node.region())
         })
     }
 
     pub(super) fn lose_disk(&mut self, node: Node) {
         for placement in self.placements.iter_mut().flatten() {
-            placement.intact &= placement.tenant != node;
+            placement.intact &= placement.last_holder != node;
             placement.handing_over &= !placement.depends_on(node);
         }
     }
 
     /// Whether an operator could truthfully say that this disk holds every vote that it sent.
     pub(super) fn is_intact(&self, node: Node) -> bool {
-        self.disk(node).seats.keys().all(|shard| {
-            let placement = &self.placements[usize::from(shard.0)][node.seat().index()];
-            placement.tenant == node && !self.is_vacant(*shard, node.seat())
+        self.disk(node).replicas.keys().all(|shard| {
+            let placement = &self.placements[usize::from(shard.0)][node.region().index()];
+            placement.last_holder == node && !self.is_vacant(*shard, node.region())
         })
     }
 
     pub(super) fn reassign(&mut self, shard: Shard, to: Node, mandate: fn(NodeId) -> Mandate) {
-        let from = self.node_for(shard, to.seat());
+        let from = self.node_for(shard, to.region());
         if from == to {
             return;
         }
         let mandate = mandate(from.id());
         let is_move = mandate.predecessor().is_some();
         let is_plain = match mandate {
-            Mandate::Move(_) => self.may_move(shard, to.seat()) && !self.is_vacant(shard, to.seat()),
-            Mandate::Rebuild(_) => !self.is_lost(shard, to.seat()),
+            Mandate::Move(_) => self.may_move(shard, to.region()) && !self.is_vacant(shard, to.region()),
+            Mandate::Rebuild(_) => !self.is_lost(shard, to.region()),
             Mandate::Resume | Mandate::Replace(_) => false,
         };
-        let placement = self.placement(shard, to.seat());
+        let placement = self.placement(shard, to.region());
         placement.heirs = if placement.handing_over { placement.heirs | to.into() } else { to.into() };
         for other in &mut self.placements[usize::from(shard.0)] {
             other.handing_over &= !is_move;
         }
-        let placement = self.placement(shard, to.seat());
+        let placement = self.placement(shard, to.region());
         (placement.mandate, placement.mapped, placement.handing_over) = (mandate, to, is_plain);
     }
 
-    /// Nodes take the seats that the map gives them, and delete the shards that others have taken over.
+    /// Nodes take the replicas that the map gives them, and delete the shards that others have taken over.
     pub(super) fn follow_map(&mut self) {
         for node in self.awake().iter() {
             for shard in self.shards() {
                 let standing = self.process(node).host.standing(shard);
                 let nodes = self.ids(shard);
-                let mapped = self.node_for(shard, node.seat());
+                let mapped = self.node_for(shard, node.region());
                 if mapped == node && standing != Some(ReplicaStatus::Good) {
-                    let mandate = self.mandate(shard, node.seat());
+                    let mandate = self.mandate(shard, node.region());
                     self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
                 } else if mapped != node
                     && standing.is_some()
@@ -221,14 +226,14 @@ impl World {
         }
     }
 
-    /// A move from a node that no longer has the seat is a replacement: it must not wait for the others.
-    fn mandate(&self, shard: Shard, seat: RegionId) -> Mandate {
-        let has_seat = |node: NodeId| {
+    /// A move from a node that no longer has the replica is a replacement: it must not wait for the others.
+    fn mandate(&self, shard: Shard, region: RegionId) -> Mandate {
+        let is_holder = |node: NodeId| {
             self.host(node.into()).and_then(|host| host.standing(shard)) == Some(ReplicaStatus::Good)
         };
-        let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][seat.index()];
+        let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][region.index()];
         match mandate {
-            Mandate::Move(node) | Mandate::Rebuild(node) if !handing_over && !has_seat(node) => {
+            Mandate::Move(node) | Mandate::Rebuild(node) if !handing_over && !is_holder(node) => {
                 Mandate::Replace(node)
             }
             mandate => mandate,
@@ -239,8 +244,8 @@ impl World {
     pub(super) fn started(&mut self, node: Node) {
         for shard in self.shards() {
             let good = self.process(node).host.standing(shard) == Some(ReplicaStatus::Good);
-            let placement = self.placement(shard, node.seat());
-            if good && placement.tenant == node && !placement.intact {
+            let placement = self.placement(shard, node.region());
+            if good && placement.last_holder == node && !placement.intact {
                 placement.intact = true;
                 self.check_shard(shard);
             }
@@ -252,24 +257,24 @@ impl World {
         match record {
             Record::Replica(shard, record) if record.standing == ReplicaStatus::Good => {
                 if let Some(holder) =
-                    record.table[node.seat().index()].filter(|holder| holder.node == node.id())
+                    record.table[node.region().index()].filter(|holder| holder.node == node.id())
                 {
-                    self.took_seat(*shard, node, holder.incarnation);
+                    self.became_holder(*shard, node, holder.incarnation);
                 }
             }
             Record::Forget(shard) => {
-                let placement = self.placement(*shard, node.seat());
-                placement.intact &= placement.tenant != node;
+                let placement = self.placement(*shard, node.region());
+                placement.intact &= placement.last_holder != node;
             }
             _ => {}
         }
     }
 
-    fn took_seat(&mut self, shard: Shard, node: Node, incarnation: Incarnation) {
-        let placement = self.placement(shard, node.seat());
-        let (new, old) = ((incarnation, node), (placement.incarnation, placement.tenant));
+    fn became_holder(&mut self, shard: Shard, node: Node, incarnation: Incarnation) {
+        let placement = self.placement(shard, node.region());
+        let (new, old) = ((incarnation, node), (placement.incarnation, placement.last_holder));
         if new > old || (new == old && !placement.intact) {
-            (placement.incarnation, placement.tenant, placement.intact) = (incarnation, node, true);
+            (placement.incarnation, placement.last_holder, placement.intact) = (incarnation, node, true);
             placement.handing_over &= placement.mapped != node;
             self.cues.push((Cue::Recovers, node, None));
             self.check_shard(shard);
@@ -279,9 +284,10 @@ impl World {
     /// Whether every decided entry, and every leader's ballot, is on at least one disk that counts.
     pub(super) fn has_a_copy_of_everything(&self) -> bool {
         let disks = |group: GroupId| {
-            let intact =
-                self.placements[usize::from(self.shard_of(group).0)].iter().filter(|seat| seat.intact);
-            intact.map(|seat| &self.machines[seat.tenant.index()].drive.durable)
+            let intact = self.placements[usize::from(self.shard_of(group).0)]
+                .iter()
+                .filter(|placement| placement.intact);
+            intact.map(|placement| &self.machines[placement.last_holder.index()].drive.durable)
         };
         let has_entries = self.oracle.logs.iter().all(|(&group, log)| {
             let mut entries = (1..).map(Slot).zip(&log.entries);
@@ -318,9 +324,10 @@ impl World {
     /// only if a further failure happens to lose it.
     fn check_majority(&self, group: GroupId, what: impl Debug, holds: impl Fn(&Image) -> bool) {
         let row = self.placements[usize::from(self.shard_of(group).0)].iter();
-        let holders =
-            row.filter(|seat| !seat.intact || holds(&self.machines[seat.tenant.index()].drive.durable));
-        let holders: Nodes = holders.map(|seat| seat.tenant).collect();
+        let holders = row.filter(|placement| {
+            !placement.intact || holds(&self.machines[placement.last_holder.index()].drive.durable)
+        });
+        let holders: Nodes = holders.map(|placement| placement.last_holder).collect();
         let group = group_number(group);
         assert!(
             holders.iter().count() >= MAJORITY,
