@@ -102,4 +102,5 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
-| [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and why the generator is still not cheap |
+| [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
+| [a-cheaper-load-generator](a-cheaper-load-generator.md) | Why the load generator has an HTTP/2 client of its own, and what that saves |

@@ -84,4 +84,4 @@ of some memory, so we now believe that it goes to cache misses; this machine has
 the same code costs 80 µs on a thread that sends 4,500 operations a second. What is left to remove is `h2`, at about half. An HTTP/2
 client of our own might reach the aim, but a measuring instrument is the last place where we want a protocol implementation
 that nobody else has tested. At 31 to 52 µs, 2.25 million operations a second take 70 to 120 cores, by extrapolation, and a
-million reads a second take 12 to 16.
+million reads a second take 12 to 16. We later [wrote that client after all](a-cheaper-load-generator.md).

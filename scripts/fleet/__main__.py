@@ -46,6 +46,8 @@ def parser():
                        help="a top-level setting of the nodes, with its value as in TOML")
     start.add_argument("--memory-mib", type=int,
                        help="limit each node's memory, with the kernel's cache, by a cgroup; this needs root")
+    start.add_argument("--cgroup", type=Path, metavar="DIR",
+                       help="make the nodes' cgroups in this one, which must be able to limit memory [this command's]")
     command("preload", "create the users; flags after -- go to `quorate bench mail`")
     command("rest", "wait until the nodes have finished compacting")
     run = command("run", "offer load and read back what was acknowledged; flags after -- go to `quorate bench mail`")
@@ -83,7 +85,7 @@ def main(words):
     match options.command:
         case "start":
             meter.start(plan)
-            side_by_side(lambda one: one.start(options.set, options.memory_mib), nodes)
+            side_by_side(lambda one: one.start(options.set, options.memory_mib, options.cgroup), nodes)
         case "preload":
             side_by_side(lambda one: one.preload(flags), generators)
         case "rest":

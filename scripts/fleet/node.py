@@ -1,5 +1,6 @@
 """One node on a server."""
 
+import contextlib
 import os
 import re
 import ssl
@@ -18,6 +19,12 @@ LONGEST_REST_SECONDS = 300
 CORES_AT_REST = 0.15
 
 
+def own_cgroup():
+    """The cgroup that accounts for this process's memory. Any limit on it also holds for a cgroup within it."""
+    paths = dict(line.split(":", 2)[1:] for line in Path("/proc/self/cgroup").read_text().splitlines())
+    return Path("/sys/fs/cgroup/memory" + paths["memory"] if "memory" in paths else "/sys/fs/cgroup" + paths[""])
+
+
 class Node:
     def __init__(self, plan, member):
         self.plan, self.member, self.name = plan, member, member.name
@@ -25,8 +32,9 @@ class Node:
         self.config = plan.data / f"{member.name}.toml"
         self.log = plan.results / f"node-{plan.seed}-{member.name}.log"
         self.process = Process(plan.results / f"node-{plan.seed}-{member.name}.pid")
+        self.cgroup_record = plan.results / f"node-{plan.seed}-{member.name}.cgroup"
 
-    def start(self, settings, memory_mib):
+    def start(self, settings, memory_mib, cgroup):
         """Starts the node unless it is running, and waits until it is ready."""
         began, is_new = time.monotonic(), not self.folder.exists()
         # Older versions, such as ccf67b4, create the cluster when a node starts with --create.
@@ -38,7 +46,8 @@ class Node:
             command += ["--create"] if is_new and creates_at_start else []
             command += [] if self.plan.token and "[tls]" in self.config.read_text() else ["--insecure"]
             if memory_mib:
-                command = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.limit_memory(memory_mib), *command]
+                members = self.limit_memory(memory_mib, cgroup)
+                command = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', members, *command]
             began = time.monotonic()
             self.process.start(command, self.log)
         if is_new and not creates_at_start and self.member == self.plan.all("server")[0]:
@@ -61,19 +70,15 @@ class Node:
         self.plan.data.mkdir(parents=True, exist_ok=True)
         self.config.write_text("".join(f"{key} = {value}\n" for key, value in chosen.items()) + text)
 
-    def cgroup(self):
-        """The node's cgroup, and the file that limits its memory, in version 1 or 2 of cgroups."""
-        root, name = Path("/sys/fs/cgroup"), f"quorate-fleet-{self.plan.seed}-{self.name}"
-        if (root / "memory/memory.limit_in_bytes").exists():
-            return root / "memory" / name, "memory.limit_in_bytes"
-        return root / name, "memory.max"
-
-    def limit_memory(self, mib):
-        """Makes the cgroup, and returns the file through which a process joins it."""
-        group, limit = self.cgroup()
+    def limit_memory(self, mib, parent):
+        """Makes a cgroup, and returns the file through which a process joins it."""
+        group = (parent or own_cgroup()) / f"quorate-fleet-{self.plan.seed}-{self.name}"
         group.mkdir(exist_ok=True)
-        if not (group / limit).exists():
-            raise Failure(f"{group} cannot limit memory. Enable the memory controller in its parent")
+        self.cgroup_record.write_text(str(group))
+        # These are the names in versions 1 and 2 of cgroups.
+        limit = next((name for name in ("memory.limit_in_bytes", "memory.max") if (group / name).exists()), None)
+        if not limit:
+            raise Failure(f"{group} cannot limit memory, so {self.name} was not started. Name another with --cgroup")
         (group / limit).write_text(str(mib << 20))
         for no_swap in (group / "memory.swap.max", group / "memory.swappiness"):
             if no_swap.exists():
@@ -103,9 +108,8 @@ class Node:
 
     def stop(self, kill):
         self.process.stop(kill)
-        group, _ = self.cgroup()
-        if group.exists():
-            group.rmdir()
+        with contextlib.suppress(FileNotFoundError):
+            Path(self.cgroup_record.read_text()).rmdir()
 
     def get(self, path):
         """The body of a page on the node's client port, or None unless the node answers with success."""

@@ -103,7 +103,10 @@ async fn answers_keep_coming_after_the_first_window_of_the_connection_is_used_up
     run(async {
         let (client, server) = connect(&Builder::new(), 1 << 20).await;
         let body = framed(&vec![7; 4 << 20]);
-        serve(server, move |_, respond| std::future::ready(answer(respond, body.clone())));
+        serve(server, move |_, respond| {
+            answer(respond, body.clone());
+            async {}
+        });
         for _ in 0..270 {
             assert_eq!(client.call(request(b"")).await.unwrap().len(), 4 << 20);
         }
