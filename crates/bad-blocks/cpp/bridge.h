@@ -1,0 +1,29 @@
+// The types that cross between C++ and Rust. `src/bridge.rs` declares the same ones.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "rocksdb/slice.h"
+
+// Borrowed bytes, which are valid until the call that they are passed to returns.
+struct Bytes {
+  const char* data;
+  size_t size;
+
+  rocksdb::Slice slice() const { return {data, size}; }
+};
+
+inline Bytes Lend(const rocksdb::Slice& slice) { return {slice.data(), slice.size()}; }
+
+// An owned reference to a Rust `Watcher`. C++ gives it back by calling `quorate_release_watcher` once.
+struct Watcher;
+
+extern "C" {
+bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes family, Bytes after, Bytes before);
+bool quorate_survives(const Watcher* watcher, Bytes failure);
+void quorate_release_watcher(const Watcher* watcher);
+// Appends text to a Rust `String`.
+void quorate_append(void* text, Bytes more);
+}

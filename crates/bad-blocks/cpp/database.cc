@@ -1,0 +1,77 @@
+// The few parts of RocksDB's public interface that are needed here and that the `rocksdb` crate lacks.
+//
+// A `rocksdb_t` is a struct that begins with a `DB*`, and likewise for the handle of a column family.
+
+#include <memory>
+#include <vector>
+
+#include "bridge.h"
+#include "rocksdb/db.h"
+#include "rocksdb/filter_policy.h"
+#include "rocksdb/listener.h"
+#include "rocksdb/sst_file_reader.h"
+#include "rocksdb/table.h"
+
+using namespace rocksdb;
+
+namespace {
+
+class CompactionListener : public EventListener {
+ public:
+  explicit CompactionListener(const Watcher* watcher) : watcher_(watcher, quorate_release_watcher) {}
+
+  // With the status cleared, RocksDB goes on taking writes, and tries the compaction again in a second.
+  void OnBackgroundError(BackgroundErrorReason reason, Status* status) override {
+    if (reason == BackgroundErrorReason::kCompaction &&
+        quorate_survives(watcher_.get(), Lend(status->ToString()))) {
+      *status = Status::OK();
+    }
+  }
+
+ private:
+  std::shared_ptr<const Watcher> watcher_;
+};
+
+bool Report(const Status& status, void* failure) {
+  if (!status.ok()) quorate_append(failure, Lend(status.ToString()));
+  return status.ok();
+}
+
+}  // namespace
+
+extern "C" {
+
+void quorate_guard_compactions(Options* options, const Watcher* watcher) {
+  options->listeners.push_back(std::make_shared<CompactionListener>(watcher));
+  // A compaction that has skipped a gap has read fewer entries than the table says that it has.
+  options->compaction_verify_record_count = false;
+}
+
+// Appends the number of each live blob file, and a space.
+void quorate_list_blob_files(DB** db, void* numbers) {
+  std::vector<ColumnFamilyMetaData> families;
+  (*db)->GetAllColumnFamilyMetaData(&families);
+  for (const auto& family : families) {
+    for (const auto& file : family.blob_files) {
+      quorate_append(numbers, Lend(std::to_string(file.blob_file_number) + " "));
+    }
+  }
+}
+
+bool quorate_rewrite_table(DB** db, ColumnFamilyHandle** family, Bytes name, int level, void* failure) {
+  return Report((*db)->CompactFiles(CompactionOptions(), *family, {name.slice().ToString()}, level), failure);
+}
+
+bool quorate_verify_table(Bytes path, bool is_direct, void* failure) {
+  // The reader has a cache of its own, and a filter policy, so that it also loads the parts of a split filter.
+  BlockBasedTableOptions table_options;
+  table_options.block_cache = LRUCacheOptions(1 << 20, 0, false, 0).MakeSharedCache();
+  table_options.filter_policy.reset(NewBloomFilterPolicy(10));
+  Options options;
+  options.table_factory.reset(NewBlockBasedTableFactory(table_options));
+  options.use_direct_reads = is_direct;
+  SstFileReader reader(options);
+  return Report(reader.Open(path.slice().ToString()), failure) && Report(reader.VerifyChecksum(), failure);
+}
+
+}  // extern "C"

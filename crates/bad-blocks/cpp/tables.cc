@@ -1,0 +1,236 @@
+// RocksDB's ordinary tables, with two changes: a table with a bad index or filter still opens, and a
+// compaction can step over blocks that cannot be read. Every other read fails on them as it always did.
+
+#include <memory>
+#include <string>
+
+#include "bridge.h"
+#include "file/random_access_file_reader.h"
+#include "memory/arena.h"
+#include "rocksdb/options.h"
+#include "table/block_based/block_based_table_factory.h"
+#include "table/table_builder.h"
+#include "table/table_reader.h"
+
+using namespace rocksdb;
+
+namespace {
+
+// Forwards everything to the ordinary reader of one table, and wraps only the iterators of compactions.
+class GuardedTable : public TableReader {
+ public:
+  GuardedTable(std::unique_ptr<TableReader> table, const TableReaderOptions& options,
+               std::shared_ptr<const Watcher> watcher)
+      : table_(std::move(table)),
+        number_(options.cur_file_num),
+        order_(options.internal_comparator),
+        watcher_(std::move(watcher)) {}
+
+  InternalIterator* NewIterator(const ReadOptions& options, const SliceTransform* prefixes, Arena* arena,
+                                bool skip_filters, TableReaderCaller caller, size_t readahead,
+                                bool allow_unprepared_value) override;
+
+  FragmentedRangeTombstoneIterator* NewRangeTombstoneIterator(const ReadOptions& options) override {
+    return table_->NewRangeTombstoneIterator(options);
+  }
+  FragmentedRangeTombstoneIterator* NewRangeTombstoneIterator(SequenceNumber sequence,
+                                                              const Slice* timestamp) override {
+    return table_->NewRangeTombstoneIterator(sequence, timestamp);
+  }
+  uint64_t ApproximateOffsetOf(const ReadOptions& options, const Slice& key,
+                               TableReaderCaller caller) override {
+    return table_->ApproximateOffsetOf(options, key, caller);
+  }
+  uint64_t ApproximateSize(const ReadOptions& options, const Slice& start, const Slice& end,
+                           TableReaderCaller caller) override {
+    return table_->ApproximateSize(options, start, end, caller);
+  }
+  Status ApproximateKeyAnchors(const ReadOptions& options, std::vector<Anchor>& anchors) override {
+    return table_->ApproximateKeyAnchors(options, anchors);
+  }
+  void SetupForCompaction() override { table_->SetupForCompaction(); }
+  std::shared_ptr<const TableProperties> GetTableProperties() const override {
+    return table_->GetTableProperties();
+  }
+  void Prepare(const Slice& target) override { table_->Prepare(target); }
+  size_t ApproximateMemoryUsage() const override { return table_->ApproximateMemoryUsage(); }
+  Status Get(const ReadOptions& options, const Slice& key, GetContext* context, const SliceTransform* prefixes,
+             bool skip_filters) override {
+    return table_->Get(options, key, context, prefixes, skip_filters);
+  }
+  Status MultiGetFilter(const ReadOptions& options, const SliceTransform* prefixes,
+                        MultiGetContext::Range* keys) override {
+    return table_->MultiGetFilter(options, prefixes, keys);
+  }
+  void MultiGet(const ReadOptions& options, const MultiGetContext::Range* keys, const SliceTransform* prefixes,
+                bool skip_filters) override {
+    table_->MultiGet(options, keys, prefixes, skip_filters);
+  }
+  Status Prefetch(const ReadOptions& options, const Slice* begin, const Slice* end) override {
+    return table_->Prefetch(options, begin, end);
+  }
+  Status DumpTable(WritableFile* file, bool show_sequence_numbers) override {
+    return table_->DumpTable(file, show_sequence_numbers);
+  }
+  Status VerifyChecksum(const ReadOptions& options, TableReaderCaller caller, bool meta_blocks_only) override {
+    return table_->VerifyChecksum(options, caller, meta_blocks_only);
+  }
+  void MarkObsolete(uint32_t aggressiveness) override { table_->MarkObsolete(aggressiveness); }
+
+ private:
+  friend class SkippingIterator;
+
+  std::unique_ptr<TableReader> table_;
+  uint64_t number_;
+  const InternalKeyComparator& order_;
+  std::shared_ptr<const Watcher> watcher_;
+};
+
+// What a compaction reads a table with. When a read fails, it finds the readable keys on both sides of the
+// failure, and asks the watcher whether it may go on without what lies between them.
+class SkippingIterator : public InternalIterator {
+ public:
+  SkippingIterator(const GuardedTable& table, const ReadOptions& options, InternalIterator* entries)
+      : table_(table), options_(options), entries_(entries) {}
+
+  void SeekToFirst() override {
+    passed_.clear();
+    status_ = Status::OK();
+    entries_->SeekToFirst();
+    CheckStep();
+  }
+  void Next() override {
+    passed_.assign(entries_->key().ToStringView());
+    entries_->Next();
+    CheckStep();
+  }
+  // Only subcompactions seek, and they are not used. If one did, a bad block would simply fail it.
+  void Seek(const Slice& target) override {
+    entries_->Seek(target);
+    status_ = entries_->status();
+  }
+  void SeekToLast() override { GoBackwards(); }
+  void SeekForPrev(const Slice&) override { GoBackwards(); }
+  void Prev() override { GoBackwards(); }
+
+  bool Valid() const override { return status_.ok() && entries_->Valid(); }
+  Slice key() const override { return entries_->key(); }
+  Slice value() const override { return entries_->value(); }
+  uint64_t write_unix_time() const override { return entries_->write_unix_time(); }
+  Status status() const override { return status_; }
+
+ private:
+  void GoBackwards() { status_ = Status::NotSupported("a compaction reads only forwards"); }
+
+  void CheckStep() {
+    if (entries_->Valid() || entries_->status().ok()) return;
+    const Status failure = entries_->status();
+
+    // Reads backwards from the end of the table, so two bad places in one table count as one long gap.
+    // If this gets all the way back to the last key that was passed, the failure has not repeated itself.
+    std::string next;
+    auto isAhead = [&](Slice key) { return passed_.empty() || table_.order_.Compare(key, passed_) > 0; };
+    for (Reopen(), entries_->SeekToLast(); entries_->Valid() && isAhead(entries_->key()); entries_->Prev()) {
+      next.assign(entries_->key().ToStringView());
+    }
+    if (!entries_->status().ok() && !MaySkipTo(next)) {
+      status_ = Status::Corruption("a table has an unreadable gap", failure.ToString());
+    } else if (next.empty()) {
+      entries_.reset(NewEmptyInternalIterator<Slice>());
+    } else {
+      Resume(next);
+    }
+  }
+
+  // The index may send a seek to the block before the key's own, so the key is reached from the end again.
+  void Resume(const std::string& next) {
+    for (Reopen(), entries_->SeekToLast(); entries_->Valid() && entries_->key() != Slice(next);) {
+      entries_->Prev();
+    }
+    if (!entries_->Valid()) {
+      status_ = Status::Corruption("a table has an unreadable gap", "it grew while it was being measured");
+    }
+  }
+
+  // An iterator that does not read ahead, and so touches no block but the ones that it needs.
+  void Reopen() {
+    entries_.reset(table_.table_->NewIterator(options_, nullptr, nullptr, true, kUncategorized));
+  }
+
+  bool MaySkipTo(const std::string& next) const {
+    auto userKey = [](const std::string& key) { return key.empty() ? Slice() : ExtractUserKey(key); };
+    const auto properties = table_.GetTableProperties();
+    return quorate_may_skip(table_.watcher_.get(), table_.number_, Lend(properties->column_family_name),
+                            Lend(userKey(passed_)), Lend(userKey(next)));
+  }
+
+  const GuardedTable& table_;
+  const ReadOptions& options_;
+  std::unique_ptr<InternalIterator> entries_;
+  // The last key that the compaction has been given, or nothing before the first.
+  std::string passed_;
+  Status status_;
+};
+
+InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const SliceTransform* prefixes,
+                                            Arena* arena, bool skip_filters, TableReaderCaller caller,
+                                            size_t readahead, bool allow_unprepared_value) {
+  auto* entries =
+      table_->NewIterator(options, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
+  const bool is_compaction = caller == kCompaction && arena == nullptr && !allow_unprepared_value;
+  return is_compaction ? new SkippingIterator(*this, options, entries) : entries;
+}
+
+class GuardedFactory : public BlockBasedTableFactory {
+ public:
+  GuardedFactory(const BlockBasedTableOptions& options, std::shared_ptr<const Watcher> watcher)
+      : BlockBasedTableFactory(options), lazy_(Lazy(options)), watcher_(std::move(watcher)) {}
+
+  // RocksDB clones the factory whenever one of its settings is changed.
+  std::unique_ptr<TableFactory> Clone() const override { return std::make_unique<GuardedFactory>(*this); }
+
+  using TableFactory::NewTableReader;
+  Status NewTableReader(const ReadOptions& read_options, const TableReaderOptions& options,
+                        std::unique_ptr<RandomAccessFileReader>&& file, uint64_t size,
+                        std::unique_ptr<TableReader>* table, bool prefetch) const override {
+    const std::string path = file->file_name();
+    Status status =
+        BlockBasedTableFactory::NewTableReader(read_options, options, std::move(file), size, table, prefetch);
+    if ((status.IsCorruption() || status.IsIOError()) && OpenLazily(read_options, options, path, size, table)) {
+      status = Status::OK();
+    }
+    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), options, watcher_);
+    return status;
+  }
+
+ private:
+  // Settings under which opening a table reads neither its index nor its filter.
+  static std::shared_ptr<BlockBasedTableFactory> Lazy(BlockBasedTableOptions options) {
+    options.cache_index_and_filter_blocks = true;
+    options.metadata_cache_options = {PinningTier::kNone, PinningTier::kNone, PinningTier::kNone};
+    return std::make_shared<BlockBasedTableFactory>(options);
+  }
+
+  // A bad index then fails the reads that need it, and no longer the opening of the whole database.
+  bool OpenLazily(const ReadOptions& read_options, TableReaderOptions options, const std::string& path,
+                  uint64_t size, std::unique_ptr<TableReader>* table) const {
+    std::unique_ptr<RandomAccessFileReader> file;
+    options.skip_filters = true;
+    // RocksDB reads the index of a table in level 0 at once, whatever the settings say.
+    options.level = -1;
+    return RandomAccessFileReader::Create(options.ioptions.fs, path, FileOptions(), &file, nullptr).ok() &&
+           lazy_->NewTableReader(read_options, options, std::move(file), size, table, false).ok();
+  }
+
+  std::shared_ptr<BlockBasedTableFactory> lazy_;
+  std::shared_ptr<const Watcher> watcher_;
+};
+
+}  // namespace
+
+// A `rocksdb_options_t` is a struct whose only member is the `Options`.
+extern "C" void quorate_guard_tables(Options* options, const Watcher* watcher) {
+  std::shared_ptr<const Watcher> owned(watcher, quorate_release_watcher);
+  const auto* table_options = options->table_factory->GetOptions<BlockBasedTableOptions>();
+  if (table_options) options->table_factory = std::make_shared<GuardedFactory>(*table_options, owned);
+}

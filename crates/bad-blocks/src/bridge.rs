@@ -1,0 +1,132 @@
+//! The calls into `cpp/`, and the calls back from it. `cpp/bridge.h` declares the same types.
+
+#![allow(unsafe_code, reason = "this is the boundary to C++")]
+
+use std::ffi::{c_int, c_void};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
+use rocksdb::{AsColumnFamilyRef, AsRawPtr, DB, LiveFile, Options};
+
+use crate::{Gap, Watcher};
+
+#[repr(C)]
+#[derive(Clone, Copy)]
+struct Bytes {
+    data: *const u8,
+    size: usize,
+}
+
+impl Bytes {
+    fn lend(bytes: &[u8]) -> Bytes {
+        Bytes { data: bytes.as_ptr(), size: bytes.len() }
+    }
+
+    /// # Safety
+    /// The call that lent the bytes must not have returned yet.
+    unsafe fn to_vec(self) -> Vec<u8> {
+        unsafe { std::slice::from_raw_parts(self.data, self.size) }.to_vec()
+    }
+}
+
+unsafe extern "C" {
+    fn quorate_guard_tables(options: *mut rocksdb_options_t, watcher: *mut c_void);
+    fn quorate_guard_compactions(options: *mut rocksdb_options_t, watcher: *mut c_void);
+    fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
+    fn quorate_rewrite_table(
+        db: *mut rocksdb_t,
+        family: *mut rocksdb_column_family_handle_t,
+        name: Bytes,
+        level: c_int,
+        failure: *mut c_void,
+    ) -> bool;
+    fn quorate_verify_table(path: Bytes, is_direct: bool, failure: *mut c_void) -> bool;
+}
+
+/// Makes compactions of a column family report their gaps to `watcher`, and lets a table open although its
+/// index or its filter is bad. Call it after the family's table settings have been set.
+pub fn guard_tables(family: &mut Options, watcher: Arc<dyn Watcher>) {
+    // SAFETY: the options are borrowed exclusively, and C++ takes over the watcher.
+    unsafe { quorate_guard_tables(family.as_raw_ptr(), hand_over(watcher)) }
+}
+
+/// Makes a database ask `watcher` before a failed compaction stops all its writes.
+pub fn guard_compactions(database: &mut Options, watcher: Arc<dyn Watcher>) {
+    // SAFETY: as in `guard_tables`.
+    unsafe { quorate_guard_compactions(database.as_raw_ptr(), hand_over(watcher)) }
+}
+
+/// The numbers of the blob files that the database uses now. All of them are complete.
+pub fn blob_files(db: &DB) -> Vec<u64> {
+    let mut numbers = String::new();
+    // SAFETY: the database is open, and `numbers` is the `String` that `quorate_append` expects.
+    unsafe { quorate_list_blob_files(db.as_raw_ptr(), (&raw mut numbers).cast()) };
+    numbers.split(' ').flat_map(str::parse).collect()
+}
+
+/// Compacts one table by itself into a new file in the same level. It fails if the table is being compacted
+/// already, or has a gap that the watcher does not let it skip.
+pub fn rewrite_table(db: &DB, table: &LiveFile) -> Result<(), String> {
+    let family = db.cf_handle(&table.column_family_name).ok_or("the table's column family is not open")?;
+    let name = Bytes::lend(table.name.as_bytes());
+    // SAFETY: the database, its family and the name are all borrowed for the length of the call.
+    report(|failure| unsafe {
+        quorate_rewrite_table(db.as_raw_ptr(), family.inner(), name, table.level, failure)
+    })
+}
+
+pub(crate) fn verify_table(path: &Path, is_direct: bool) -> Result<(), String> {
+    let path = Bytes::lend(path.as_os_str().as_bytes());
+    // SAFETY: the path is borrowed for the length of the call.
+    report(|failure| unsafe { quorate_verify_table(path, is_direct, failure) })
+}
+
+/// Gives `call` a `String` for `quorate_append` to write its failure in.
+fn report(call: impl FnOnce(*mut c_void) -> bool) -> Result<(), String> {
+    let mut failure = String::new();
+    if call((&raw mut failure).cast()) { Ok(()) } else { Err(failure) }
+}
+
+fn hand_over(watcher: Arc<dyn Watcher>) -> *mut c_void {
+    Box::into_raw(Box::new(watcher)).cast()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_release_watcher(watcher: *mut Arc<dyn Watcher>) {
+    // SAFETY: it comes from `hand_over`, and C++ releases it once.
+    drop(unsafe { Box::from_raw(watcher) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_may_skip(
+    watcher: *const Arc<dyn Watcher>,
+    table: u64,
+    family: Bytes,
+    after: Bytes,
+    before: Bytes,
+) -> bool {
+    // SAFETY: the caller holds the watcher, and lends the bytes for this call.
+    let (watcher, [family, after, before]) =
+        unsafe { (&*watcher, [family, after, before].map(|it| it.to_vec())) };
+    let bound = |key: Vec<u8>| Some(key).filter(|key| !key.is_empty());
+    watcher.may_skip(
+        table,
+        &String::from_utf8_lossy(&family),
+        Gap { after: bound(after), before: bound(before) },
+    )
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_survives(watcher: *const Arc<dyn Watcher>, failure: Bytes) -> bool {
+    // SAFETY: as in `quorate_may_skip`.
+    let (watcher, failure) = unsafe { (&*watcher, failure.to_vec()) };
+    watcher.survives(&String::from_utf8_lossy(&failure))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn quorate_append(text: *mut String, more: Bytes) {
+    // SAFETY: `text` is a `String` that its owner does not use until the call into C++ has returned.
+    unsafe { (*text).push_str(&String::from_utf8_lossy(&more.to_vec())) }
+}

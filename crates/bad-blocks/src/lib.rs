@@ -1,0 +1,50 @@
+//! Finds bad blocks in RocksDB's files, and lets compaction get past them.
+//!
+//! RocksDB has no way to give up part of a file. A compaction that meets a bad block stops all writes, and
+//! meets it again after a restart, even if all its keys have been deleted since. Deleting the whole file
+//! brings back the older versions and the deleted keys that it hid. `journal/a-bad-block-costs-what-it-held.md`
+//! has the experiments.
+//!
+//! So this crate extends RocksDB with a little C++. A compaction that cannot read a part of a table reports
+//! the [`Gap`] to a [`Watcher`], and fails without stopping writes. Once the watcher has seen to it that
+//! nothing relies on the keys in the gap, it lets the next attempt skip them, and the bad block is gone.
+//!
+//! The crate knows nothing of what the keys mean, and it is the only one that uses RocksDB's C++ interface.
+
+mod blob_file;
+mod bridge;
+
+use std::path::Path;
+
+pub use blob_file::{BlobDamage, verify_blob_file};
+pub use bridge::{blob_files, guard_compactions, guard_tables, rewrite_table};
+
+/// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
+pub const GAP_REFUSED: &str = "Corruption: a table has an unreadable gap";
+
+/// A stretch of a sorted file that cannot be read. What is lost may include other versions of both bounds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gap {
+    /// The last readable key before the gap, or `None` if the gap is at the start of the file.
+    pub after: Option<Vec<u8>>,
+    /// The first readable key after the gap, or `None` if the gap is at the end of the file.
+    pub before: Option<Vec<u8>>,
+}
+
+/// Decides what a bad block may cost. RocksDB's threads call it, possibly while they hold the database's
+/// lock, so it must neither block nor use the database.
+pub trait Watcher: Send + Sync + 'static {
+    /// Whether a compaction may leave out a gap in the table with that file number.
+    ///
+    /// If it does, the keys in the gap go back to older versions, and deleted ones reappear, in snapshots too.
+    fn may_skip(&self, table: u64, family: &str, gap: Gap) -> bool;
+
+    /// Whether the database is to go on taking writes after a compaction has failed in this way.
+    fn survives(&self, failure: &str) -> bool;
+}
+
+/// Reads a whole table from the disk itself, past RocksDB's cache and the kernel's, and checks every block.
+/// The error is RocksDB's description of the first fault.
+pub fn verify_table(path: &Path) -> Result<(), String> {
+    bridge::verify_table(path, blob_file::open_direct(path).is_ok())
+}
