@@ -198,7 +198,7 @@ impl Disk for Heads {
     fn advance(&self, Advance { group, entries, head }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
         self.set_head(*group, *head);
         let outcomes = entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
-        Ok(Advanced { head: *head, digest: Digest::default(), outcomes: outcomes.collect() })
+        Ok(Advanced { head: *head, digest: Digest::default(), outcomes: outcomes.collect(), is_damaged: false })
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {

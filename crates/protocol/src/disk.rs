@@ -289,10 +289,17 @@ pub struct Advanced {
     /// was postponed because its entry had done enough work. That one has had no effect, and is decided if it
     /// comes up in the log again.
     pub outcomes: Vec<Option<Bytes>>,
+    /// The group's rows are damaged, so the entries were logged and the head has moved, but nothing was
+    /// executed. The digest and the outcomes mean nothing.
+    pub is_damaged: bool,
 }
 
 /// The blocking side of storage, for [`Job`](crate::Job)s. Calls may run side by side, but never
 /// two of `advance` and `install` for one group.
+///
+/// Rows that cannot be read are not an error of any of these calls. The disk marks their group as *damaged*
+/// until the last page of another state is installed. A damaged group keeps its acceptor state, its votes and
+/// its log, and its head goes on moving, but it has no digests and cannot be exported.
 pub trait Disk {
     /// A failure of the disk. The protocol never sees one: the caller of [`Job::run`](crate::Job::run) deals
     /// with it.

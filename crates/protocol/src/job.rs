@@ -133,16 +133,25 @@ pub(crate) enum Change {
         digest: Digest,
         outcomes: Vec<(TxnId, Option<Bytes>)>,
     },
+    /// It has moved the head of a damaged group past the entries with these transactions.
+    Passed {
+        head: Head,
+        txns: Vec<TxnId>,
+    },
     /// It has stored a page that was not the last.
     Staged,
     Installed(Head),
 }
 
 impl Written {
-    fn applied(advance: &Advance, Advanced { head, digest, outcomes }: Advanced) -> Written {
+    fn applied(advance: &Advance, Advanced { head, digest, outcomes, is_damaged }: Advanced) -> Written {
         let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
-        let outcomes = ids.zip(outcomes).collect();
-        Written { group: advance.group, change: Change::Applied { head, digest, outcomes } }
+        let change = if is_damaged && !Rule::DamagedCopyDecidesNothing.is_off() {
+            Change::Passed { head, txns: ids.take(outcomes.len()).collect() }
+        } else {
+            Change::Applied { head, digest, outcomes: ids.zip(outcomes).collect() }
+        };
+        Written { group: advance.group, change }
     }
 
     fn installed(group: GroupId, page: &Page) -> Written {
@@ -370,30 +379,34 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 }
 
 /// Answers one item of a fetch: with entries if the log still has them, and otherwise with the state. A
-/// replica that has nothing of the group gets the state, which is smaller than its history.
+/// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
+/// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     let Stored { pledge: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
         disk.load(item.group)?;
-    if item.page.is_none() && item.need != Need::Repair {
-        if applied <= item.after {
-            return Ok(Fetched::Nothing);
-        }
+    let takes_entries = item.page.is_none() && item.need != Need::Repair;
+    if takes_entries && applied <= item.after {
+        return Ok(Fetched::Nothing);
+    }
+    let entries = || {
         let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, item.after);
-        while item.after > Slot(0) && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
+        while takes_entries && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
             slot = slot.next();
             let Some(entry) = disk.entry(item.group, slot)? else { break };
             bytes += entry.size();
             entries.push(entry);
         }
-        if !entries.is_empty() {
-            return Ok(Fetched::Entries { promise, after: item.after, entries });
-        }
+        Ok((!entries.is_empty()).then_some(Fetched::Entries { promise, after: item.after, entries }))
+    };
+    if item.after > Slot(0)
+        && let Some(entries) = entries()?
+    {
+        return Ok(entries);
     }
-    Ok(disk.export(item.group, item.page.as_ref())?.map_or(Fetched::Nothing, |page| Fetched::Page {
-        promise,
-        page: Box::new(page),
-        disputed: None,
-    }))
+    match disk.export(item.group, item.page.as_ref())? {
+        Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None }),
+        None => Ok(entries()?.unwrap_or(Fetched::Nothing)),
+    }
 }
 
 fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMessage, D::Error> {

@@ -26,6 +26,8 @@ pub struct Report {
     pub stopped_groups: usize,
     /// The first few of those groups, each with the reason.
     pub stopped: Vec<(GroupId, Stop)>,
+    /// How many groups this node does not serve because its disk has damaged their rows.
+    pub damaged_groups: usize,
     /// How often each of the protocol's events has happened, by name.
     pub events: BTreeMap<String, u64>,
 }
@@ -152,6 +154,8 @@ events! {
     Postponed "transaction_postponed",
     GroupStopped "group_stopped",
     GroupRepaired "group_repaired",
+    GroupDamaged "group_damaged",
+    DamageRepaired "damaged_group_repaired",
 }
 
 #[derive(Clone, Debug)]

@@ -99,6 +99,8 @@ rules! {
     OnlyExecutionsCount,
     /// A repair installs no state that is older than the replica's own, which stands in for its votes.
     HeadNeverFalls,
+    /// A replica whose rows are damaged takes no outcome and no digest from the slots that it passes.
+    DamagedCopyDecidesNothing,
 }
 
 #[cfg(feature = "sabotage")]

@@ -24,6 +24,8 @@ pub struct Group {
     /// right all the same, so that the oracle can go on checking everything else.
     pub mistake: Mistake,
     pub installed: Slot,
+    /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
+    pub is_damaged: bool,
     /// The last entries up to the head, each with the digest before it.
     log: VecDeque<(Entry, Digest)>,
 }
@@ -42,7 +44,10 @@ impl Group {
 
     fn history(&self) -> History {
         let earlier = self.log.iter().rev().map(|(_, digest)| *digest);
-        let digests = std::iter::once(self.digest()).chain(earlier).take(History::MAX_DIGESTS).collect();
+        let digests = std::iter::once(self.digest())
+            .chain(earlier)
+            .take(if self.is_damaged { 0 } else { History::MAX_DIGESTS })
+            .collect();
         History { applied: self.head.applied, installed: self.installed, digests }
     }
 
@@ -58,6 +63,8 @@ pub enum Change {
     /// With the mistake that it makes in its first entry, if any.
     Apply(GroupId, Vec<Entry>, Head, Option<Mistake>),
     Install(GroupId, Rows, Head, Mistake),
+    /// The disk finds that it cannot read some of the group's rows.
+    Damage(GroupId),
 }
 
 /// All that is on a disk at one moment.
@@ -98,8 +105,10 @@ impl Image {
                 );
                 (group.rows, group.head) = (rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
+                group.is_damaged = false;
                 group.log.clear();
             }
+            Change::Damage(group) => self.groups.entry(*group).or_default().is_damaged = true,
         }
         outcomes
     }
@@ -128,6 +137,11 @@ impl Image {
                 self.groups.retain(|group, _| group.shard(shards) != *shard);
             }
         }
+    }
+
+    /// Whether the disk knows that it cannot read the group's rows.
+    pub fn is_damaged(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|group| group.is_damaged)
     }
 
     pub fn applied(&self, group: GroupId) -> Slot {
@@ -215,6 +229,9 @@ impl Drive {
     }
 
     fn export(&mut self, group: GroupId, from: Option<&Bytes>) -> Option<Page> {
+        if self.visible.is_damaged(group) {
+            return None;
+        }
         let (export, start) = match from {
             Some(from) => {
                 let mut from = &from[..];
@@ -287,7 +304,12 @@ impl Disk for Lent<'_> {
         let mut drive = self.0.borrow_mut();
         let Advance { group, entries, head } = advance;
         let quick = entries.iter().take_while(|entry| !entry.txns.iter().any(is_expensive)).count();
-        let taken = &entries[..if effort == Effort::Long { quick.max(1) } else { quick }];
+        let is_damaged = drive.visible.is_damaged(*group);
+        let taken = match effort {
+            _ if is_damaged => &entries[..],
+            Effort::Long => &entries[..quick.max(1)],
+            Effort::Quick => &entries[..quick],
+        };
         let stored = |drive: &Drive| drive.visible.groups.get(group).map(|it| (it.head, it.digest()));
         let (before, _) = stored(&drive).unwrap_or_default();
         assert_eq!(
@@ -297,12 +319,17 @@ impl Disk for Lent<'_> {
         );
         let mut outcomes = Vec::new();
         if let Some(first) = taken.first() {
-            let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty());
+            let mistake = drive.next_mistake.take_if(|_| !first.txns.is_empty() && !is_damaged);
             let head = taken.iter().fold(before, Head::after);
             outcomes = drive.change(Change::Apply(*group, taken.to_vec(), head, mistake));
         }
         let (head, digest) = stored(&drive).unwrap_or_default();
-        Ok(Advanced { head, digest, outcomes })
+        if is_damaged {
+            // The checks fail if either of these is believed.
+            let outcomes = vec![Some(Bytes::new()); outcomes.len()];
+            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), outcomes, is_damaged });
+        }
+        Ok(Advanced { head, digest, outcomes, is_damaged })
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
@@ -317,7 +344,9 @@ impl Disk for Lent<'_> {
     fn keep_aside(&self, group: GroupId) -> Result<(), Infallible> {
         let mut drive = self.0.borrow_mut();
         let mistake = drive.visible.groups.get(&group).map_or(0, |group| group.mistake);
-        drive.kept.push((group, mistake));
+        if !drive.visible.is_damaged(group) {
+            drive.kept.push((group, mistake));
+        }
         drive.exports.retain(|_, (exported, ..)| *exported != group);
         Ok(())
     }

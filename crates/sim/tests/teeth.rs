@@ -55,6 +55,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
         OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),
         HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
+        DamagedCopyDecidesNothing => ("damage/damage_that_an_apply_finds_gives_no_outcome", Some("outcome")),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

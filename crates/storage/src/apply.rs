@@ -123,7 +123,7 @@ impl Applier<'_> {
             if applied.needs_upkeep {
                 self.indexer.want(group, None);
             }
-            Advanced { head: after.head, digest: after.digest, outcomes: applied.outcomes }
+            Advanced { head: after.head, digest: after.digest, outcomes: applied.outcomes, is_damaged: false }
         };
         Ok(all.into_iter().map(advanced).collect())
     }

@@ -36,6 +36,7 @@ pub fn stopped_groups(node: &Node, report: &Report) -> StoppedGroups {
             format!("its replicas differ from slot {} on, and no majority agrees", fork.differed.0)
         }
         Stop::Outvoted(slot) => format!("this copy is wrong from slot {} on, and is being replaced", slot.0),
+        Stop::Damaged => "this copy is damaged, and is being replaced".to_owned(),
         Stop::Overruled(seat) => {
             format!("this copy is being replaced with that of {}", region_of(node, seat))
         }

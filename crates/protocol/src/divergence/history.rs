@@ -19,6 +19,7 @@ pub struct History {
     /// The slot of the last state that it installed from a peer. It executed all later slots itself.
     pub installed: Slot,
     /// The digest after `applied`, and then after each slot before it, as far back as they are kept.
+    /// A damaged copy has none, so it is evidence neither for nor against any other.
     pub digests: Vec<Digest>,
 }
 
@@ -40,6 +41,8 @@ pub enum Stop {
     Outvoted(Slot),
     /// An operator has chosen the copy in that region.
     Overruled(RegionId),
+    /// The disk cannot read some of this copy's rows. Its acceptor state and its head are intact.
+    Damaged,
 }
 
 impl Stop {

@@ -13,6 +13,9 @@
 //! - It serves again once it has the majority's copy, the majority has confirmed its own, or all agree.
 //!
 //! A stopped replica goes on voting and applying, so it holds up neither cursors nor recovery.
+//!
+//! A copy that the disk has damaged is stopped and replaced in the same way as one that was outvoted. The
+//! rounds of questions then only find out which peers have a sound copy.
 
 mod history;
 
@@ -85,8 +88,15 @@ impl Disputes {
         self.open.get(&group)?.stop
     }
 
-    pub fn stopped(&self) -> impl Iterator<Item = (GroupId, Stop)> {
-        self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)))
+    /// The groups that are stopped because their replicas differ.
+    pub fn differing(&self) -> impl Iterator<Item = (GroupId, Stop)> {
+        let stopped = self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)));
+        stopped.filter(|&(_, stop)| stop != Stop::Damaged)
+    }
+
+    /// How many groups are stopped because their copies here are damaged.
+    pub fn count_damaged(&self) -> usize {
+        self.open.values().filter(|dispute| dispute.stop == Some(Stop::Damaged)).count()
     }
 
     /// Whether a crash could not take back the group's stop.
@@ -124,6 +134,16 @@ impl Env {
                 if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
                     self.next_round(replica, group);
                 }
+            }
+        }
+    }
+
+    /// Stops a group whose rows the disk cannot read, and begins its repair.
+    pub fn note_damage(&mut self, replica: &Replica, group: GroupId) {
+        if self.disputes.stop(group) != Some(Stop::Damaged) {
+            self.set_stop(group, Some(Stop::Damaged));
+            if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
+                self.next_round(replica, group);
             }
         }
     }
@@ -224,7 +244,9 @@ impl Env {
         if stop.is_some() {
             let dispute = self.disputes.open.entry(group).or_default();
             (dispute.stop, dispute.saved_by, dispute.sources) = (stop, self.writer.open(), RegionSet::NONE);
-            if before.is_none() {
+            if stop == Some(Stop::Damaged) {
+                self.count(Event::GroupDamaged);
+            } else if before.is_none() {
                 self.count(Event::GroupStopped);
             }
         }

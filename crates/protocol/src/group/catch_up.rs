@@ -122,7 +122,9 @@ impl Group {
 
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
         if self.catch_up.is_repairing() {
-            return self.fetch(cx, self.catch_up.is_transferring());
+            // One bad block can damage hundreds of groups, so their repairs share the budget of catching up.
+            let is_damaged = cx.env.disputes.stop(self.id) == Some(Stop::Damaged);
+            return self.fetch(cx, is_damaged || self.catch_up.is_transferring());
         }
         if self.learner.heard <= self.learner.released.applied {
             self.catch_up.asked = None;
@@ -297,7 +299,8 @@ impl Group {
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
         if self.is_stopped(cx) && !self.catch_up.is_disputed {
-            cx.env.count(Event::GroupRepaired);
+            let was_damaged = cx.env.disputes.stop(self.id) == Some(Stop::Damaged);
+            cx.env.count(if was_damaged { Event::DamageRepaired } else { Event::GroupRepaired });
             cx.env.set_stop(self.id, None);
             cx.env.dispute(cx.replica, self.id);
         }

@@ -350,6 +350,11 @@ impl Group {
                 return self.learner.needs_long_apply = true;
             }
             Change::Applied { head, outcomes, .. } => (head, outcomes),
+            Change::Passed { head, txns } => {
+                cx.env.note_damage(cx.replica, self.id);
+                self.forgo_outcomes(cx, txns);
+                (head, Vec::new())
+            }
             Change::Installed(head) => {
                 self.on_installed(cx);
                 (head, Vec::new())

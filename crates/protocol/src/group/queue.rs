@@ -153,6 +153,14 @@ impl Group {
         }
     }
 
+    /// These transactions are in the log, and this replica cannot tell what came of them. To send them again
+    /// would only fill the log with copies.
+    /// Script: damage/a_damaged_leader_goes_on_leading
+    pub(super) fn forgo_outcomes(&mut self, cx: &mut Cx, mut ids: Vec<TxnId>) {
+        ids.sort_unstable();
+        self.give_up(cx, |pending| ids.binary_search(&pending.txn.id).is_ok());
+    }
+
     /// A peer has refused a forwarded transaction. The refusal is passed on only if that was the only copy,
     /// since another might still be applied.
     pub(super) fn on_shed(&mut self, cx: &mut Cx, peer: NodeId, id: TxnId, serial: u32) {

@@ -41,9 +41,21 @@ impl Digests {
 }
 
 impl Host {
-    /// Why this node does not serve the group, if its replicas have been found to differ.
+    /// Why this node does not serve the group, if its copy is damaged or its replicas differ.
     pub fn stop(&self, group: GroupId) -> Option<Stop> {
         self.env.disputes.stop(group)
+    }
+
+    /// The disk says that it holds a damaged copy of the group. This replica stops serving the group, goes on
+    /// voting in it, and replaces the copy with a peer's.
+    ///
+    /// The caller repeats this for as long as the disk says so, because a repair can cross with new damage.
+    /// No answer depends on how soon that is, since the disk itself gives out nothing of a damaged copy.
+    /// Script: damage/three_damaged_copies_of_one_group_are_repaired
+    pub fn damaged(&mut self, now: Instant, group: GroupId) {
+        self.begin(now);
+        self.with_dispute(group, |env, replica| env.note_damage(replica, group));
+        self.finish();
     }
 
     /// Has the replicas of a group compare their histories, as they do when their digests differ.

@@ -373,8 +373,9 @@ impl Host {
             links: self.env.links.all.iter().map(link).collect(),
             seats: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
             fetched_bytes: self.env.backlog.fetched_bytes,
-            stopped_groups: self.env.disputes.stopped().count(),
-            stopped: self.env.disputes.stopped().take(STOPPED_REPORTED).collect(),
+            stopped_groups: self.env.disputes.differing().count(),
+            damaged_groups: self.env.disputes.count_damaged(),
+            stopped: self.env.disputes.differing().take(STOPPED_REPORTED).collect(),
             events: self.env.counts.by_name(),
             ..self.groups.report(now)
         }

@@ -149,18 +149,31 @@ impl Healing<'_> {
                     .all(|slot| holders.iter().filter_map(|&it| copy(it)).any(|it| it.has_logged(Slot(slot))))
             };
             let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
+            // Damage is planted without limit, so now and then it does take the last copy of a slot.
+            let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
+            if !holders.iter().any(|&node| is_readable(node) && can_catch_up(node)) {
+                let furthest = holders.into_iter().max_by_key(|&node| self.world.disk(node).applied(group));
+                if let Some(node) = furthest.filter(|&node| !is_readable(node)) {
+                    self.world.count("run: damage took the last copy");
+                    self.world.put_back_rows(node, group);
+                    continue;
+                }
+            }
             let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
             let is_witness = |node: &&Node| {
                 copy(**node).is_some_and(|it| it.mistake == 0 && it.has_logged(Slot(1)))
                     && can_catch_up(**node)
+                    && is_readable(**node)
             };
             if holders.iter().filter(is_witness).count() >= MAJORITY {
                 continue;
             }
             if stops.iter().any(|stop| !stop.is_condemned() || !has_source) {
                 // The command refuses a copy that is behind another, since no head may fall.
-                let rank = |node: &&Node| copy(**node).map(|copy| (copy.head.applied, copy.mistake == 0));
+                let rank = |node: &&Node| {
+                    copy(**node).map(|copy| (copy.head.applied, !copy.is_damaged, copy.mistake == 0))
+                };
                 let chosen = *holders.iter().max_by_key(rank).expect("a shard has holders");
                 self.world.count("run: an operator chose a copy");
                 self.world.inject(Fault::Overrule(chosen, group_number(group)));
@@ -266,8 +279,10 @@ fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
 }
 
 fn stopped(world: &World) -> Option<String> {
-    let node =
-        world.mapped().iter().find(|&node| world.report(node).is_some_and(|it| it.stopped_groups > 0))?;
+    let node = world
+        .mapped()
+        .iter()
+        .find(|&node| world.report(node).is_some_and(|it| it.stopped_groups + it.damaged_groups > 0))?;
     Some(format!("{node} has stopped a group"))
 }
 

@@ -35,7 +35,7 @@ impl Plan {
         let mut world = World::new(self.setup.clone(), trace);
         let result = panic::catch_unwind(AssertUnwindSafe(|| {
             let mut users = Users::new(self);
-            Storm { world: &mut world, waiting: self.episodes.clone(), due: self.mistakes() }
+            Storm { world: &mut world, waiting: self.episodes.clone(), due: self.flaws() }
                 .blow(self, &mut users);
             heal::heal(&mut world, self, users.last_value);
             world.counts()
@@ -47,6 +47,24 @@ impl Plan {
                 Outcome { failure: Some(crate::panic_message(&*panic)), counts: BTreeMap::new(), trace }
             }
         }
+    }
+
+    /// The faults that strike one copy of one group. They are drawn apart from the episodes.
+    fn flaws(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        self.mistakes().into_iter().chain(self.bad_blocks()).collect()
+    }
+
+    /// In one run of three, bad blocks turn up several times, at up to three nodes at once.
+    fn bad_blocks(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(3));
+        let count = if random.u8(..3) == 0 { random.usize(1..7) } else { 0 };
+        let mut bad_block = |_| {
+            let (at, group, nodes) = (random.u64(..=self.length), random.u8(..self.groups), random.u8(1..4));
+            let mut node =
+                || Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
+            (at, (0..nodes).map(|_| Fault::Damage(node().into(), group)).collect())
+        };
+        (0..count).map(&mut bad_block).collect()
     }
 
     /// In one run of four, a few nodes each execute a transaction wrongly.

@@ -360,11 +360,13 @@ impl Stage {
             Some(Stop::Undecided(_)) => ", stopped",
             Some(Stop::Outvoted(_)) => ", outvoted",
             Some(Stop::Overruled(_)) => ", overruled",
+            Some(Stop::Damaged) => ", stopped for damage",
         };
         let kept = self.world.kept(node, self.group).into_iter();
         let kept: String =
             kept.map(|mistake| format!(", has kept a {} copy aside", quality(mistake))).collect();
-        format!("{node}: {} at slot {}{stop}{kept}\n", quality(copy.mistake), copy.head.applied.0)
+        let state = if copy.is_damaged { "unreadable" } else { quality(copy.mistake) };
+        format!("{node}: {state} at slot {}{stop}{kept}\n", copy.head.applied.0)
     }
 
     fn status(&self, node: Node) -> Option<String> {

@@ -79,6 +79,9 @@ impl World {
         let is_stopped = self.process(node).host.stop(group).is_some();
         let is_served = matches!(answer, Answer::Readable | Answer::Decided(_));
         assert!(!(is_stopped && is_served), "repair: {node} serves a group that it has stopped");
+        // A real node finds the damage when it reads the rows, even if its host has not been told yet.
+        let is_unreadable = answer == Answer::Readable && self.disk(node).is_damaged(group);
+        let answer = if is_unreadable { Answer::Elsewhere } else { answer };
         match (request.ask, &answer) {
             (Ask::Read(_, Freshness::Optimistic), Answer::Readable) => {}
             (Ask::Read(keys, _), Answer::Readable) => {

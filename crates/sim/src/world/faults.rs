@@ -1,10 +1,10 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{Mandate, NodeId, Shard};
+use quorate_protocol::{GroupId, Mandate, NodeId, Shard, Slot};
 
 use super::time::Clock;
 use super::{MILLIS, World};
-use crate::disk::Image;
+use crate::disk::{Change, Image};
 use crate::names::{self, Node, Nodes};
 
 #[derive(Clone, Copy, Debug, goldenscript::Command)]
@@ -59,6 +59,8 @@ pub enum Fault {
     Move(u16, Node),
     /// Each of these nodes executes its next transaction wrongly, and no two in the same way.
     Misapply(Nodes),
+    /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
+    Damage(Nodes, u8),
     /// An operator chooses this node's copy of the group with that number.
     Overrule(Node, u8),
     /// An operator has this node compare its copy of that group with the others.
@@ -94,6 +96,14 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.drive.next_mistake = None);
     }
 
+    /// Makes a damaged copy readable again, as only a backup could.
+    pub fn put_back_rows(&mut self, node: Node, group: GroupId) {
+        // The replica cannot know where these rows came from, so whoever copies them may stop the group.
+        self.oracle.misapplied.insert(group);
+        let copy = self.disk(node).groups[&group].clone();
+        self.machine(node).drive.change(Change::Install(group, copy.rows, copy.head, copy.mistake));
+    }
+
     fn allows(&self, fault: Fault) -> bool {
         match fault {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
@@ -102,7 +112,10 @@ impl World {
             Fault::Rebuild(old, new) => old.region() == new.region() && self.may_rebuild(old),
             Fault::Salvage(_) => self.has_a_copy_of_everything(),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
-            Fault::Overrule(node, _) | Fault::Compare(node, _) => self.is_awake(node),
+            Fault::Overrule(node, group) => {
+                self.is_awake(node) && !self.disk(node).is_damaged(names::group(group))
+            }
+            Fault::Compare(node, _) => self.is_awake(node),
             _ => true,
         }
     }
@@ -168,6 +181,14 @@ impl World {
             Fault::Misapply(nodes) => {
                 for node in nodes.iter() {
                     self.machine(node).drive.next_mistake = Some(self.random.u32(1..));
+                }
+            }
+            Fault::Damage(nodes, group) => {
+                let group = names::group(group);
+                for node in (nodes & self.awake()).iter() {
+                    if self.disk(node).applied(group) > Slot(0) {
+                        self.machine(node).drive.change(Change::Damage(group));
+                    }
                 }
             }
             Fault::Overrule(node, group) => {

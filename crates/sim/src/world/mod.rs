@@ -148,6 +148,7 @@ impl World {
     fn housekeeping(&mut self) {
         self.follow_map();
         self.tend_links();
+        self.report_damage();
         self.check_patience();
         self.agenda.add(HOUSEKEEPING_EVERY, Event::Housekeeping);
     }

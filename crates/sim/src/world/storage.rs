@@ -159,10 +159,20 @@ impl World {
                     self.changed(node, group, asked);
                     self.cues.push((Cue::Installs, node, Some(group)));
                 }
-                Change::Batch(_) => unreachable!("jobs write no batches"),
+                Change::Batch(_) | Change::Damage(_) => unreachable!("no job makes such a change"),
             }
         }
         self.schedule(node, self.setup.pace.job, Local::Done(Box::new(done)));
+    }
+
+    /// Each process tells its host which groups its disk holds damaged copies of.
+    pub(super) fn report_damage(&mut self) {
+        for node in self.awake().iter() {
+            let damaged = self.disk(node).groups.iter().filter(|(_, copy)| copy.is_damaged);
+            for group in Vec::from_iter(damaged.map(|(&group, _)| group)) {
+                self.call(node, |host, now| host.damaged(now, group));
+            }
+        }
     }
 
     fn changed(&mut self, node: Node, group: GroupId, asked: u64) {
