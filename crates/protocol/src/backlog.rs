@@ -79,9 +79,14 @@ impl Backlog {
             source.replied = now;
             self.allowance += REPLY_BYTES as i64;
         }
-        // A fetch for a client cannot wait for the budget, but its bytes are charged, and so slow the
-        // background.
-        self.allowance = (self.allowance - bytes as i64).max(-((FETCHES_PER_PEER * REPLY_BYTES) as i64));
+        // A fetch for a client cannot wait for the budget. Its bytes are charged too, but only so far that
+        // clients cannot stop the background for long.
+        let lowest = if background {
+            i64::MIN
+        } else {
+            self.allowance.min(-((FETCHES_PER_PEER * REPLY_BYTES) as i64))
+        };
+        self.allowance = (self.allowance - bytes as i64).max(lowest);
     }
 
     /// Drops the fetches of each peer that has answered none for too long, so that their groups ask another

@@ -31,6 +31,8 @@ pub(crate) struct Env {
     pub random: Random,
     /// How many more groups may change their lease regions in this second.
     pub changes_left: u32,
+    /// Whether the groups that are catching up held too many entries between them, when that was last measured.
+    pub is_short_of_memory: bool,
 }
 
 impl Env {

@@ -15,8 +15,12 @@ use crate::{
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
 pub(crate) const REPLY_BYTES: usize = 1 << 20;
+/// The limit for the entries of a group that is far behind. It gets one reply in each round trip, and in that time
+/// its leader may write this much. With smaller replies, a replica could never catch up with that.
+const LONG_REPLY_BYTES: usize = 8 << 20;
 /// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
 const MAX_SCANNED: usize = 1 << 17;
+/// A reply has at most this many entries of one group.
 const MAX_ENTRIES: usize = 1024;
 /// At most this many groups catch up in one write, because a client of any of them waits for all.
 const MAX_IN_BULK: usize = 16;
@@ -388,15 +392,22 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     if takes_entries && applied <= item.after {
         return Ok(Fetched::Nothing);
     }
+    let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
     let entries = || {
         let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, item.after);
-        while takes_entries && slot < applied && bytes < REPLY_BYTES && entries.len() < MAX_ENTRIES {
+        while takes_entries && slot < applied && bytes < limit && entries.len() < MAX_ENTRIES {
             slot = slot.next();
             let Some(entry) = disk.entry(item.group, slot)? else { break };
             bytes += entry.size();
             entries.push(entry);
         }
-        Ok((!entries.is_empty()).then_some(Fetched::Entries { promise, after: item.after, entries }))
+        let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
+        Ok((!entries.is_empty()).then_some(Fetched::Entries {
+            promise,
+            after: item.after,
+            entries,
+            is_partial,
+        }))
     };
     if item.after > Slot(0)
         && let Some(entries) = entries()?

@@ -163,7 +163,11 @@ pub enum GroupMessage {
     Prepare { ballot: Ballot, released: Slot },
     /// Answers `Prepare`. `votes` are all of the sender's votes after both `applied` and `released`, which is
     /// copied from the Prepare.
-    Promise { ballot: Ballot, released: Slot, applied: Slot, votes: Vec<Vote> },
+    Promise { ballot: Ballot, released: Slot, applied: Slot, votes: Vec<PromisedVote> },
+    /// Asks for the entry of a vote that the listener's promise named without it.
+    AskEntry { slot: Slot, ballot: Ballot },
+    /// Answers `AskEntry`, on the bulk lane if the entry is large.
+    Entry(Vote),
     /// A vote, which goes to every replica. Each of them counts votes, so there is no commit message. The
     /// leader's vote carries the entry, and so asks for the listener's vote.
     Vote { slot: Slot, ballot: Ballot, grants: Grants, entry: Option<Entry> },
@@ -197,6 +201,17 @@ pub enum GroupMessage {
     Invite { leader: Ballot },
 }
 
+/// A vote, as a promise reports it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PromisedVote {
+    /// The slot that the vote is in.
+    pub slot: Slot,
+    /// The ballot under which the entry was proposed.
+    pub ballot: Ballot,
+    /// The entry, unless it would make the promise too large for the stream.
+    pub entry: Option<Entry>,
+}
+
 impl GroupMessage {
     /// Whether the sender may be unable to go on without an answer.
     pub(crate) fn is_request(&self) -> bool {
@@ -226,6 +241,8 @@ pub struct FetchItem {
 pub enum Need {
     /// The replica is behind, and takes entries or a state.
     CatchUp,
+    /// The same, after a reply that could not hold all the entries. The replica takes a much larger one in the background.
+    MoreEntries,
     /// The replica's state is wrong, so it wants a whole one, of the slot `after` or a later one.
     Repair,
     /// Its whole shard cannot recover without a slot that no peer has been willing to send. It takes even
@@ -236,8 +253,8 @@ pub enum Need {
 /// The answer to a [`FetchItem`]. A `promise` is the sender's own, and tells the listener who leads now.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fetched {
-    /// Released entries, beginning with the slot after `after`.
-    Entries { promise: Ballot, after: Slot, entries: Vec<Entry> },
+    /// Released entries, beginning with the slot after `after`. `is_partial` says that the reply was full.
+    Entries { promise: Ballot, after: Slot, entries: Vec<Entry>, is_partial: bool },
     /// A page of the group's state, because the entries are gone or a state was asked for.
     Page {
         promise: Ballot,

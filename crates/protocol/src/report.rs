@@ -127,6 +127,8 @@ events! {
     Campaign "prepare",
     Takeover "takeover",
     VoteLeftOut "vote_left_out_of_promise",
+    EntryAsked "entry_of_promise_asked_for",
+    VoteDeclined "vote_declined_for_want_of_room",
     Outbid "outbid",
     Finished "slot_finished_for_another_leader",
     NoOp "no_op",

@@ -24,6 +24,8 @@ rules! {
     SendAfterSync,
     /// A promise that leaves out released slots counts only if the candidate has still released them.
     PromiseCoversUnreleased,
+    /// A promise counts only once the candidate has the entry of every vote that it names.
+    PromiseWaitsForEntries,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
     SummaryCoversApplied,
     /// A pong or a grant counts only from a stream with no gap.

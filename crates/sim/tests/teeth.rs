@@ -17,6 +17,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RecoveryEndsLeadership => ("recovery/a_recovered_leader_prepares_again", Some("one entry a ballot")),
         SendAfterSync => ("recovery/nothing_is_sent_before_it_is_durable", LOST),
         PromiseCoversUnreleased => ("basics/a_promise_to_a_forgotten_campaign_is_ignored", Some("agreement")),
+        PromiseWaitsForEntries => {
+            ("basics/a_promise_names_large_entries_without_carrying_them", Some("agreement"))
+        }
         SummaryCoversApplied | NewStreamFromTheStart => {
             ("recovery/a_recovered_replica_speaks_for_its_lost_votes", STALE)
         }

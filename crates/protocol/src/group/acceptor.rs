@@ -7,7 +7,9 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote};
-use crate::{Ballot, Entry, GroupMessage, Lane, Message, NodeId, Record, RegionSet, Slot, Stored, Vote};
+use crate::{
+    Ballot, Entry, GroupMessage, Lane, Message, NodeId, PromisedVote, Record, RegionSet, Slot, Stored, Vote,
+};
 
 /// A disk this far behind is given no more votes, which would only pile up in memory.
 const STALLED_DISK: Duration = Duration::from_secs(2);
@@ -22,13 +24,35 @@ impl Group {
         // The state is written even if it has not changed, because the reply reports applied slots, and only
         // a sync makes those durable.
         self.save_acceptor_state(cx);
-        // The reply leaves out the slots that the candidate has released. Entries that wait for a long apply
-        // may be megabytes, and would hold up every other group's votes.
+        // The reply leaves out the slots that the candidate has released.
         // Script: basics/a_promise_leaves_out_what_the_candidate_has_released
         let mut votes = self.learner.own_votes();
         votes.extract_if(.., |vote| vote.slot <= released).for_each(|_| cx.env.count(Event::VoteLeftOut));
+        // A promise must stay in the stream, behind any change of the table, where megabytes would hold up every
+        // other group's votes. So it carries only a few entries. The candidate usually has the rest, and
+        // otherwise asks. Script: basics/a_promise_names_large_entries_without_carrying_them
+        let mut bytes = 0;
+        let report = |Vote { slot, ballot, entry }| {
+            bytes += entry.size();
+            PromisedVote { slot, ballot, entry: (bytes <= cx.env.settings.large_entry).then_some(entry) }
+        };
+        let votes = votes.into_iter().map(report).collect();
         let reply = GroupMessage::Promise { ballot, released, applied: self.applied(), votes };
         cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
+    }
+
+    /// A ballot and a slot name one entry for ever, so the answer need wait neither for the disk nor for the stream.
+    pub(super) fn on_ask_entry(&self, cx: &mut Cx, peer: NodeId, slot: Slot, ballot: Ballot) {
+        if let Some(entry) = self.learner.entry(slot, ballot).cloned() {
+            let lane = cx.env.lane_for(entry.size());
+            cx.env.send_on(
+                lane,
+                peer,
+                Message::Group(self.id, GroupMessage::Entry(Vote { slot, ballot, entry })),
+            );
+        } else if slot <= self.applied() {
+            cx.tell(peer, self.id, GroupMessage::Decided { slot: self.applied() });
+        }
     }
 
     pub(super) fn on_accept(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot, ballot: Ballot, entry: Entry) {
@@ -36,7 +60,7 @@ impl Group {
         if slot <= self.learner.released.applied {
             return cx.tell(peer, self.id, GroupMessage::Decided { slot: self.learner.released.applied });
         }
-        let has_room = self.learner.hold(slot, ballot, &entry);
+        let has_room = self.learner.hold(cx.env, slot, ballot, &entry);
         if ballot < self.state.pledge.promise {
             return self.refuse(cx, peer);
         }

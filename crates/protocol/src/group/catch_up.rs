@@ -13,7 +13,9 @@ use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionSet, Slot, Stop};
+use crate::{
+    FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionSet, Slot, Stop,
+};
 
 /// A slot that votes have not released after this long is fetched.
 const STUCK_AFTER: Duration = Duration::from_millis(200);
@@ -37,6 +39,8 @@ pub(super) struct CatchUp {
     /// Replicas that have left a fetch unanswered since the last progress. Their hints are ignored.
     mute: RegionSet,
     transfer: Option<Transfer>,
+    /// Whether the last entries that came were only as many as one reply holds.
+    has_more_entries: bool,
     /// A page that has arrived, and waits to be installed.
     page: Option<Box<Page>>,
     /// Whether the sender of the last page had stopped the group.
@@ -61,8 +65,10 @@ struct Transfer {
 }
 
 impl CatchUp {
+    /// Whether catching up takes several replies, of pages or of entries. Clients are then sent to another
+    /// region, and the rest is fetched in the background.
     pub fn is_transferring(&self) -> bool {
-        self.transfer.is_some()
+        self.transfer.is_some() || self.has_more_entries
     }
 
     pub fn is_repairing(&self) -> bool {
@@ -127,7 +133,7 @@ impl Group {
             return self.fetch(cx, is_damaged || self.catch_up.is_transferring());
         }
         if self.learner.heard <= self.learner.released.applied {
-            self.catch_up.asked = None;
+            (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
             return;
         }
         if self.learner.is_backlogged() {
@@ -149,7 +155,10 @@ impl Group {
         if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
             cx.env.backlog.admit(self.id, self.learner.heard);
         }
-        self.fetch(cx, self.is_background(cx) || self.catch_up.is_transferring());
+        // With no replica to spare, nobody can write to the group until this one votes again. So it does not
+        // wait for the budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
+        let is_needed = self.learner.has_declined() && cx.reachable().count() == MAJORITY;
+        self.fetch(cx, !is_needed && (self.is_background(cx) || self.catch_up.is_transferring()));
     }
 
     fn fetch(&mut self, cx: &mut Cx, background: bool) {
@@ -169,6 +178,7 @@ impl Group {
         let need = match self.catch_up.misses {
             _ if is_repair => Need::Repair,
             misses if misses >= LAST_RESORT_AFTER && !cx.replica.is_good() => Need::LastResort,
+            _ if background && self.catch_up.has_more_entries => Need::MoreEntries,
             _ => Need::CatchUp,
         };
         let item = FetchItem { group: self.id, after: self.learner.released.applied, page, need };
@@ -192,7 +202,7 @@ impl Group {
         } else if cx.now().since(asked.at) < ASK_ANOTHER_AFTER * (1 << self.catch_up.misses.min(3)) {
             return true;
         }
-        self.catch_up.asked = None;
+        (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
         self.catch_up.mute = self.catch_up.mute.with(asked.peer.region);
         self.catch_up.misses += 1;
         false
@@ -216,7 +226,8 @@ impl Group {
     pub(super) fn on_fetched(&mut self, cx: &mut Cx, peer: NodeId, fetched: Fetched) {
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
         match fetched {
-            Fetched::Entries { promise, after, entries } => {
+            Fetched::Entries { promise, after, entries, is_partial } => {
+                self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
                 self.adopt_promise(cx, promise);
                 let released = self.learner.released.applied;
                 for entry in
@@ -246,7 +257,7 @@ impl Group {
     fn note_miss(&mut self, cx: &Cx, was_asked: bool) {
         if was_asked {
             let catch_up = &mut self.catch_up;
-            catch_up.transfer = None;
+            (catch_up.transfer, catch_up.has_more_entries) = (None, false);
             catch_up.misses += 1;
             catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + PAUSE } else { cx.now() };
         }

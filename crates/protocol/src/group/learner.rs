@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Group;
-use crate::context::Cx;
+use crate::context::{Cx, Env};
 use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
@@ -37,6 +37,10 @@ pub(super) struct Learner {
     pub is_writing: bool,
     /// What is known of each slot after the applied one.
     slots: BTreeMap<Slot, Instance>,
+    /// The size of all the entries in `slots`.
+    held_bytes: usize,
+    /// The last slot in which this replica has declined to vote, for want of room.
+    declined: Slot,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -72,6 +76,11 @@ impl Instance {
 }
 
 impl Tally {
+    /// Keeps the entry unless it is there already, and returns how many bytes that adds.
+    fn keep(&mut self, entry: &Entry) -> usize {
+        if self.entry.is_some() { 0 } else { self.entry.insert(entry.clone()).size() }
+    }
+
     fn voters(&self) -> RegionSet {
         RegionSet::ALL.iter().filter(|region| self.votes[region.index()].is_some()).collect()
     }
@@ -96,6 +105,8 @@ impl Learner {
             needs_long_apply: false,
             is_writing: false,
             slots: BTreeMap::new(),
+            held_bytes: 0,
+            declined: Slot(0),
         }
     }
 
@@ -133,18 +144,47 @@ impl Learner {
         }
     }
 
-    /// Keeps the entry that was proposed at that ballot, unless there is no room for the slot.
-    pub fn hold(&mut self, slot: Slot, ballot: Ballot, entry: &Entry) -> bool {
-        self.instance(slot)
-            .map(|instance| instance.tally(ballot).entry.get_or_insert_with(|| entry.clone()))
-            .is_some()
+    /// Keeps the entry that was proposed at that ballot, and returns whether there was room for it.
+    ///
+    /// A replica that is fetching earlier slots goes on voting, but cannot release what it votes on. So it takes
+    /// only so many bytes, and fetches the rest later. There is always room for the next slot, which may be
+    /// waiting for this very vote. Script: catch_up/a_replica_that_is_behind_holds_only_so_many_entries
+    pub fn hold(&mut self, env: &mut Env, slot: Slot, ballot: Ballot, entry: &Entry) -> bool {
+        let is_full = self.unreleased_bytes() >= env.settings.held_bytes
+            || (env.is_short_of_memory && self.has_missed_next());
+        let is_exempt = || slot == self.released.applied.next() || self.own_ballot(slot).is_some();
+        let instance = if is_full && !is_exempt() { None } else { self.instance(slot) };
+        let Some(instance) = instance else {
+            env.count(Event::VoteDeclined);
+            self.learn_of(slot);
+            self.declined = self.declined.max(slot);
+            return false;
+        };
+        let added = instance.tally(ballot).keep(entry);
+        self.held_bytes += added;
+        true
+    }
+
+    /// About how many bytes of entries it holds for slots that are not released.
+    pub fn unreleased_bytes(&self) -> usize {
+        self.held_bytes.saturating_sub(self.ready_bytes)
+    }
+
+    /// Whether a slot that is still unreleased has had to go without this replica's vote.
+    pub fn has_declined(&self) -> bool {
+        self.declined > self.released.applied
+    }
+
+    /// The entry that was proposed in that slot at that ballot, if this replica holds it.
+    pub fn entry(&self, slot: Slot, ballot: Ballot) -> Option<&Entry> {
+        self.slots.get(&slot)?.entry(ballot)
     }
 
     pub fn hold_own(&mut self, vote: Vote) {
         self.heard = self.heard.max(vote.slot);
         let instance = self.slots.entry(vote.slot).or_default();
         instance.own = Some(vote.ballot);
-        instance.tally(vote.ballot).entry = Some(vote.entry);
+        self.held_bytes += instance.tally(vote.ballot).keep(&vote.entry);
     }
 
     pub fn own_ballot(&self, slot: Slot) -> Option<Ballot> {
@@ -160,9 +200,10 @@ impl Learner {
         self.slots.iter().filter_map(vote).collect()
     }
 
-    /// The size of the entries in [`Learner::own_votes`].
-    pub fn own_bytes(&self) -> usize {
-        self.slots.values().filter_map(|instance| instance.entry(instance.own?)).map(Entry::size).sum()
+    /// Whether the entries of [`Learner::own_votes`] have at least so many bytes.
+    pub fn has_own_votes_of(&self, bytes: usize) -> bool {
+        let entries = self.slots.values().filter_map(|instance| instance.entry(instance.own?));
+        self.held_bytes >= bytes && entries.map(Entry::size).sum::<usize>() >= bytes
     }
 
     pub fn voters(&self, slot: Slot, ballot: Ballot) -> RegionSet {
@@ -367,7 +408,10 @@ impl Group {
         {
             // The disk keeps the order of changes, so the vote cannot be deleted before the state that
             // replaces it is there.
-            if let (slot, Instance { own: Some(_), .. }) = first.remove_entry() {
+            let (slot, Instance { own, tallies }) = first.remove_entry();
+            self.learner.held_bytes -=
+                tallies.iter().flat_map(|tally| &tally.entry).map(Entry::size).sum::<usize>();
+            if own.is_some() {
                 cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
             }
         }

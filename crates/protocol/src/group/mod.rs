@@ -144,6 +144,11 @@ impl Group {
         self.learner.heard
     }
 
+    /// The size of the entries that it holds while it waits for earlier slots to be fetched.
+    pub fn bytes_held_behind_gap(&self) -> usize {
+        if self.learner.has_missed_next() { self.learner.unreleased_bytes() } else { 0 }
+    }
+
     pub fn applied(&self) -> Slot {
         self.state.head.applied
     }
@@ -196,8 +201,10 @@ impl Group {
         match message {
             GroupMessage::Prepare { ballot, released } => self.on_prepare(cx, peer, ballot, released),
             GroupMessage::Promise { ballot, released, applied, votes } => {
-                self.on_promise(peer, ballot, released, applied, votes)
+                self.on_promise(cx, peer, ballot, released, applied, votes)
             }
+            GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
+            GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
             GroupMessage::Vote { slot, ballot, grants, entry } => {
                 self.hear_ballot(cx, ballot);
                 self.learner.count(cx.now(), peer.region, slot, ballot, grants);

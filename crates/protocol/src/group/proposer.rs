@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Group;
+use super::learner::Learner;
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Slot, Vote,
+    Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, PromisedVote, REGIONS, RegionId, RegionSet, Slot,
+    Vote,
 };
 
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
@@ -19,9 +21,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
 const SPACING: Duration = Duration::from_millis(3);
-/// No slot is begun while this many bytes are in flight. A promise carries all of them in the stream, ahead
-/// of the pings. If that took seconds, every campaign would set off the next.
-const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Proposer {
@@ -45,6 +44,8 @@ pub(super) struct Proposer {
 struct Campaign {
     ballot: Ballot,
     promises: [Option<Promised>; REGIONS],
+    /// Promises that name entries which this replica lacks. They count only once it has those.
+    incomplete: [Option<Promised>; REGIONS],
     began: Instant,
     sent: Option<Sent>,
     /// The group has stalled, perhaps because a peer reports a slot as applied and cannot send it. See
@@ -82,7 +83,18 @@ impl Campaign {
 struct Promised {
     from: NodeId,
     applied: Slot,
-    votes: Vec<Vote>,
+    votes: Vec<PromisedVote>,
+}
+
+impl Promised {
+    /// Fills in the entries that the learner has. Returns whether every vote that still matters has its entry.
+    fn complete(&mut self, learner: &Learner) -> bool {
+        self.votes.retain(|vote| vote.slot > learner.released.applied);
+        for vote in self.votes.iter_mut().filter(|vote| vote.entry.is_none()) {
+            vote.entry = learner.entry(vote.slot, vote.ballot).cloned();
+        }
+        self.votes.iter().all(|vote| vote.entry.is_some()) || Rule::PromiseWaitsForEntries.is_off()
+    }
 }
 
 /// When a request went out, and the shard's epoch then.
@@ -129,7 +141,19 @@ impl Proposer {
 
     pub fn forget_promises(&mut self, regions: RegionSet) {
         if let Some(campaign) = &mut self.campaign {
-            regions.iter().for_each(|region| campaign.promises[region.index()] = None);
+            for region in regions.iter() {
+                (campaign.promises[region.index()], campaign.incomplete[region.index()]) = (None, None);
+            }
+        }
+    }
+
+    /// Takes an entry that the campaign has asked for.
+    pub fn on_entry(&mut self, Vote { slot, ballot, entry }: &Vote) {
+        let promises = self.campaign.iter_mut().flat_map(|campaign| &mut campaign.incomplete).flatten();
+        for vote in promises.flat_map(|promised| &mut promised.votes) {
+            if (vote.slot, vote.ballot) == (*slot, *ballot) {
+                vote.entry = Some(entry.clone());
+            }
         }
     }
 
@@ -162,6 +186,7 @@ impl Group {
         self.proposer.campaign = Some(Box::new(Campaign {
             ballot,
             promises: Default::default(),
+            incomplete: Default::default(),
             began: cx.now(),
             sent: None,
             prefers_laggards,
@@ -171,11 +196,12 @@ impl Group {
 
     pub(super) fn on_promise(
         &mut self,
+        cx: &mut Cx,
         peer: NodeId,
         ballot: Ballot,
         released: Slot,
         applied: Slot,
-        votes: Vec<Vote>,
+        votes: Vec<PromisedVote>,
     ) {
         // After a crash a replica may use a ballot again, and may have released less than it told its peers
         // the first time. A promise to that earlier campaign then leaves out votes that this one needs.
@@ -183,13 +209,32 @@ impl Group {
         if released > self.learner.released.applied && !Rule::PromiseCoversUnreleased.is_off() {
             return;
         }
-        if let Some(campaign) = self.proposer.campaign.as_mut().filter(|campaign| campaign.ballot == ballot) {
-            campaign.promises[peer.region.index()] = Some(Promised { from: peer, applied, votes });
+        let campaign = self.proposer.campaign.as_mut();
+        let Some(campaign) = campaign.filter(|campaign| campaign.ballot == ballot) else { return };
+        // A peer answers every Prepare that is repeated. Entries that have already come must not be asked for again.
+        let mut promised = Promised { from: peer, applied, votes };
+        let earlier = campaign.incomplete[peer.region.index()].take().map(|promised| promised.votes);
+        for known in earlier.into_iter().flatten().filter(|vote| vote.entry.is_some()) {
+            let is_same = |vote: &&mut PromisedVote| (vote.slot, vote.ballot) == (known.slot, known.ballot);
+            if let Some(vote) = promised.votes.iter_mut().find(is_same) {
+                *vote = known;
+            }
         }
+        promised.complete(&self.learner);
+        for &PromisedVote { slot, ballot, .. } in promised.votes.iter().filter(|vote| vote.entry.is_none()) {
+            cx.env.count(Event::EntryAsked);
+            cx.tell(peer, self.id, GroupMessage::AskEntry { slot, ballot });
+        }
+        campaign.incomplete[peer.region.index()] = Some(promised);
     }
 
     pub(super) fn advance_campaign(&mut self, cx: &mut Cx, is_needed: bool) {
         let Some(mut campaign) = self.proposer.campaign.take() else { return };
+        for (promise, incomplete) in campaign.promises.iter_mut().zip(&mut campaign.incomplete) {
+            if let Some(promised) = incomplete.take_if(|promised| promised.complete(&self.learner)) {
+                *promise = Some(promised);
+            }
+        }
         if campaign.is_won(cx) {
             return self.begin_leading(cx, *campaign);
         }
@@ -216,7 +261,8 @@ impl Group {
         for promised in campaign.promises.into_iter().flatten() {
             decided = decided.max(promised.applied);
             self.hear_decided(promised.from, promised.applied);
-            votes.extend(promised.votes);
+            let vote = |PromisedVote { slot, ballot, entry }| Some(Vote { slot, ballot, entry: entry? });
+            votes.extend(promised.votes.into_iter().filter_map(vote));
         }
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
@@ -238,6 +284,9 @@ impl Group {
 
     /// Fills slots with what is waiting, while the pipeline has room.
     pub(super) fn propose(&mut self, cx: &mut Cx) {
+        // A follower that is a whole round trip behind must still have room. Each vote that it declined would
+        // be asked for again only a second later.
+        let max_bytes = cx.env.settings.held_bytes / 2;
         loop {
             let last = self.state.pledge.highest.max(self.learner.released.applied);
             let in_flight = last.since(self.applied());
@@ -245,7 +294,7 @@ impl Group {
             let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
             if in_flight >= cx.env.settings.pipeline
                 || (is_crowded && !is_filling)
-                || (in_flight > 0 && self.learner.own_bytes() >= BYTES_IN_FLIGHT)
+                || (in_flight > 0 && self.learner.has_own_votes_of(max_bytes))
             {
                 return;
             }

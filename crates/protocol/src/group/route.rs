@@ -9,9 +9,9 @@ use crate::context::Cx;
 
 /// A group that gets nowhere for this long is taken over, whatever its leader's health seems to be.
 const STALLED: Duration = Duration::from_secs(2);
-/// A change of leader that is only an optimisation may make each promise carry this many large entries, which
-/// is 1 MiB by default.
-const LARGE_ENTRIES_TO_PROMISE: usize = 16;
+/// A change of leader that is only an optimisation waits while more than this many large entries are unapplied,
+/// which is 1 MiB by default.
+const LARGE_ENTRIES_TO_MOVE: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Route {
@@ -26,8 +26,7 @@ pub(super) enum Route {
 impl Group {
     pub(super) fn route(&mut self, cx: &Cx) -> Route {
         let has_majority = cx.has_majority();
-        // Waiting for the disk is no stall. A new leader would not shorten a long apply, and each promise to
-        // it would carry every unapplied entry.
+        // Waiting for the disk is no stall, and a new leader would not shorten a long apply.
         // Script: placement/a_long_apply_is_no_reason_to_take_over
         if !has_majority || self.learner.is_applying() {
             self.progressed = cx.now();
@@ -83,11 +82,11 @@ impl Group {
         cx.env.is_well() && cx.has_majority() && !self.catch_up.is_transferring() && self.is_cheap_to_move(cx)
     }
 
-    /// Each promise carries the entries that are not yet applied, in front of every other group's votes. So a
-    /// leader that has not failed is replaced only while those are small.
+    /// A new leader may have to send every unapplied entry to every replica again. So a leader that has not
+    /// failed is replaced only while those are small.
     /// Script: placement/a_lease_region_does_not_take_a_group_back_while_large_entries_wait
     pub(super) fn is_cheap_to_move(&self, cx: &Cx) -> bool {
-        self.learner.own_bytes() <= LARGE_ENTRIES_TO_PROMISE * cx.env.settings.large_entry
+        !self.learner.has_own_votes_of(LARGE_ENTRIES_TO_MOVE * cx.env.settings.large_entry + 1)
     }
 
     /// How to reach the leader. It is `None` if a majority finds the leader unhealthy, or nobody can reach

@@ -19,6 +19,8 @@ const MAX_POLLED: usize = 1024;
 /// A host that is full still takes on this many groups in each poll. Otherwise nodes that are full of
 /// different groups could wait for each other for ever.
 const OVER_LIMIT_PER_POLL: usize = 4;
+/// The groups that are catching up may together hold as many entries as this many full ones.
+const FULL_GROUPS: usize = 8;
 const HOT_REPORTED: usize = 10;
 
 #[derive(Clone, Debug, Default)]
@@ -227,6 +229,12 @@ impl Host {
         for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
             inputs.retain(|input| !matches!(input, Input::Message(peer, _) if regions.contains(peer.region)));
         }
+    }
+
+    /// Each group bounds the entries that it holds, but a region that returns may have many large groups to fetch.
+    pub(super) fn measure_held_entries(&mut self) {
+        let held: usize = self.groups.busy.values().map(|group| group.bytes_held_behind_gap()).sum();
+        self.env.is_short_of_memory = held > FULL_GROUPS * self.env.settings.held_bytes;
     }
 
     pub(super) fn age_cache(&mut self) {

@@ -83,6 +83,7 @@ impl Host {
             counts: Counts::ZERO,
             random,
             changes_left: CHANGES_PER_SECOND,
+            is_short_of_memory: false,
         };
         let mut host = Host {
             env,
@@ -331,6 +332,7 @@ impl Host {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;
             self.env.changes_left = CHANGES_PER_SECOND;
             self.env.links.age();
+            self.measure_held_entries();
             self.save_cursors();
             self.send_digests();
             self.resend_missed_digests();

@@ -28,7 +28,10 @@ impl Plan {
     /// The plan that this seed stands for.
     pub fn draw(seed: u64) -> Plan {
         let random = &mut Rng::with_seed(Rng::with_seed(seed).u64(..));
-        let settings = settings(random);
+        let mut settings = settings(random);
+        if seed.is_multiple_of(7) {
+            settings.held_bytes = [0, 200][(seed % 2) as usize];
+        }
         let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
         let setup = Setup {
             settings,
@@ -63,6 +66,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         batch: random.one_of(&[1, 2, usual.batch]),
         queue: random.one_of(&[2, 8, usual.queue, usual.queue]),
         large_entry: random.one_of(&[0, 150, usual.large_entry, usual.large_entry]),
+        held_bytes: usual.held_bytes,
         page: random.one_of(&[1, 32, usual.page]),
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),

@@ -2,6 +2,7 @@
 
 use quorate_protocol::{GroupId, Mandate, NodeId, Shard, Slot};
 
+use super::machine::Machine;
 use super::time::Clock;
 use super::{MILLIS, World};
 use crate::disk::{Change, Image};
@@ -71,8 +72,8 @@ pub enum Fault {
     /// Wipes disks however many are lost already. The checks still fail if a replica then recovers without a
     /// write.
     Destroy(Nodes),
-    /// Puts each node's backup in the place of its disk, however many are lost already. The freshness
-    /// counters survive.
+    /// Puts each node's backup in the place of its disk, however many are lost already. Its freshness counter must
+    /// prove that, and its power cannot fail until it has saved the proof.
     RollBack(Nodes),
     /// An operator accepts, at these nodes, the loss that keeps their replicas from recovering. The checks
     /// allow no write to be lost, so this is within the fault model only while the disks that are left have
@@ -107,6 +108,17 @@ impl World {
     fn allows(&self, fault: Fault) -> bool {
         match fault {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
+            Fault::RollBack(nodes) => nodes.iter().all(|node| {
+                let Machine { backup, counter, .. } = &self.machines[node.index()];
+                let stamps = backup.as_ref().map(|backup| backup.stamp).zip(*counter);
+                stamps
+                    .is_some_and(|(backup, counter)| backup.life == counter.life && backup.seq < counter.seq)
+            }),
+            // Three old disks that nothing proves to be old are outside the model.
+            Fault::PowerOff(nodes) => nodes.iter().all(|node| {
+                let machine = &self.machines[node.index()];
+                machine.rolled_back_to != Some(machine.drive.durable.stamp)
+            }),
             Fault::Wipe(node) => self.can_lose_disk(node),
             Fault::Replace(old, new) => old.region() == new.region() && self.can_lose_disk(old),
             Fault::Rebuild(old, new) => old.region() == new.region() && self.may_rebuild(old),
@@ -170,7 +182,13 @@ impl World {
             Fault::Replace(old, new) => self.reassign_all(old, new, Mandate::Replace),
             Fault::Rebuild(old, new) => self.reassign_all(old, new, Mandate::Rebuild),
             Fault::Destroy(nodes) => nodes.iter().for_each(|node| self.swap_disk(node, None)),
-            Fault::RollBack(nodes) => nodes.iter().for_each(|node| self.cause(Fault::Restore(node))),
+            Fault::RollBack(nodes) => {
+                for node in nodes.iter() {
+                    self.cause(Fault::Restore(node));
+                    let machine = self.machine(node);
+                    machine.rolled_back_to = Some(machine.drive.durable.stamp);
+                }
+            }
             Fault::Salvage(nodes) => {
                 for node in (nodes & self.awake()).iter() {
                     for shard in self.shards() {

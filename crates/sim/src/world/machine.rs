@@ -22,6 +22,8 @@ pub struct Machine {
     pub counter: Option<Stamp>,
     /// An older copy of the disk.
     pub backup: Option<Image>,
+    /// The stamp of the backup that [`Fault::RollBack`](super::Fault::RollBack) last put back.
+    pub rolled_back_to: Option<Stamp>,
     /// Added to every sync and job.
     pub disk_delay: Micros,
     /// Whether syncs, and jobs, are held up altogether.
@@ -61,6 +63,7 @@ impl Machine {
             drive,
             counter,
             backup: None,
+            rolled_back_to: None,
             disk_delay: 0,
             stalled: false,
             congested: false,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use quorate_protocol::{Lane, Message, ShardMessage};
+use quorate_protocol::{Entry, GroupMessage, Lane, Message, ShardMessage, Vote};
 
 use super::{Cue, Event, Local, MILLIS, Micros, World};
 use crate::names::{Node, Nodes};
@@ -43,6 +43,22 @@ impl Network {
     }
 }
 
+/// The size of the entries that a message about one group carries.
+fn entry_bytes(message: &Message) -> usize {
+    match message {
+        Message::Group(_, GroupMessage::Promise { votes, .. }) => {
+            votes.iter().flat_map(|vote| &vote.entry).map(Entry::size).sum()
+        }
+        Message::Group(
+            _,
+            GroupMessage::Vote { entry: Some(entry), .. }
+            | GroupMessage::Accept { entry, .. }
+            | GroupMessage::Entry(Vote { entry, .. }),
+        ) => entry.size(),
+        _ => 0,
+    }
+}
+
 impl World {
     fn latency(&mut self, from: Node, to: Node) -> Micros {
         self.setup.pace.one_way[from.region().index()][to.region().index()]
@@ -52,6 +68,8 @@ impl World {
     pub(super) fn send(&mut self, from: Node, to: Node, lane: Lane, message: Message) {
         assert!(from.region() != to.region(), "link: {from} sent to its own region");
         self.check_saved(from, &message);
+        let is_small = entry_bytes(&message) <= self.setup.settings.large_entry;
+        assert!(is_small || lane == Lane::Bulk, "link: {from} put large entries in the stream: {message:?}");
         if let Message::Shard(shard, ShardMessage::Claim(claim)) = &message {
             self.announce(*shard, claim.table);
         }

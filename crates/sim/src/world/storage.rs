@@ -104,7 +104,9 @@ impl World {
             Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
             Message::Group(group, GroupMessage::Promise { ballot, applied, votes, .. }) => {
                 let promise = durable.groups.get(group).map(|group| group.pledge.promise);
-                promise >= Some(*ballot) && durable.applied(*group) >= *applied && has_votes(group, votes)
+                promise >= Some(*ballot)
+                    && durable.applied(*group) >= *applied
+                    && votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot))
             }
             Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(items), .. }) => {
                 items.iter().all(|(group, stored)| has_votes(group, &stored.votes))
