@@ -57,7 +57,12 @@ impl Disk for Heads {
     fn advance(&self, advance: &Advance, _: Effort) -> Result<Advanced, Infallible> {
         self.groups.borrow_mut().entry(advance.group).or_default().1 = advance.head;
         let outcomes = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
-        Ok(Advanced { head: advance.head, digest: Digest::default(), outcomes: outcomes.collect() })
+        Ok(Advanced {
+            head: advance.head,
+            digest: Digest::default(),
+            outcomes: outcomes.collect(),
+            is_damaged: false,
+        })
     }
 
     fn digest(&self, _: GroupId, _: Slot) -> Result<Option<Digest>, Infallible> {

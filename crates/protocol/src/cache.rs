@@ -26,12 +26,15 @@ impl Cache {
         self.groups.len()
     }
 
-    pub fn get(&self, id: GroupId) -> Option<&IdleGroup> {
-        self.groups.get(&id).map(|cached| &cached.group)
+    /// Finds a group. `used` is as for [`Cache::put`].
+    pub fn get_mut(&mut self, id: GroupId, used: bool) -> Option<&mut IdleGroup> {
+        let cached = self.groups.get_mut(&id)?;
+        cached.used |= used;
+        Some(&mut cached.group)
     }
 
     /// Stores a group. `used` is false if no client of this node asked for it, and it is then evicted first.
-    pub fn put(&mut self, id: GroupId, group: IdleGroup, used: bool) {
+    pub fn put(&mut self, id: GroupId, &group: &IdleGroup, used: bool) {
         if let Some(cached) = self.groups.get_mut(&id) {
             *cached = Cached { group, used: used || cached.used };
         } else {
@@ -58,9 +61,10 @@ impl Cache {
     /// large for a moment.
     pub fn shrink_to(&mut self, size: usize, synced: Seq) {
         for _ in 0..16 {
-            if self.len() > size {
-                self.sweep(1, synced);
+            if self.len() <= size {
+                return;
             }
+            self.sweep(1, synced);
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::RegionSet;
 
@@ -53,7 +54,7 @@ impl Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Footprint {
     /// Just the things with these hashes.
-    Only(Vec<u32>),
+    Only(SmallVec<[u32; 4]>),
     /// Anything in the group.
     Everything,
 }
@@ -64,7 +65,7 @@ impl Footprint {
 
     /// The footprint of the things with these hashes.
     pub fn of(hashes: impl IntoIterator<Item = u32>) -> Footprint {
-        let mut hashes: Vec<u32> = hashes.into_iter().collect();
+        let mut hashes: SmallVec<_> = hashes.into_iter().collect();
         hashes.sort_unstable();
         hashes.dedup();
         if hashes.len() > Self::MOST { Footprint::Everything } else { Footprint::Only(hashes) }

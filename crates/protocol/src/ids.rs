@@ -1,6 +1,8 @@
 //! The identifiers and counters that the rest of the crate is written in.
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Add;
 use std::time::Duration;
 
@@ -12,8 +14,27 @@ pub const REGIONS: usize = 5;
 pub const MAJORITY: usize = REGIONS / 2 + 1;
 
 /// An entity group, named by a collision-resistant hash of its root key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupId(pub [u8; 16]);
+
+// An id is compared and hashed as one number, which has the order of its bytes and needs no loop.
+impl Ord for GroupId {
+    fn cmp(&self, other: &GroupId) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for GroupId {
+    fn partial_cmp(&self, other: &GroupId) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for GroupId {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u128(u128::from_le_bytes(self.0));
+    }
+}
 
 impl GroupId {
     /// The shard that holds this group, in a cluster of `shards` shards.
@@ -135,7 +156,7 @@ impl RegionSet {
 
     /// How many regions the set has.
     pub fn count(self) -> usize {
-        self.iter().count()
+        (self.0 & RegionSet::ALL.0).count_ones() as usize
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Grants, Instant, REGIONS, RegionId};
+use crate::{Grants, Instant, RegionId};
 
 /// The longest that any node grants for. A node that restarts assumes that it has just given grants of this
 /// length.
@@ -106,13 +106,13 @@ impl Grants {
 
     pub(crate) fn new(now: Instant, until: impl Fn(RegionId) -> Instant) -> Grants {
         Grants(RegionId::ALL.map(|region| {
-            let units = (until(region).since(now).as_micros() as u64).div_ceil(Self::UNIT_MS * 1000);
+            let units = until(region).0.saturating_sub(now.0).div_ceil(Self::UNIT_MS * 1000);
             u8::try_from(units).expect("no grant outlasts the longest lease")
         }))
     }
 
-    /// When each grant will have run out, on the clock of a learner that heard of them at `now`.
-    pub(crate) fn expiries(self, now: Instant) -> [Instant; REGIONS] {
-        self.0.map(|units| now + with_margin(Duration::from_millis(u64::from(units) * Self::UNIT_MS)))
+    /// When the grant to that region will have run out, on the clock of a learner that heard of it at `heard`.
+    pub(crate) fn expiry(self, region: RegionId, heard: Instant) -> Instant {
+        heard + with_margin(Duration::from_millis(u64::from(self.0[region.index()]) * Self::UNIT_MS))
     }
 }

@@ -1,13 +1,14 @@
 //! Links to peer nodes: pings, and what they tell of health. Nothing here grows with shards or groups.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use crate::context::Env;
+use crate::dense_map::DenseMap;
 use crate::lease::Lease;
 use crate::rules::Rule;
 use crate::{
-    Health, Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, ReaderPolicy, RegionId, RegionSet, Seq,
+    Health, Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, REGIONS, ReaderPolicy, RegionId,
+    RegionSet, Seq,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
@@ -78,16 +79,35 @@ impl Link {
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Links {
-    pub all: BTreeMap<NodeId, Link>,
+    pub all: DenseMap<NodeId, Link>,
     next_round: u64,
     /// How many slots this node has proposed lately.
     pub proposed: u32,
     resigned: bool,
+    /// No ping is due before this.
+    next_ping: Instant,
+    /// The round trip to each region that could be heard at the last pong or tick.
+    round_trips: [Option<Duration>; REGIONS],
+    /// Whether every link was up and healthy at the last tick, and this node well.
+    pub are_healthy: bool,
+    activity: Activity,
+}
+
+/// Whether the host has had anything to do lately.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Activity {
+    /// Something has happened in a group during this second.
+    #[default]
+    Busy,
+    /// Nothing has happened yet in this second.
+    Quiet,
+    /// Nothing has happened for a whole second, so pings are further apart.
+    Idle,
 }
 
 impl Links {
     pub fn get(&self, peer: NodeId) -> Option<&Link> {
-        self.all.get(&peer)
+        self.all.get(peer)
     }
 
     pub fn is_up(&self, peer: NodeId) -> bool {
@@ -100,17 +120,39 @@ impl Links {
     }
 
     pub fn up(&mut self, now: Instant, peer: NodeId) {
-        let link = self.all.entry(peer).or_default();
+        let link = self.all.get_or_insert_with(peer, Link::default);
         link.since = Some(now);
-        link.next_ping = now;
+        (link.next_ping, self.next_ping) = (now, now);
     }
 
-    pub fn down(&mut self, peer: NodeId) {
-        if let Some(link) = self.all.get_mut(&peer) {
+    pub fn down(&mut self, now: Instant, peer: NodeId) {
+        if let Some(link) = self.all.get_mut(peer) {
             link.since = None;
             link.pong = None;
             link.lease.end_session();
         }
+        self.are_healthy = false;
+        self.measure_round_trips(now);
+    }
+
+    fn measure_round_trips(&mut self, now: Instant) {
+        self.round_trips = [None; REGIONS];
+        for (peer, link) in self.all.iter().filter(|(_, link)| link.is_reachable(now)) {
+            let shortest = &mut self.round_trips[peer.region.index()];
+            *shortest = Some(shortest.unwrap_or(Duration::MAX).min(link.round_trip));
+        }
+    }
+
+    /// Something has happened in a group. A host that was idle pings at once, so that it has fresh news of its peers.
+    pub fn note_activity(&mut self) {
+        if std::mem::take(&mut self.activity) == Activity::Idle {
+            self.ping_now();
+        }
+    }
+
+    fn ping_now(&mut self) {
+        self.next_ping = Instant::default();
+        self.all.values_mut().for_each(|link| link.next_ping = Instant::default());
     }
 
     pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
@@ -118,29 +160,32 @@ impl Links {
         links.filter_map(|(_, link)| link.round_trip()).min()
     }
 
-    /// Halves the counts of recent slots, so that old ones fade.
-    pub fn age(&mut self) {
+    /// Begins a new second, and halves the counts of recent slots so that old ones fade. `is_at_rest` says that
+    /// nothing is under way in any group or shard.
+    pub fn age(&mut self, is_at_rest: bool) {
+        self.activity =
+            if is_at_rest && self.activity != Activity::Busy { Activity::Idle } else { Activity::Quiet };
         self.proposed /= 2;
         self.all.values_mut().for_each(|link| link.waits /= 2);
     }
 
     pub fn resign(&mut self) {
         self.resigned = true;
-        for link in self.all.values_mut() {
-            link.lease.drop_held();
-            link.next_ping = Instant::default();
-        }
+        self.all.values_mut().for_each(|link| link.lease.drop_held());
+        self.ping_now();
     }
 
-    pub fn next_ping(&self) -> Option<Instant> {
-        self.all.values().filter(|link| link.since.is_some()).map(|link| link.next_ping).min()
+    /// The earliest time at which a ping may be due.
+    pub fn next_ping(&self) -> Instant {
+        self.next_ping
     }
 
     /// Asks for a ping to each peer soon. Returns a round that no ping has had yet.
     pub fn hurry(&mut self, peers: impl Iterator<Item = NodeId>) -> u64 {
         for peer in peers {
-            if let Some(link) = self.all.get_mut(&peer) {
+            if let Some(link) = self.all.get_mut(peer) {
                 link.next_ping = link.next_ping.min(link.last_ping + PING_SPACING);
+                self.next_ping = self.next_ping.min(link.next_ping);
             }
         }
         self.next_round
@@ -148,7 +193,7 @@ impl Links {
 
     pub fn on_pong(&mut self, now: Instant, peer: NodeId, pong: Pong) {
         // No ping of ours is from the future. To believe in one would stretch the lease without end.
-        let Some(link) = self.all.get_mut(&peer).filter(|_| pong.ping.sent <= now) else { return };
+        let Some(link) = self.all.get_mut(peer).filter(|_| pong.ping.sent <= now) else { return };
         // The estimate falls at once and rises slowly, so that it follows the path and not the queues on it.
         let sample = now.since(pong.ping.sent);
         link.round_trip = link.round_trip().map_or(sample, |old| sample.min((old * 15 + sample) / 16));
@@ -156,6 +201,7 @@ impl Links {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
         link.pong = Some((pong, now));
+        self.measure_round_trips(now);
     }
 }
 
@@ -172,13 +218,17 @@ impl Env {
     /// Whether this node is fit to lead and to hold a lease.
     pub fn is_well(&self) -> bool {
         let within = self.settings.suspect_after;
-        let prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
-        let regions: RegionSet = prompt.map(|(peer, _)| peer.region).collect();
-        regions.count() + 1 >= MAJORITY && self.writer.delay(self.now) < within && !self.links.resigned
+        let mut heard = RegionSet::NONE.with(self.me.region);
+        let mut prompt = self.links.all.iter().filter(|(_, link)| link.is_prompt(self.now, within));
+        let has_majority = prompt.any(|(peer, _)| {
+            heard = heard.with(peer.region);
+            heard.count() >= MAJORITY
+        });
+        has_majority && self.writer.delay(self.now) < within && !self.links.resigned
     }
 
-    pub fn round_trips_ms(&self) -> [u16; crate::REGIONS] {
-        RegionId::ALL.map(|region| match self.links.round_trip(self.now, region) {
+    pub fn round_trips_ms(&self) -> [u16; REGIONS] {
+        RegionId::ALL.map(|region| match self.links.round_trips[region.index()] {
             _ if region == self.me.region => 0,
             Some(span) => u16::try_from(span.as_millis()).unwrap_or(u16::MAX),
             None => u16::MAX,
@@ -186,23 +236,33 @@ impl Env {
     }
 
     pub fn send_due_pings(&mut self) {
-        let (now, every) = (self.now, self.settings.ping_every);
-        for (&peer, link) in &mut self.links.all {
-            if link.since.is_some() && link.next_ping <= now {
-                let ping = Ping { round: self.links.next_round, sent: now, resigned: self.links.resigned };
-                self.links.next_round += 1;
-                link.last_ping = now;
-                // All pings are due at multiples of the interval, so that an idle node wakes once for all its
-                // links.
+        let Env { now, settings, links, .. } = self;
+        if *now < links.next_ping {
+            return;
+        }
+        // The longer interval must leave a margin before the peer would seem late, or its grant would run out.
+        let limit = settings.suspect_after.min(settings.lease) * 3 / 4;
+        let is_idle = links.activity == Activity::Idle;
+        links.next_ping = Instant(u64::MAX);
+        for (peer, link) in links.all.iter_mut().filter(|(_, link)| link.since.is_some()) {
+            if link.next_ping <= *now {
+                let ping = Ping { round: links.next_round, sent: *now, resigned: links.resigned };
+                links.next_round += 1;
+                link.last_ping = *now;
+                let longer = settings.ping_every * settings.idle_ping_factor;
+                let can_wait = is_idle && link.round_trip().is_some_and(|trip| trip + longer <= limit);
+                let every = if can_wait { longer } else { settings.ping_every };
+                // All pings are due at multiples of the interval, so that a node wakes once for all its links.
                 link.next_ping = Instant(now.0 - now.0 % every.as_micros() as u64) + every;
                 self.out.messages.push((peer, crate::Lane::Stream, Message::Ping(ping)));
             }
+            links.next_ping = links.next_ping.min(link.next_ping);
         }
     }
 
     pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
         let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
-        let Some(link) = self.links.all.get_mut(&peer) else { return };
+        let Some(link) = self.links.all.get_mut(peer) else { return };
         if ping.resigned {
             link.lease.peer_resigned();
         } else if !grant.is_zero() {
@@ -218,7 +278,7 @@ impl Env {
     /// Whether the peer may have a grant. One that lags loses its lease before writers have to wait for it
     /// again.
     fn may_grant(&self, peer: NodeId) -> bool {
-        let reported = self.links.all.iter().any(|(&witness, link)| {
+        let reported = self.links.all.iter().any(|(witness, link)| {
             link.health().is_some_and(|health| health.suspended.contains(&peer)) && self.is_healthy(witness)
         });
         let suspended =
@@ -230,8 +290,14 @@ impl Env {
         let suspended = self.links.all.iter().filter(|(_, link)| link.lease.is_suspended(self.now));
         Health {
             well: self.is_well(),
-            trusted: self.links.all.keys().copied().filter(|&peer| self.is_healthy(peer)).collect(),
-            suspended: suspended.map(|(&peer, _)| peer).collect(),
+            trusted: self
+                .links
+                .all
+                .iter()
+                .map(|(peer, _)| peer)
+                .filter(|&peer| self.is_healthy(peer))
+                .collect(),
+            suspended: suspended.map(|(peer, _)| peer).collect(),
             round_trips_ms: self.round_trips_ms(),
         }
     }
@@ -239,7 +305,7 @@ impl Env {
     /// Whether only this node's link to the peer is bad.
     pub fn is_cut_from(&self, peer: NodeId) -> bool {
         let mut witnesses =
-            self.links.all.iter().filter(|&(&witness, link)| link.trusts(peer) && self.is_healthy(witness));
+            self.links.all.iter().filter(|&(witness, link)| link.trusts(peer) && self.is_healthy(witness));
         !self.is_healthy(peer) && witnesses.nth(MAJORITY - 2).is_some()
     }
 
@@ -249,7 +315,7 @@ impl Env {
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
         let can_drop = self.settings.readers == ReaderPolicy::Adaptive && self.is_cut_from(peer);
-        let link = self.links.all.entry(peer).or_default();
+        let link = self.links.all.get_or_insert_with(peer, Link::default);
         link.waits += 1;
         if can_drop && link.waits * TOLERATED_ONE_IN < self.links.proposed {
             return;
@@ -262,8 +328,11 @@ impl Env {
     /// Notes changes of health, and forgets peers that are long gone.
     pub fn review_links(&mut self) {
         let (now, well) = (self.now, self.is_well());
-        for (&peer, link) in &mut self.links.all {
+        self.links.measure_round_trips(now);
+        self.links.are_healthy = well;
+        for (peer, link) in self.links.all.iter_mut() {
             let healthy = link.is_healthy(now, self.settings.suspect_after);
+            self.links.are_healthy &= healthy;
             if std::mem::replace(&mut link.was_healthy, healthy) != healthy {
                 self.out.notices.push(Notice::Health { peer, healthy });
             }
@@ -273,7 +342,7 @@ impl Env {
                 link.lease.seen_unhealthy(now);
             }
         }
-        self.links.all.retain(|_, link| link.since.is_some() || !link.lease.can_be_forgotten(now));
+        self.links.all.retain(|link| link.since.is_some() || !link.lease.can_be_forgotten(now));
     }
 }
 

@@ -29,6 +29,9 @@ pub struct Settings {
     pub lease: Duration,
     /// The time between pings on a link, while no barrier needs one sooner.
     pub ping_every: Duration,
+    /// A host that has had nothing to do for a second pings this many times less often, on the links that are
+    /// short enough for that.
+    pub idle_ping_factor: u32,
     /// A peer whose newest pong answers a ping older than this is unhealthy, as is a disk this slow.
     pub suspect_after: Duration,
     /// A read or a commit that has waited this long is answered `Unavailable`.
@@ -65,6 +68,7 @@ impl Default for Settings {
             readers: ReaderPolicy::default(),
             lease: Duration::from_millis(500),
             ping_every: Duration::from_millis(50),
+            idle_ping_factor: 2,
             suspect_after: Duration::from_millis(350),
             patience: Duration::from_secs(4),
             cached_groups: 131_072,

@@ -95,7 +95,9 @@ impl Writer {
         }
         let stamp = Stamp { life: self.life, seq: self.open };
         self.open.0 += 1;
-        Some(Batch { records: std::mem::take(&mut self.records), stamp })
+        // The next batch is likely to be of much the same size.
+        let next = Vec::with_capacity(self.records.len().min(1024));
+        Some(Batch { records: std::mem::replace(&mut self.records, next), stamp })
     }
 
     pub fn after_sync(&mut self, action: AfterSync) {

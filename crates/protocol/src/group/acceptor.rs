@@ -132,7 +132,7 @@ impl Group {
         pledge.highest = pledge.highest.max(vote.slot);
         pledge.touched = cx.env.writer.open();
         cx.replica.touched = pledge.touched;
-        self.learner.hold_own(vote.clone());
+        self.learner.hold_own(&vote);
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }
 

@@ -1,15 +1,16 @@
 //! Counts votes, releases slots in order, and hands them to the disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use super::Group;
+use super::tally::{Instance, Instances, Tally};
 use crate::context::{Cx, Env};
 use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, REGIONS,
-    Record, RegionId, RegionSet, Slot, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Record,
+    RegionId, RegionSet, Slot, Vote,
 };
 
 /// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -36,62 +37,11 @@ pub(super) struct Learner {
     /// Whether a job is changing the group's rows.
     pub is_writing: bool,
     /// What is known of each slot after the applied one.
-    slots: BTreeMap<Slot, Instance>,
+    slots: Instances,
     /// The size of all the entries in `slots`.
     held_bytes: usize,
     /// The last slot in which this replica has declined to vote, for want of room.
     declined: Slot,
-}
-
-#[derive(Clone, Debug, Default)]
-struct Instance {
-    /// The ballot of the vote on this replica's disk.
-    own: Option<Ballot>,
-    tallies: Vec<Tally>,
-}
-
-#[derive(Clone, Debug)]
-struct Tally {
-    ballot: Ballot,
-    entry: Option<Entry>,
-    /// For each region that has voted: when its grant to each other region runs out.
-    votes: [Option<[Instant; REGIONS]>; REGIONS],
-    /// Since when the ballot has had a majority, and has been waiting for a lease region.
-    waiting_since: Option<Instant>,
-}
-
-impl Instance {
-    fn tally(&mut self, ballot: Ballot) -> &mut Tally {
-        let index = self.tallies.iter().position(|tally| tally.ballot == ballot).unwrap_or_else(|| {
-            self.tallies.reserve_exact(1);
-            self.tallies.push(Tally { ballot, entry: None, votes: [None; REGIONS], waiting_since: None });
-            self.tallies.len() - 1
-        });
-        &mut self.tallies[index]
-    }
-
-    fn entry(&self, ballot: Ballot) -> Option<&Entry> {
-        self.tallies.iter().find(|tally| tally.ballot == ballot)?.entry.as_ref()
-    }
-}
-
-impl Tally {
-    /// Keeps the entry unless it is there already, and returns how many bytes that adds.
-    fn keep(&mut self, entry: &Entry) -> usize {
-        if self.entry.is_some() { 0 } else { self.entry.insert(entry.clone()).size() }
-    }
-
-    fn voters(&self) -> RegionSet {
-        RegionSet::ALL.iter().filter(|region| self.votes[region.index()].is_some()).collect()
-    }
-
-    /// Whether any lease that `lease_region` held without knowing of this slot has run out. A lease needs
-    /// grants from two of that region's four peers, so it cannot outlast the grants of any three. A grant
-    /// that a peer gave after voting arrived behind that vote.
-    fn has_outlasted(&self, lease_region: RegionId, now: Instant) -> bool {
-        self.votes.iter().flatten().filter(|expiries| expiries[lease_region.index()] <= now).count()
-            >= MAJORITY
-    }
 }
 
 impl Learner {
@@ -104,10 +54,32 @@ impl Learner {
             ready_bytes: 0,
             needs_long_apply: false,
             is_writing: false,
-            slots: BTreeMap::new(),
+            slots: Instances::default(),
             held_bytes: 0,
             declined: Slot(0),
         }
+    }
+
+    /// Begins again for another group, and keeps a little of its memory.
+    pub fn reset(&mut self, head: Head) {
+        let (mut ready, mut slots) = (std::mem::take(&mut self.ready), std::mem::take(&mut self.slots));
+        ready.clear();
+        ready.shrink_to(4);
+        slots.0.clear();
+        slots.0.shrink_to(4);
+        *self = Learner { ready, slots, ..Learner::new(head) };
+    }
+
+    /// Whether votes on the next slot are coming in, none has been missed, and they are not yet a majority.
+    pub fn lacks_a_majority(&self) -> bool {
+        let next = self.slots.get(self.released.applied.next()).filter(|next| next.slot > self.unseen_until);
+        next.is_some_and(|next| next.tallies.iter().all(|tally| tally.voters.count() < MAJORITY))
+    }
+
+    /// Whether the next slot has a majority, and waits for a lease region's vote or for its lease to run out.
+    pub fn is_waiting_out(&self) -> bool {
+        let next = self.slots.get(self.released.applied.next());
+        next.is_some_and(|next| next.tallies.iter().any(|tally| tally.waiting_since.is_some()))
     }
 
     pub fn learn_of(&mut self, slot: Slot) {
@@ -119,13 +91,13 @@ impl Learner {
         if slot <= self.released.applied {
             return None;
         }
-        let is_full = self.slots.len() >= MAX_SLOTS || self.is_backlogged();
-        if is_full && self.slots.last_key_value().is_none_or(|(&last, _)| last < slot) {
+        let is_full = self.slots.0.len() >= MAX_SLOTS || self.is_backlogged();
+        if is_full && self.slots.0.back().is_none_or(|last| last.slot < slot) {
             self.learn_of(slot);
             return None;
         }
         self.heard = self.heard.max(slot);
-        Some(self.slots.entry(slot).or_default())
+        Some(self.slots.get_or_insert(slot))
     }
 
     /// Whether the disk is so far behind that more entries would only pile up in memory.
@@ -140,7 +112,7 @@ impl Learner {
 
     pub fn count(&mut self, now: Instant, voter: RegionId, slot: Slot, ballot: Ballot, grants: Grants) {
         if let Some(instance) = self.instance(slot) {
-            instance.tally(ballot).votes[voter.index()].get_or_insert_with(|| grants.expiries(now));
+            instance.tally(ballot).count(now, voter, grants);
         }
     }
 
@@ -177,43 +149,43 @@ impl Learner {
 
     /// The entry that was proposed in that slot at that ballot, if this replica holds it.
     pub fn entry(&self, slot: Slot, ballot: Ballot) -> Option<&Entry> {
-        self.slots.get(&slot)?.entry(ballot)
+        self.slots.get(slot)?.entry(ballot)
     }
 
-    pub fn hold_own(&mut self, vote: Vote) {
+    pub fn hold_own(&mut self, vote: &Vote) {
         self.heard = self.heard.max(vote.slot);
-        let instance = self.slots.entry(vote.slot).or_default();
+        let instance = self.slots.get_or_insert(vote.slot);
         instance.own = Some(vote.ballot);
         self.held_bytes += instance.tally(vote.ballot).keep(&vote.entry);
     }
 
     pub fn own_ballot(&self, slot: Slot) -> Option<Ballot> {
-        self.slots.get(&slot)?.own
+        self.slots.get(slot)?.own
     }
 
     /// This replica's votes in the slots that it has not applied.
     pub fn own_votes(&self) -> Vec<Vote> {
-        let vote = |(&slot, instance): (&Slot, &Instance)| {
-            let ballot = instance.own?;
+        let vote = |instance: &Instance| {
+            let (slot, ballot) = (instance.slot, instance.own?);
             Some(Vote { slot, ballot, entry: instance.entry(ballot).expect("a vote has its entry").clone() })
         };
-        self.slots.iter().filter_map(vote).collect()
+        self.slots.0.iter().filter_map(vote).collect()
     }
 
     /// Whether the entries of [`Learner::own_votes`] have at least so many bytes.
     pub fn has_own_votes_of(&self, bytes: usize) -> bool {
-        let entries = self.slots.values().filter_map(|instance| instance.entry(instance.own?));
+        let entries = self.slots.0.iter().filter_map(|instance| instance.entry(instance.own?));
         self.held_bytes >= bytes && entries.map(Entry::size).sum::<usize>() >= bytes
     }
 
     pub fn voters(&self, slot: Slot, ballot: Ballot) -> RegionSet {
-        let mut tallies = self.slots.get(&slot).into_iter().flat_map(|instance| &instance.tallies);
-        tallies.find(|tally| tally.ballot == ballot).map_or(RegionSet::NONE, Tally::voters)
+        let mut tallies = self.slots.get(slot).into_iter().flat_map(|instance| &instance.tallies);
+        tallies.find(|tally| tally.ballot == ballot).map_or(RegionSet::NONE, |tally| tally.voters)
     }
 
     pub fn forget_votes(&mut self, regions: RegionSet) {
-        for tally in self.slots.values_mut().flat_map(|instance| &mut instance.tallies) {
-            regions.iter().for_each(|region| tally.votes[region.index()] = None);
+        for tally in self.slots.0.iter_mut().flat_map(|instance| &mut instance.tallies) {
+            tally.voters = regions.iter().fold(tally.voters, RegionSet::without);
         }
     }
 
@@ -221,7 +193,7 @@ impl Learner {
     /// release it.
     pub fn has_missed_next(&self) -> bool {
         let next = self.released.applied.next();
-        next <= self.unseen_until || (next <= self.heard && !self.slots.contains_key(&next))
+        next <= self.unseen_until || (next <= self.heard && self.slots.get(next).is_none())
     }
 
     /// The last slot after `applied` whose entry could change the answer to a read of `footprint`, or could
@@ -237,7 +209,7 @@ impl Learner {
         let floor = if Rule::NeverSkipHearsay.is_off() { applied } else { applied.max(self.unseen_until) };
         let mut slot = self.heard;
         while slot > floor
-            && self.slots.get(&slot).is_some_and(|instance| instance.tallies.iter().all(is_harmless))
+            && self.slots.get(slot).is_some_and(|instance| instance.tallies.iter().all(is_harmless))
         {
             slot.0 -= 1;
         }
@@ -289,13 +261,13 @@ impl Group {
     /// either voted with them or can no longer hold a lease that knows nothing of it.
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, readers } = self.learner.released;
-        let tallies = &mut self.learner.slots.get_mut(&applied.next())?.tallies;
-        tallies.iter_mut().filter(|tally| tally.voters().count() >= MAJORITY).find_map(|tally| {
+        let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
+        tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
             let readers =
                 entry.readers.filter(|_| Rule::LeaseRegionsOfEarlierSlots.is_off()).unwrap_or(readers);
             let mut absent =
-                readers.without(cx.region()).iter().filter(|region| tally.votes[region.index()].is_none());
+                readers.without(cx.region()).iter().filter(|&region| !tally.voters.contains(region));
             if !absent.clone().all(|lease_region| tally.has_outlasted(lease_region, cx.now()))
                 && !Rule::WaitOut.is_off()
             {
@@ -327,12 +299,12 @@ impl Group {
         let tally = self
             .learner
             .slots
-            .get(&applied.next())?
+            .get(applied.next())?
             .tallies
             .iter()
             .find(|tally| tally.waiting_since.is_some())?;
         let is_silent =
-            |&region: &RegionId| tally.votes[region.index()].is_none() && cx.healthy_peer(region).is_none();
+            |&region: &RegionId| !tally.voters.contains(region) && cx.healthy_peer(region).is_none();
         let silent: RegionSet = readers.without(cx.region()).iter().filter(is_silent).collect();
         (silent != RegionSet::NONE).then_some((tally.ballot, silent))
     }
@@ -404,13 +376,13 @@ impl Group {
         assert!(head.applied >= self.applied(), "a group's state never goes back");
         self.learner.note_applied(head.applied);
         self.state.head = head;
-        while let Some(first) = self.learner.slots.first_entry().filter(|first| *first.key() <= head.applied)
+        while let Some(Instance { slot, own, tallies }) =
+            self.learner.slots.0.pop_front_if(|first| first.slot <= head.applied)
         {
-            // The disk keeps the order of changes, so the vote cannot be deleted before the state that
-            // replaces it is there.
-            let (slot, Instance { own, tallies }) = first.remove_entry();
             self.learner.held_bytes -=
                 tallies.iter().flat_map(|tally| &tally.entry).map(Entry::size).sum::<usize>();
+            // The disk keeps the order of changes, so the vote cannot be deleted before the state that
+            // replaces it is there.
             if own.is_some() {
                 cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
             }

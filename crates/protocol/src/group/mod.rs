@@ -8,6 +8,7 @@ mod proposer;
 mod queue;
 mod reads;
 mod route;
+mod tally;
 mod turns;
 
 use std::time::Duration;
@@ -26,7 +27,7 @@ use crate::job::Change;
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Ballot, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head, HotGroup,
-    Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn,
+    Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -76,8 +77,26 @@ pub(crate) struct IdleGroup {
 }
 
 impl IdleGroup {
+    /// The state of a group that has just been read from the disk.
+    pub fn loaded(&Stored { pledge, head, .. }: &Stored) -> IdleGroup {
+        let (usage, turns) = Default::default();
+        IdleGroup { pledge, head, leader: pledge.promise, usage, turns, written: Seq(0) }
+    }
+
     pub fn written(&self) -> Seq {
         self.written
+    }
+
+    /// Handles the two commonest inputs without waking the group, and returns whether it has. They are a read under
+    /// a lease, and one of the last votes on a slot that has been applied already.
+    pub fn try_handle(&mut self, cx: &mut Cx, input: &Input) -> bool {
+        match *input {
+            Input::Read(ticket, Freshness::Current, _) => self.try_read(cx, ticket),
+            Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. }) => {
+                slot <= self.head.applied && ballot <= self.leader
+            }
+            _ => false,
+        }
     }
 }
 
@@ -110,29 +129,35 @@ impl Group {
         }
     }
 
-    pub fn load(id: GroupId, stored: Stored, now: Instant) -> Group {
-        let Stored { pledge, head, votes } = stored;
-        let state = IdleGroup {
-            pledge,
-            head,
-            leader: pledge.promise,
-            usage: Usage::default(),
-            turns: Turns::default(),
-            written: Seq(0),
-        };
-        let mut group = Group::wake(id, state, now);
-        group.learner.learn_of(pledge.highest);
-        for vote in votes {
-            group.learner.hold_own(vote);
-        }
-        group
+    /// Makes a group that has come to rest into another one, as [`Group::wake`] would, without allocating.
+    pub fn reuse(&mut self, id: GroupId, state: &IdleGroup, now: Instant) {
+        let Group {
+            id: own_id,
+            state: own_state,
+            learner,
+            proposer,
+            queue,
+            reads,
+            catch_up,
+            progressed,
+            next_review,
+        } = self;
+        (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
+        learner.reset(state.head);
+        (*proposer, *queue, *reads, *catch_up) = Default::default();
+    }
+
+    /// Takes up the undecided votes of a group that has just been read from the disk.
+    pub fn restore_votes(&mut self, votes: &[Vote]) {
+        self.learner.learn_of(self.state.pledge.highest);
+        votes.iter().for_each(|vote| self.learner.hold_own(vote));
     }
 
     /// The state to keep in the cache, if nothing is under way in the group.
-    pub fn rest(&self) -> Option<IdleGroup> {
+    pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        (is_settled && is_idle).then_some(self.state)
+        (is_settled && is_idle).then_some(&self.state)
     }
 
     /// Whether the group can be dropped from memory without a later load missing something.
@@ -155,6 +180,15 @@ impl Group {
 
     pub fn has_clients(&self) -> bool {
         !self.queue.is_empty() || !self.reads.is_empty()
+    }
+
+    /// Whether a client waits for something that time alone may bring, even while all links are healthy.
+    pub fn awaits_timer(&self) -> bool {
+        self.has_clients()
+            && (!self.reads.is_empty()
+                || !self.queue.is_all_sent_to(self.state.leader)
+                || self.learner.is_waiting_out()
+                || self.learner.has_missed_next())
     }
 
     /// Whether the replicas differ. This one then goes on voting and applying, but answers no reads and gives
@@ -242,9 +276,22 @@ impl Group {
         }
     }
 
+    /// Whether the input is a vote under the leader that the group knows already.
+    pub fn is_ordinary_vote(&self, input: &Input) -> bool {
+        matches!(*input, Input::Voted(_, ballot, _) | Input::Message(_, GroupMessage::Vote { ballot, .. }) if ballot == self.state.leader)
+    }
+
+    /// Whether an ordinary vote has left nothing for [`Group::advance`] to do, as most of a slot's votes do.
+    pub fn awaits_more_votes(&self, cx: &Cx) -> bool {
+        self.learner.lacks_a_majority()
+            && !self.queue.has_unsent()
+            && !self.state.usage.has_changed
+            && cx.now() < self.next_review
+    }
+
     /// Does all that has become possible. It runs after every input, so it must be cheap when that is
     /// nothing.
-    pub fn advance(&mut self, cx: &mut Cx) {
+    pub fn advance(&mut self, cx: &mut Cx, is_poll: bool) {
         if cx.replica.standing == ReplicaStatus::Superseded {
             return;
         }
@@ -260,7 +307,7 @@ impl Group {
         if cx.replica.is_good() {
             self.advance_reads(cx);
             self.place(cx);
-            self.lead_or_follow(cx, is_review);
+            self.lead_or_follow(cx, is_poll, is_review);
         }
         self.fetch_if_behind(cx);
         if self.learner.heard <= self.learner.released.applied && self.queue.is_empty() {
@@ -268,10 +315,13 @@ impl Group {
         }
     }
 
-    fn lead_or_follow(&mut self, cx: &mut Cx, is_review: bool) {
-        let needs_leader = !self.queue.is_empty() || self.proposer.has_work(self.learner.released.applied);
+    fn lead_or_follow(&mut self, cx: &mut Cx, is_poll: bool, is_review: bool) {
+        let has_work = self.proposer.has_work(self.learner.released.applied);
+        let needs_leader = !self.queue.is_empty() || has_work;
         self.advance_campaign(cx, needs_leader);
-        if needs_leader {
+        // Once everything has been sent, only a poll need check that the route is still the best.
+        if needs_leader && (has_work || is_poll || is_review || !self.queue.is_all_sent_to(self.state.leader))
+        {
             let route = self.route(cx);
             self.requeue_lost(cx, route, is_review);
             match route {

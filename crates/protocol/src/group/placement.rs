@@ -46,7 +46,8 @@ pub(super) struct Usage {
     window: (Instant, u16),
     hot_until: Instant,
     next_invite: Instant,
-    has_changed: bool,
+    /// Whether the leader has yet to look at this since it last changed.
+    pub has_changed: bool,
 }
 
 impl Usage {
@@ -64,6 +65,14 @@ impl Usage {
             next_invite,
             ..Usage::default()
         };
+    }
+
+    /// Counts a plain read, unless a report or a decision would then be due. Returns whether it has.
+    pub fn try_count_read(&mut self, cx: &Cx) -> bool {
+        let (reads, for_update) = &mut self.unreported;
+        let is_quiet = !self.has_changed && 2 * (*reads + 1) + *for_update < REPORT_AT;
+        *reads += u8::from(is_quiet && cx.env.settings.readers == ReaderPolicy::Adaptive);
+        is_quiet
     }
 
     fn hear_from(&mut self, region: RegionId, requests: u8) {
@@ -145,8 +154,9 @@ impl Group {
             usage.streak.1 = 0;
         }
         let round_trips = cx.env.round_trips_ms();
+        let majority_ms = floor_ms(round_trips);
         for region in cx.region().others().filter(|&region| cx.healthy_peer(region).is_some()) {
-            let lost_ms = round_trips[region.index()].saturating_sub(floor_ms(round_trips));
+            let lost_ms = round_trips[region.index()].saturating_sub(majority_ms);
             // A region that is not yet a lease region builds up no debt in a calm group, so that a user who
             // travels there is served at once.
             let lowest = if readers.contains(region) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };

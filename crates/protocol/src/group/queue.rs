@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
 
 use super::Group;
 use super::route::Route;
@@ -30,7 +31,7 @@ pub(super) enum Requester {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
-    pending: BTreeMap<TxnId, Pending>,
+    pending: BTreeMap<TxnId, Box<Pending>>,
     /// The transactions that wait to be proposed or forwarded, in order of arrival. It may also name some
     /// that have been answered or sent since.
     unsent: VecDeque<TxnId>,
@@ -42,7 +43,7 @@ pub(super) struct Queue {
 #[derive(Clone, Debug)]
 struct Pending {
     txn: Txn,
-    requesters: Vec<Requester>,
+    requesters: SmallVec<[Requester; 1]>,
     /// A random number that tells a refusal of this copy from a late refusal of an earlier copy, which has
     /// been given up.
     serial: u32,
@@ -68,6 +69,19 @@ impl Queue {
         self.pending.len()
     }
 
+    /// Whether a transaction may be waiting to be proposed or forwarded.
+    pub fn has_unsent(&self) -> bool {
+        !self.unsent.is_empty()
+    }
+
+    /// Whether every transaction is on its way to this leader, or in its log.
+    pub fn is_all_sent_to(&self, leader: Ballot) -> bool {
+        !self.has_unsent()
+            && self.reviewed.is_some_and(|(reviewed, route)| {
+                reviewed == leader && matches!(route, Route::Propose | Route::Via(_))
+            })
+    }
+
     pub fn seen_in_log(&mut self, slot: Slot, ballot: Ballot, entry: &Entry) {
         for txn in entry.txns.iter() {
             if let Some(pending) = self.pending.get_mut(&txn.id) {
@@ -81,11 +95,11 @@ impl Queue {
     fn next_unsent(&mut self, is_wanted: impl Fn(&Pending) -> bool) -> Option<&mut Pending> {
         let unsent = |id: &TxnId| self.pending.get(id).filter(|pending| pending.sent.is_none());
         while self.unsent.pop_front_if(|id| unsent(id).is_none()).is_some() {}
-        let index = self.unsent.iter().position(|id| unsent(id).is_some_and(&is_wanted))?;
-        self.pending.get_mut(&self.unsent.remove(index)?)
+        let index = self.unsent.iter().position(|id| unsent(id).is_some_and(|pending| is_wanted(pending)))?;
+        self.pending.get_mut(&self.unsent.remove(index)?).map(Box::as_mut)
     }
 
-    fn remove(&mut self, id: TxnId) -> Option<Pending> {
+    fn remove(&mut self, id: TxnId) -> Option<Box<Pending>> {
         self.pending.remove(&id).inspect(|pending| self.bytes -= pending.txn.body.len())
     }
 }
@@ -134,8 +148,11 @@ impl Group {
         } else {
             queue.bytes += txn.body.len();
             queue.unsent.push_back(txn.id);
-            let (requesters, serial) = (vec![requester], cx.env.random.draw() as u32);
-            queue.pending.insert(txn.id, Pending { txn, requesters, serial, expires, copies: 0, sent: None });
+            let (requesters, serial) = (smallvec![requester], cx.env.random.draw() as u32);
+            queue.pending.insert(
+                txn.id,
+                Box::new(Pending { txn, requesters, serial, expires, copies: 0, sent: None }),
+            );
         }
     }
 
@@ -169,7 +186,7 @@ impl Group {
                 && pending.serial == serial
                 && matches!(pending.sent, Some((_, Place::Peer(to, _))) if to == peer)
         };
-        if self.queue.pending.get(&id).is_some_and(is_only_copy)
+        if self.queue.pending.get(&id).is_some_and(|pending| is_only_copy(pending))
             && let Some(pending) = self.queue.remove(id)
         {
             pending.requesters.into_iter().for_each(|requester| requester.reply(cx, self.id, id, None));

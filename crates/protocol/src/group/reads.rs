@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use super::Group;
+use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
@@ -48,6 +48,26 @@ impl Reads {
             cx.env.count(Event::Elsewhere);
             cx.env.answer(read.ticket, Answer::Elsewhere);
         }
+    }
+}
+
+impl IdleGroup {
+    /// Answers a current read if it is under a lease and calls for nothing else. An idle group has applied
+    /// every slot that it has heard of, so there is nothing to wait for.
+    pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket) -> bool {
+        let (leader, readers) = (self.leader, self.head.readers);
+        let has_right_leader =
+            readers.contains(leader.region) && leader.incarnation >= cx.replica.incarnation(leader.region);
+        let is_answered = readers.contains(cx.region())
+            && cx.env.settings.readers != ReaderPolicy::None
+            && cx.replica.is_leased(cx.env)
+            && has_right_leader
+            && self.usage.try_count_read(cx);
+        if is_answered {
+            cx.env.count(Event::LeaseRead);
+            cx.env.answer(ticket, Answer::Readable);
+        }
+        is_answered
     }
 }
 
@@ -118,6 +138,9 @@ impl Group {
     }
 
     pub(super) fn advance_reads(&mut self, cx: &mut Cx) {
+        if self.reads.is_empty() && self.reads.turn.is_none() {
+            return;
+        }
         if self.catch_up.is_transferring() || self.is_stopped(cx) {
             return self.reads.send_elsewhere(cx);
         }

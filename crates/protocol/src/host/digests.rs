@@ -96,7 +96,7 @@ impl Host {
         unsent.dedup_by_key(|((group, ..), _)| *group);
         let mut messages: BTreeMap<NodeId, Vec<SlotDigest>> = BTreeMap::new();
         for (digest @ (group, ..), is_background) in unsent {
-            let Some(replica) = self.replicas.get(&group.shard(self.env.settings.shards)) else { continue };
+            let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { continue };
             if !is_background {
                 self.digests.sent.push_back((self.env.now, digest));
             }
@@ -170,7 +170,7 @@ impl Host {
 
     /// Acts on a group's dispute, and lets the group follow if that stops it, or begins or ends its repair.
     pub(super) fn with_dispute(&mut self, group: GroupId, act: impl FnOnce(&mut Env, &Replica)) {
-        let Some(replica) = self.replicas.get(&group.shard(self.env.settings.shards)) else { return };
+        let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { return };
         let state = |env: &Env| (env.disputes.stop(group), env.disputes.sources(group));
         let before = state(&self.env);
         act(&mut self.env, replica);

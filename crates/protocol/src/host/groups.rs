@@ -1,12 +1,14 @@
 //! Brings groups into memory when something happens in them, and lets them go when it is over.
 
+use std::collections::hash_map::Entry;
+
 use rustc_hash::FxHashMap;
 
 use super::Host;
 use super::replicas::MIN_WINDOW;
 use crate::cache::Cache;
 use crate::context::Cx;
-use crate::group::{Group, Input};
+use crate::group::{Group, IdleGroup, Input};
 use crate::job::{Change, Work, Written};
 use crate::report::Event;
 use crate::{
@@ -21,17 +23,44 @@ const MAX_POLLED: usize = 1024;
 const OVER_LIMIT_PER_POLL: usize = 4;
 /// The groups that are catching up may together hold as many entries as this many full ones.
 const FULL_GROUPS: usize = 8;
+/// How many groups' memory is kept for use again.
+const MAX_SPARE: usize = 256;
 const HOT_REPORTED: usize = 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Groups {
-    busy: FxHashMap<GroupId, Box<Group>>,
+    busy: FxHashMap<GroupId, Busy>,
+    /// Groups that have come to rest, whose memory is used again for the next ones that wake.
+    #[allow(clippy::vec_box, reason = "a box is handed on without moving what is in it")]
+    spare: Vec<Box<Group>>,
     /// What has arrived for groups that are being read from the disk.
     loading: FxHashMap<GroupId, Vec<Input>>,
     /// The idle groups. It may also hold an outdated copy of a busy group.
     cache: Cache,
     /// Groups taken on since the last poll, although there was no room.
     over_limit: usize,
+}
+
+/// A group in which something is under way. A poll looks at every one, so what it needs is outside the box.
+#[derive(Clone, Debug)]
+struct Busy {
+    group: Box<Group>,
+    next_review: Instant,
+    has_clients: bool,
+    awaits_timer: bool,
+}
+
+impl Busy {
+    fn wake(spare: Option<Box<Group>>, id: GroupId, idle: &IdleGroup, now: Instant) -> Busy {
+        let group = match spare {
+            Some(mut group) => {
+                group.reuse(id, idle, now);
+                group
+            }
+            None => Box::new(Group::wake(id, *idle, now)),
+        };
+        Busy { next_review: group.next_review, group, has_clients: false, awaits_timer: false }
+    }
 }
 
 impl Groups {
@@ -51,13 +80,13 @@ impl Groups {
         let queued = |(&id, inputs): (&GroupId, &Vec<Input>)| {
             (id, inputs.iter().map(Input::slot).max().unwrap_or_default())
         };
-        self.busy.iter().map(|(&id, group)| (id, group.heard())).chain(self.loading.iter().map(queued))
+        self.busy.iter().map(|(&id, busy)| (id, busy.group.heard())).chain(self.loading.iter().map(queued))
     }
 
     /// Whether the group has applied a slot that it has heard of. It stays busy until it has applied all of
     /// those.
     pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {
-        !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|group| group.applied() >= slot)
+        !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
     }
 
     pub fn uncache(&mut self, is_gone: impl Fn(GroupId) -> bool) {
@@ -65,7 +94,7 @@ impl Groups {
     }
 
     pub fn report(&self, now: Instant) -> Report {
-        let mut hot: Vec<_> = self.busy.values().filter_map(|group| group.hot_report(now)).collect();
+        let mut hot: Vec<_> = self.busy.values().filter_map(|busy| busy.group.hot_report(now)).collect();
         hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
         hot.truncate(HOT_REPORTED);
         let busy_groups = self.busy.len() + self.loading.len();
@@ -78,49 +107,61 @@ impl Host {
     /// it learns that first.
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {
         let shard = id.shard(self.env.settings.shards);
-        let Some(replica) = self.replicas.get_mut(&shard) else { return };
-        let (env, groups) = (&mut self.env, &mut self.groups);
+        let Some(replica) = self.replicas.get_mut(shard) else { return };
+        let (env, Groups { busy, spare, loading, cache, .. }) = (&mut self.env, &mut self.groups);
+        env.links.note_activity();
         let mark = replica.marks.remove(id).inspect(|&slot| env.backlog.admit(id, slot));
         let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
-        // Another region's client may be waiting for this replica's vote.
-        let is_awaited = is_client || matches!(input, Input::Message(..));
-        let inputs = mark.map(Input::Mark).into_iter().chain([input]);
-        let mut woken = None;
-        let group = if let Some(group) = groups.busy.get_mut(&id) {
-            &mut **group
-        } else if let Some(queued) = groups.loading.get_mut(&id) {
-            return queued.extend(inputs);
-        } else if let Some(&idle) = groups.cache.get(id) {
-            woken.insert(Group::wake(id, idle, env.now))
-        } else {
-            let background = !is_awaited && env.backlog.admitted.contains_key(&id);
-            env.start(Work::Load { group: id, background });
-            groups.loading.insert(id, inputs.collect());
-            return;
+        let cx = &mut Cx { env, replica };
+        let mut entry = match busy.entry(id) {
+            Entry::Occupied(entry) => entry,
+            Entry::Vacant(vacant) => {
+                if let Some(queued) = loading.get_mut(&id) {
+                    return queued.extend(mark.map(Input::Mark).into_iter().chain([input]));
+                }
+                let Some(idle) = cache.get_mut(id, is_client) else {
+                    // Another region's client may be waiting for this replica's vote.
+                    let is_awaited = is_client || matches!(input, Input::Message(..));
+                    let background = !is_awaited && cx.env.backlog.admitted.contains_key(&id);
+                    cx.env.start(Work::Load { group: id, background });
+                    loading.insert(id, mark.map(Input::Mark).into_iter().chain([input]).collect());
+                    return;
+                };
+                if mark.is_none() && idle.try_handle(cx, &input) {
+                    return;
+                }
+                vacant.insert_entry(Busy::wake(spare.pop(), id, idle, cx.now()))
+            }
         };
-        let mut cx = Cx { env, replica };
-        inputs.for_each(|input| group.handle(&mut cx, input));
-        group.advance(&mut cx);
+        let Busy { group, next_review, has_clients, awaits_timer } = entry.get_mut();
+        if let Some(slot) = mark {
+            group.handle(cx, Input::Mark(slot));
+        }
+        let (is_poll, is_vote) =
+            (matches!(input, Input::Poll), mark.is_none() && group.is_ordinary_vote(&input));
+        group.handle(cx, input);
+        if is_vote && group.awaits_more_votes(cx) {
+            return;
+        }
+        group.advance(cx, is_poll);
+        let Cx { env, replica } = cx;
         env.backlog.note_applied(id, group.applied());
         if !replica.barriers.is_empty() {
             self.at_barrier.insert(shard);
         }
-        let is_dropped =
-            replica.standing == ReplicaStatus::Superseded && group.is_on_disk(env.writer.synced());
-        match (group.rest(), woken) {
-            (None, Some(group)) => drop(groups.busy.insert(id, Box::new(group))),
-            (None, None) if is_dropped => {
-                groups.busy.remove(&id);
-                groups.cache.remove(id);
+        if let Some(idle) = group.rest() {
+            cache.put(id, idle, is_client);
+            cache.shrink_to(env.settings.cached_groups, env.writer.synced());
+            let Busy { group, .. } = entry.remove();
+            if spare.len() < MAX_SPARE {
+                spare.push(group);
             }
-            (None, None) => {}
-            (Some(idle), woken) => {
-                if woken.is_none() {
-                    groups.busy.remove(&id);
-                }
-                groups.cache.put(id, idle, is_client);
-                groups.cache.shrink_to(env.settings.cached_groups, env.writer.synced());
-            }
+        } else if replica.standing == ReplicaStatus::Superseded && group.is_on_disk(env.writer.synced()) {
+            entry.remove();
+            cache.remove(id);
+        } else {
+            (*next_review, *has_clients, *awaits_timer) =
+                (group.next_review, group.has_clients(), group.awaits_timer());
         }
     }
 
@@ -128,20 +169,21 @@ impl Host {
     /// horizon now, so they must know of every vote that has arrived by now.
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
-        let inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
-        let replica = self
-            .replicas
-            .get_mut(&id.shard(self.env.settings.shards))
-            .expect("a shard in use is not released");
-        let mut group = Box::new(Group::load(id, stored, self.env.now));
-        let mark = replica.marks.remove(id).inspect(|&slot| self.env.backlog.admit(id, slot));
-        let (requests, news): (Vec<_>, Vec<_>) =
-            inputs.into_iter().partition(|input| matches!(input, Input::Read(..)));
-        let mut cx = Cx { env: &mut self.env, replica };
-        for input in mark.map(Input::Mark).into_iter().chain(news).chain(requests) {
-            group.handle(&mut cx, input);
+        let mut inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
+        let replica =
+            self.replicas.get_mut(id.shard(self.env.settings.shards)).expect("a shard in use is not deleted");
+        let mut busy = Busy::wake(self.groups.spare.pop(), id, &IdleGroup::loaded(&stored), self.env.now);
+        busy.group.restore_votes(&stored.votes);
+        let cx = &mut Cx { env: &mut self.env, replica };
+        if let Some(slot) = cx.replica.marks.remove(id) {
+            cx.env.backlog.admit(id, slot);
+            busy.group.handle(cx, Input::Mark(slot));
         }
-        self.groups.busy.insert(id, group);
+        inputs
+            .extract_if(.., |input| !matches!(input, Input::Read(..)))
+            .for_each(|news| busy.group.handle(cx, news));
+        inputs.into_iter().for_each(|read| busy.group.handle(cx, read));
+        self.groups.busy.insert(id, busy);
         self.enter(id, Input::Poll);
     }
 
@@ -172,7 +214,7 @@ impl Host {
     /// peers. It only marks the group as stale, and catches up later. Peers send again what they still need.
     pub(super) fn hear(&mut self, peer: NodeId, id: GroupId, message: GroupMessage) {
         let shard = id.shard(self.env.settings.shards);
-        let replica = self.replicas.get_mut(&shard).filter(|replica| replica.peer(peer.region) == Some(peer));
+        let replica = self.replicas.get_mut(shard).filter(|replica| replica.peer(peer.region) == Some(peer));
         let Some(replica) = replica else { return };
         replica.heard_news = true;
         let Groups { busy, loading, over_limit, .. } = &mut self.groups;
@@ -193,16 +235,15 @@ impl Host {
     }
 
     /// Lets busy groups check their time-outs. It polls only those that have waited longest, or a backlog
-    /// would leave time for nothing else. Groups with clients are polled more often, because clients need a
-    /// quick failover.
+    /// would leave time for nothing else. A group with clients is polled every time if it waits for a timer or a
+    /// link is unhealthy, because clients need a quick failover.
     pub(super) fn poll_groups(&mut self) {
         self.groups.over_limit = 0;
         let (mut with_clients, mut without) = (Vec::new(), Vec::new());
-        for (&id, group) in &self.groups.busy {
-            if group.has_clients() {
-                with_clients.push((group.next_review, id));
-            } else if group.next_review <= self.env.now {
-                without.push((group.next_review, id));
+        for (&id, &Busy { next_review, has_clients, awaits_timer, .. }) in &self.groups.busy {
+            let is_urgent = awaits_timer || (has_clients && !self.env.links.are_healthy);
+            if is_urgent || next_review <= self.env.now {
+                if has_clients { &mut with_clients } else { &mut without }.push((next_review, id));
             }
         }
         for mut due in [with_clients, without] {
@@ -217,13 +258,14 @@ impl Host {
     /// Makes a shard's groups forget what they have heard from replicas that have changed hands.
     pub(super) fn forget_replaced(&mut self, shard: Shard) {
         let Some(replica) =
-            self.replicas.get_mut(&shard).filter(|replica| replica.replaced != RegionSet::NONE)
+            self.replicas.get_mut(shard).filter(|replica| replica.replaced != RegionSet::NONE)
         else {
             return;
         };
         let (regions, shards) = (std::mem::take(&mut replica.replaced), self.env.settings.shards);
         let mut cx = Cx { env: &mut self.env, replica };
-        for (_, group) in self.groups.busy.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+        for (_, Busy { group, .. }) in self.groups.busy.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
+        {
             group.forget(&mut cx, regions);
         }
         for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
@@ -233,7 +275,7 @@ impl Host {
 
     /// Each group bounds the entries that it holds, but a region that returns may have many large groups to fetch.
     pub(super) fn measure_held_entries(&mut self) {
-        let held: usize = self.groups.busy.values().map(|group| group.bytes_held_behind_gap()).sum();
+        let held: usize = self.groups.busy.values().map(|busy| busy.group.bytes_held_behind_gap()).sum();
         self.env.is_short_of_memory = held > FULL_GROUPS * self.env.settings.held_bytes;
     }
 

@@ -4,7 +4,7 @@ mod digests;
 mod groups;
 mod replicas;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use digests::Digests;
@@ -12,6 +12,7 @@ use groups::Groups;
 
 use crate::backlog::Backlog;
 use crate::context::{Env, Random};
+use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
 use crate::group::Input;
 use crate::job::{Finished, Jobs, Work};
@@ -40,7 +41,7 @@ const STOPPED_REPORTED: usize = 10;
 #[derive(Clone, Debug)]
 pub struct Host {
     env: Env,
-    replicas: BTreeMap<Shard, Replica>,
+    replicas: DenseMap<Shard, Replica>,
     groups: Groups,
     digests: Digests,
     /// The shards that are recovering, filling a gap or catching up.
@@ -87,7 +88,7 @@ impl Host {
         };
         let mut host = Host {
             env,
-            replicas: BTreeMap::new(),
+            replicas: DenseMap::default(),
             groups: Groups::default(),
             digests: Digests::default(),
             unfinished: BTreeSet::new(),
@@ -101,7 +102,7 @@ impl Host {
                 record.standing = ReplicaStatus::Recovering { blank: false };
             }
             record.has_lost_writes |= has_lost_writes;
-            host.replicas.insert(shard, Replica::new(&mut host.env, shard, record));
+            host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
             host.unfinished.insert(shard);
         }
         for (group, _) in saved.unsettled {
@@ -130,7 +131,7 @@ impl Host {
         self.begin(now);
         if self.env.links.is_up(peer) {
             self.replicas.values_mut().for_each(|replica| replica.link_down(&self.env, peer));
-            self.env.links.down(peer);
+            self.env.links.down(now, peer);
             self.env.backlog.link_down(peer);
             self.digests.link_down(now, peer);
         }
@@ -221,7 +222,7 @@ impl Host {
     /// Script: catch_up/too_many_stale_groups_are_served_elsewhere
     fn refusal(&mut self, group: GroupId, is_read: bool) -> Option<Event> {
         let env = &mut self.env;
-        let replica = self.replicas.get_mut(&group.shard(env.settings.shards));
+        let replica = self.replicas.get_mut(group.shard(env.settings.shards));
         let Some(replica) =
             replica.filter(|replica| replica.is_good() && (!is_read || replica.can_read(env)))
         else {
@@ -306,7 +307,7 @@ impl Host {
         let groups = self.groups.has_busy().then_some(self.groups_due);
         let replicas =
             (!self.unfinished.is_empty() || self.env.backlog.has_queued()).then_some(self.replicas_due);
-        [groups, replicas, self.env.links.next_ping()]
+        [groups, replicas, Some(self.env.links.next_ping())]
             .into_iter()
             .flatten()
             .fold(self.housekeeping_due, Instant::min)
@@ -331,7 +332,7 @@ impl Host {
         if self.housekeeping_due <= now {
             self.housekeeping_due = now + HOUSEKEEPING_EVERY;
             self.env.changes_left = CHANGES_PER_SECOND;
-            self.env.links.age();
+            self.env.links.age(self.unfinished.is_empty() && !self.groups.has_busy());
             self.measure_held_entries();
             self.save_cursors();
             self.send_digests();
@@ -364,7 +365,7 @@ impl Host {
 
     /// Describes the host for operators. Health and leases are as of the last call that was told the time.
     pub fn report(&self, now: Instant) -> Report {
-        let link = |(&peer, link): (&NodeId, &crate::link::Link)| LinkReport {
+        let link = |(peer, link): (NodeId, &crate::link::Link)| LinkReport {
             peer,
             up: link.since.is_some(),
             healthy: self.env.is_healthy(peer),
@@ -409,7 +410,7 @@ impl Host {
         let OwnVote { group, slot, ballot, cast, request } = vote;
         let env = &mut self.env;
         let Some(replica) =
-            self.replicas.get(&group.shard(env.settings.shards)).filter(|replica| replica.is_good())
+            self.replicas.get(group.shard(env.settings.shards)).filter(|replica| replica.is_good())
         else {
             return;
         };

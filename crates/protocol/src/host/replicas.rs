@@ -20,30 +20,34 @@ pub(super) const MIN_WINDOW: usize = 16;
 impl Host {
     /// The status of this node's replica of the shard, or `None` if it has none.
     pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
-        self.replicas.get(&shard).map(|replica| replica.standing)
+        self.replicas.get(shard).map(|replica| replica.standing)
     }
 
     /// The holders of the shard's replicas as far as this node knows, or `None` if it has nothing of the
     /// shard.
     pub fn table(&self, shard: Shard) -> Option<Table> {
-        self.replicas.get(&shard).map(|replica| replica.table)
+        self.replicas.get(shard).map(|replica| replica.table)
     }
 
     /// The state of this node's replica of the shard, or `None` if it has none.
     pub fn seat(&self, shard: Shard) -> Option<ReplicaState> {
-        self.replicas.get(&shard).map(|replica| replica.state(&self.env))
+        self.replicas.get(shard).map(|replica| replica.state(&self.env))
     }
 
     /// Makes a replica that this node has, in any status, known to the nodes that the shard map names.
     pub fn introduce(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS]) {
         self.begin(now);
-        self.replicas.entry(shard).and_modify(|replica| replica.introduce(&mut self.env, nodes));
+        if let Some(replica) = self.replicas.get_mut(shard) {
+            replica.introduce(&mut self.env, nodes);
+        }
         self.finish();
     }
 
     /// Withdraws the mandate that [`Host::acquire`] was given, if it has not been used. Nothing is deleted.
     pub fn renounce(&mut self, shard: Shard) {
-        self.replicas.entry(shard).and_modify(Replica::renounce);
+        if let Some(replica) = self.replicas.get_mut(shard) {
+            replica.renounce();
+        }
     }
 
     /// The operator accepts that writes may be missing: a replica that refuses to recover because a majority
@@ -51,7 +55,7 @@ impl Host {
     /// refusing.
     pub fn salvage(&mut self, now: Instant, shard: Shard) -> bool {
         self.begin(now);
-        self.replicas.get_mut(&shard).is_some_and(|replica| replica.accept_loss(&self.env))
+        self.replicas.get_mut(shard).is_some_and(|replica| replica.accept_loss(&self.env))
     }
 
     /// Makes this node the holder of its region's replica of a shard, by recovery, unless it is in good
@@ -59,7 +63,7 @@ impl Host {
     pub fn acquire(&mut self, now: Instant, shard: Shard, nodes: [NodeId; REGIONS], mandate: Mandate) {
         self.begin(now);
         let blank = ReplicaRecord::blank();
-        self.replicas.entry(shard).or_insert_with(|| Replica::new(&mut self.env, shard, blank));
+        self.replicas.get_or_insert_with(shard, || Replica::new(&mut self.env, shard, blank));
         self.with_replica(shard, |replica, env| replica.acquire(env, nodes, mandate));
         self.finish();
     }
@@ -78,7 +82,7 @@ impl Host {
         if is_quiet {
             self.groups.uncache(|group| group.shard(shards) == shard);
             self.env.disputes.forget(|group| group.shard(shards) == shard);
-            self.replicas.remove(&shard);
+            self.replicas.remove(shard);
             self.env.writer.withdraw(shard, shards);
             self.env.writer.write(now, Record::Forget(shard));
         }
@@ -107,7 +111,7 @@ impl Host {
     /// Fetches the shard's stale groups in the background, as many at a time as it would for clients, even if
     /// catch-up is turned off. Returns whether a replica in good standing has any, or cannot tell yet.
     pub fn catch_up(&mut self, shard: Shard) -> bool {
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_good()) else {
+        let Some(replica) = self.replicas.get_mut(shard).filter(|replica| replica.is_good()) else {
             return false;
         };
         replica.least_window = self.env.settings.demand_window.max(MIN_WINDOW);
@@ -121,7 +125,7 @@ impl Host {
     }
 
     pub(super) fn with_replica(&mut self, shard: Shard, act: impl FnOnce(&mut Replica, &mut Env)) {
-        if let Some(replica) = self.replicas.get_mut(&shard) {
+        if let Some(replica) = self.replicas.get_mut(shard) {
             act(replica, &mut self.env);
             self.unfinished.insert(shard);
             self.forget_replaced(shard);
@@ -131,7 +135,7 @@ impl Host {
     /// One barrier serves every read that waits for it, whatever its group.
     pub(super) fn pass_barriers(&mut self) {
         let mut passed = Vec::new();
-        self.at_barrier.retain(|shard| {
+        self.at_barrier.retain(|&shard| {
             let Some(replica) = self.replicas.get_mut(shard) else { return false };
             while let Some(&(round, group)) = replica.barriers.front()
                 && (replica.has_passed(&self.env, round) || !self.groups.is_busy(group))
@@ -150,16 +154,16 @@ impl Host {
 
     pub(super) fn poll_replicas(&mut self) {
         let mut shards: Vec<Shard> = std::mem::take(&mut self.unfinished).into_iter().collect();
-        shards.retain(|shard| self.replicas.contains_key(shard));
+        shards.retain(|&shard| self.replicas.get(shard).is_some());
         // A replica that has fenced its predecessor is of use to nobody until it has recovered, so it goes
         // first.
-        shards.sort_by_key(|shard| !self.replicas[shard].has_fenced());
+        shards.sort_by_key(|&shard| !self.replicas[shard].has_fenced());
         let mut budget = PageBudget::default();
-        shards.iter().for_each(|shard| budget.charge(&self.replicas[shard]));
-        for shard in &shards {
-            self.replicas
-                .entry(*shard)
-                .and_modify(|replica| replica.advance_urgent_pulls(&mut self.env, &mut budget));
+        shards.iter().for_each(|&shard| budget.charge(&self.replicas[shard]));
+        for &shard in &shards {
+            if let Some(replica) = self.replicas.get_mut(shard) {
+                replica.advance_urgent_pulls(&mut self.env, &mut budget);
+            }
         }
         let mut quota = ADMITTED_PER_POLL;
         for shard in shards {
@@ -169,10 +173,7 @@ impl Host {
                 quota -= 1;
                 self.enter(group, input);
             }
-            if self
-                .replicas
-                .get_mut(&shard)
-                .is_some_and(|replica| replica.advance(&mut self.env, &mut budget))
+            if self.replicas.get_mut(shard).is_some_and(|replica| replica.advance(&mut self.env, &mut budget))
             {
                 self.unfinished.insert(shard);
             }
@@ -183,7 +184,7 @@ impl Host {
 
     /// The next group of the shard to catch up, if the window has room.
     fn next_stale(&mut self, shard: Shard) -> Option<(GroupId, Input)> {
-        let replica = self.replicas.get_mut(&shard)?;
+        let replica = self.replicas.get_mut(shard)?;
         if replica.marks.is_empty() {
             replica.least_window = 0;
         }
@@ -203,9 +204,9 @@ impl Host {
         for (group, slot) in self.groups.heard() {
             unsettled.entry(group.shard(self.env.settings.shards)).or_default().push((group, slot));
         }
-        for (shard, replica) in &mut self.replicas {
+        for (shard, replica) in self.replicas.iter_mut() {
             let has_applied = |group, slot| self.groups.has_applied(group, slot);
-            replica.save_cursors(&mut self.env, unsettled.remove(shard).unwrap_or_default(), has_applied);
+            replica.save_cursors(&mut self.env, unsettled.remove(&shard).unwrap_or_default(), has_applied);
         }
     }
 }

@@ -47,7 +47,7 @@ impl Marks {
         let from = self.find(first).map_or(first, |(key, ..)| key);
         let mut known = self.runs.range_mut(from..).flat_map(|(_, run)| run).peekable();
         items.retain(|&(group, slot)| {
-            while known.next_if(|(id, _)| number(*id) < number(group)).is_some() {}
+            while known.next_if(|(id, _)| *id < group).is_some() {}
             known.next_if(|(id, _)| *id == group).map(|(_, mark)| *mark = slot.max(*mark)).is_none()
         });
     }
@@ -70,7 +70,7 @@ impl Marks {
             }
             // The group comes after a full run, or before every run. Its new run covers the whole gap.
             before => {
-                let last = before.map(|(_, run, _)| number(run[LONGEST_RUN - 1].0));
+                let last = before.map(|(_, run, _)| u128::from_be_bytes(run[LONGEST_RUN - 1].0.0));
                 let key = GroupId(last.map_or(0, |last| last + 1).to_be_bytes());
                 self.runs.insert(key, vec![(group, slot)]);
             }
@@ -95,14 +95,9 @@ impl Marks {
     /// The run that the group belongs in, with its key, and where in it the group is or would go.
     fn find(&mut self, group: GroupId) -> Option<(GroupId, &mut Run, Result<usize, usize>)> {
         let (&key, run) = self.runs.range_mut(..=group).next_back()?;
-        let place = run.binary_search_by_key(&number(group), |&(id, _)| number(id));
+        let place = run.binary_search_by_key(&group, |&(id, _)| id);
         Some((key, run, place))
     }
-}
-
-/// The group's id as a number, which has the same order and is quicker to compare.
-fn number(group: GroupId) -> u128 {
-    u128::from_be_bytes(group.0)
 }
 
 #[cfg(test)]

@@ -53,7 +53,7 @@ pub(crate) struct Replica {
     /// A number that rises whenever a peer comes or goes, and so may have missed what was sent.
     pub epoch: u64,
     /// Until when earlier holders of each replica may have a grant from this node.
-    former_grants: BTreeMap<NodeId, Instant>,
+    former_grants: Vec<(NodeId, Instant)>,
     /// The last write that recorded a vote here.
     pub touched: Seq,
     saved_cursors: [Option<Cursor>; REGIONS],
@@ -91,7 +91,7 @@ impl Replica {
             claims: BTreeMap::new(),
             streams: record.cursors.map(Stream::resuming),
             epoch: 0,
-            former_grants: BTreeMap::new(),
+            former_grants: Vec::new(),
             touched: env.writer.synced(),
             saved_cursors: record.cursors,
             checkpoint: None,
@@ -165,9 +165,11 @@ impl Replica {
     }
 
     fn granted_until(&self, env: &Env, region: RegionId) -> Instant {
-        let former = self.former_grants.iter().filter(|(node, _)| node.region == region);
-        let former = former.map(|(&node, &until)| until.min(self.usable_until(env, node)));
-        former.chain(self.holder(region).map(|node| self.usable_until(env, node))).max().unwrap_or_default()
+        let mut last = self.holder(region).map(|node| self.usable_until(env, node)).unwrap_or_default();
+        for &(node, until) in self.former_grants.iter().filter(|(node, _)| node.region == region) {
+            last = last.max(until.min(self.usable_until(env, node)));
+        }
+        last
     }
 
     /// When the last of this node's grants that `node` can use in this shard ends.
@@ -176,9 +178,11 @@ impl Replica {
     /// for this shard until it has had our summary. So writes need not wait for a replica that moves.
     fn usable_until(&self, env: &Env, node: NodeId) -> Instant {
         let Some(link) = env.links.get(node) else { return Instant::default() };
-        match self.claims.get(&node) {
-            Some(claim) if claim.standing != ReplicaStatus::Good => link.lease.granted_in_earlier_sessions(),
-            _ => link.lease.granted_until(),
+        let is_out = || self.claims.get(&node).is_some_and(|claim| claim.standing != ReplicaStatus::Good);
+        if self.peer(node.region) != Some(node) && is_out() {
+            link.lease.granted_in_earlier_sessions()
+        } else {
+            link.lease.granted_until()
         }
     }
 
@@ -244,7 +248,7 @@ impl Replica {
             return;
         }
         for region in newer.iter() {
-            self.former_grants.retain(|_, until| *until > env.now);
+            self.former_grants.retain(|&(_, until)| until > env.now);
             self.former_grants.extend(self.holder(region).map(|node| (node, self.usable_until(env, node))));
             self.table[region.index()] = table[region.index()];
             self.replaced = self.replaced.with(region);

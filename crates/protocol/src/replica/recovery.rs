@@ -160,11 +160,10 @@ impl Replica {
     }
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
-        let expiries = grants.expiries(env.now);
         let regions = RegionId::ALL
             .into_iter()
             .filter(|&region| region == env.me.region || !Rule::RecoveryWaitsOutAllRegions.is_off());
-        let last = regions.map(|region| expiries[region.index()]).max();
+        let last = regions.map(|region| grants.expiry(region, env.now)).max();
         let attempt = self.recovery.iter_mut().filter(|recovery| recovery.token == token);
         for counted in
             attempt.flat_map(|recovery| &mut recovery.counted).filter(|counted| counted.node == peer)

@@ -101,8 +101,8 @@ impl Replica {
     /// Whether this replica makes a majority with peers that have no gap and whose links satisfy `counts`.
     /// Every chosen slot has a vote from some member of any majority.
     fn has_gapless_majority(&self, env: &Env, counts: impl Fn(&Link) -> bool) -> bool {
-        self.gapless().filter_map(|peer| env.links.get(peer)).filter(|link| counts(link)).count() + 1
-            >= MAJORITY
+        let links = self.gapless().filter_map(|peer| env.links.get(peer));
+        links.filter(|link| counts(link)).take(MAJORITY - 1).count() + 1 >= MAJORITY
     }
 
     /// Whether a barrier could pass now.

@@ -58,6 +58,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         readers: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
         lease: Duration::from_millis(lease),
         ping_every: Duration::from_millis(ping_every),
+        idle_ping_factor: usual.idle_ping_factor,
         suspect_after: usual.suspect_after,
         patience: random.one_of(&[usual.patience, usual.patience, Duration::from_millis(1500)]),
         cached_groups: random.one_of(&[0, 1, usual.cached_groups, usual.cached_groups]),

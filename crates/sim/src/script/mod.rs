@@ -135,7 +135,8 @@ impl goldenscript::Runner for Script {
 }
 
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
-    let mut settings = Settings { shards: 1, ..base.unwrap_or_default() };
+    // Many scripts rest on when pings are sent, which must not depend on how long they have been idle.
+    let mut settings = Settings { shards: 1, idle_ping_factor: 1, ..base.unwrap_or_default() };
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.readers = ReaderPolicy::All,
@@ -149,6 +150,7 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
             ("batch", _) => settings.batch = value.parse()?,
             ("queue", _) => settings.queue = value.parse()?,
             ("large_entry", _) => settings.large_entry = value.parse()?,
+            ("idle_ping_factor", _) => settings.idle_ping_factor = value.parse()?,
             ("held_bytes", _) => settings.held_bytes = value.parse()?,
             ("catch_up_budget", _) => settings.catch_up_budget = value.parse()?,
             ("catch_up_window", _) => settings.catch_up_window = value.parse()?,
