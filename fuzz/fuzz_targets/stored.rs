@@ -33,7 +33,7 @@ fn run((key, value, read, body): Input) {
     }
     let _ = postcard::from_bytes::<Reply>(value).map(|reply| ReadSet::default().merge(reply.observed));
     quorate_entity::replicated_part(key, value);
-    let _ = quorate_entity::vet_row(key, value);
+    let _ = quorate_entity::validate_row(key, value);
 
     let Replica { mut rows, catalog, applied, .. } = REPLICA.lock().unwrap().clone();
     rows.0.insert(key.to_vec(), Bytes::copy_from_slice(value));
@@ -46,11 +46,13 @@ fn run((key, value, read, body): Input) {
         );
     }
     let txn = Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, ReadSet::default(), Vec::new()) };
+    let entries = [Entry { txns: [txn].into(), ..Entry::default() }];
+    quorate_entity::rows_to_read(&entries, &mut |_| {});
     if let Ok(applied) = quorate_entity::apply(
         &rows,
         &catalog,
         applied.next(),
-        &[Entry { txns: [txn].into(), readers: None }],
+        &entries,
         Effort::Long,
         &mut Default::default(),
     ) {

@@ -2,12 +2,16 @@
 
 #![allow(dead_code, reason = "the tests' helpers do more than fuzzing needs")]
 
+#[path = "../../crates/entity/tests/entity/agreement.rs"]
+pub mod agreement;
 #[path = "../../crates/entity/tests/entity/build.rs"]
 pub mod build;
 #[path = "../../crates/entity/tests/entity/generate.rs"]
 pub mod generate;
 #[path = "../../crates/entity/tests/entity/replica.rs"]
 pub mod replica;
+#[path = "../../crates/entity/tests/entity/scramble.rs"]
+pub mod scramble;
 
 use fastrand::Rng;
 use quorate_entity::pb::mutation::{ConflictDetectionStrategy, Operation};

@@ -13,17 +13,36 @@ pub enum Invalid {
     Unsupported(String),
 }
 
+/// Why encoded bytes were not accepted as part of a request.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ParseError {
+    /// The bytes are not the protobuf message that was expected.
+    #[error(transparent)]
+    Malformed(#[from] prost::DecodeError),
+    /// The message breaks one of Datastore's rules.
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+}
+
 /// Stored bytes that this release cannot read. Guessing would let replicas diverge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0} is damaged, or was written by a newer release")]
 pub struct Corrupt(pub &'static str);
+
+/// Formats the message of a refusal. It is marked as cold, so that the compiler moves refusals out of the way
+/// of valid requests.
+#[cold]
+#[inline(never)]
+pub fn message(arguments: std::fmt::Arguments) -> String {
+    arguments.to_string()
+}
 
 /// Returns [`Invalid::Argument`] with the message, unless the condition holds.
 macro_rules! require {
     ($condition:expr, $($message:tt)+) => {
         let holds: bool = $condition;
         if !holds {
-            return Err($crate::Invalid::Argument(format!($($message)+)));
+            return Err($crate::Invalid::Argument($crate::error::message(format_args!($($message)+))));
         }
     };
 }
@@ -31,7 +50,7 @@ macro_rules! require {
 /// Returns [`Invalid::Argument`] with the message.
 macro_rules! refuse {
     ($($message:tt)+) => {
-        return Err($crate::Invalid::Argument(format!($($message)+)))
+        return Err($crate::Invalid::Argument($crate::error::message(format_args!($($message)+))))
     };
 }
 

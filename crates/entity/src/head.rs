@@ -1,59 +1,84 @@
-//! The one row that every write to a group reads and rewrites.
+//! A group's head: the one row that every write to the group reads and rewrites.
 
 use bytes::Bytes;
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
-use crate::index::Held;
-use crate::write::{Ledger, RecentChanges};
-use crate::{Corrupt, Rows, layout};
+use crate::index::GroupIndex;
+use crate::write::{DedupTable, RecentChanges};
+use crate::{Corrupt, Rows, codec, layout};
 
-/// Covers the head, and with it the layout of all the group's rows.
-const FORMAT: u8 = 2;
+/// The format of the head. It also stands for the layout of all the group's other rows.
+const FORMAT: u8 = 3;
+const WHAT: &str = "a group's head";
 
 /// The version of a group that nobody has written.
 pub const UNWRITTEN: u64 = 1;
 
+/// What a group records about itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Head {
-    /// The only field in which replicas may differ. It comes first for [`replicated_part`].
-    pub indexes: Vec<Held>,
-    /// That of the last commit: its time in microseconds, or else one more than the version before.
+    /// This is the only field in which replicas may differ. It comes first for [`replicated_part`].
+    pub indexes: Vec<GroupIndex>,
+    /// The version of the last commit: its time in microseconds, or else one more than the version before.
     pub version: u64,
-    /// Whatever is missing now has been missing since this version. Deleting leaves no other trace.
+    /// Every entity that is missing now has been missing since this version. A deletion leaves no other trace.
     pub missing_since: u64,
     /// The last slot that changed an entity.
     pub written: Slot,
-    pub ledger: Ledger,
+    /// The outcomes of recent transactions.
+    pub dedup: DedupTable,
+    /// Which entities have changed lately.
     pub recent: RecentChanges,
 }
 
+/// The first fields of a [`Head`], which are all that a read needs.
+#[derive(Debug, Deserialize)]
+pub struct HeadSummary {
+    /// As in [`Head::indexes`].
+    pub indexes: Vec<GroupIndex>,
+    /// As in [`Head::version`].
+    pub version: u64,
+}
+
 impl Head {
-    pub fn new(indexes: Vec<Held>) -> Head {
+    /// The head of a group that nobody has written.
+    pub fn new(indexes: Vec<GroupIndex>) -> Head {
         Head {
             indexes,
             version: UNWRITTEN,
             missing_since: UNWRITTEN,
             written: Slot(0),
-            ledger: Ledger::default(),
+            dedup: DedupTable::default(),
             recent: RecentChanges::default(),
         }
     }
 
+    /// Reads the group's head. A group that no transaction has reached has none.
     pub fn load<R: Rows>(rows: &R) -> Result<Option<Head>, R::Error> {
         let Some(row) = rows.get(layout::HEAD)? else { return Ok(None) };
         Ok(Some(Head::decode(&row)?))
     }
 
+    /// Decodes and checks the value of the head's row.
     pub fn decode(row: &[u8]) -> Result<Head, Corrupt> {
-        const WHAT: &str = "a group's head";
-        Some(decode::<Head>(FORMAT, row, WHAT)?)
-            .filter(|head| head.recent.is_plausible())
-            .ok_or(Corrupt(WHAT))
+        let head: Head = codec::decode(FORMAT, row, WHAT)?;
+        if head.dedup.is_plausible() && head.recent.is_plausible() { Ok(head) } else { Err(Corrupt(WHAT)) }
     }
 
+    /// The value of the head's row.
     pub fn encode(&self) -> Bytes {
-        encode(FORMAT, self, 512)
+        codec::encode(FORMAT, self)
+    }
+}
+
+impl HeadSummary {
+    /// Reads the start of the group's head, and leaves the rest undecoded.
+    pub fn load<R: Rows>(rows: &R) -> Result<HeadSummary, R::Error> {
+        match rows.get(layout::HEAD)? {
+            Some(row) => Ok(codec::decode(FORMAT, &row, WHAT)?),
+            None => Ok(HeadSummary { indexes: Vec::new(), version: UNWRITTEN }),
+        }
     }
 }
 
@@ -62,18 +87,8 @@ pub fn replicated_part<'a>(key: &[u8], value: &'a [u8]) -> Option<&'a [u8]> {
     match key {
         [layout::INDEX, ..] => None,
         layout::HEAD => {
-            Some(postcard::take_from_bytes::<(u8, Vec<Held>)>(value).map_or(value, |(_, rest)| rest))
+            Some(postcard::take_from_bytes::<(u8, Vec<GroupIndex>)>(value).map_or(value, |(_, rest)| rest))
         }
         _ => Some(value),
     }
-}
-
-/// A byte that names the format, then the content, which is expected to take about `size` bytes.
-pub fn encode(format: u8, content: &impl Serialize, size: usize) -> Bytes {
-    postcard::to_io(&(format, content), Vec::with_capacity(size)).expect("a vector takes any value").into()
-}
-
-pub fn decode<'a, T: Deserialize<'a>>(format: u8, bytes: &'a [u8], what: &'static str) -> Result<T, Corrupt> {
-    let content = bytes.strip_prefix(&[format]).ok_or(Corrupt(what))?;
-    postcard::from_bytes(content).map_err(|_| Corrupt(what))
 }

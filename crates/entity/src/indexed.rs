@@ -5,24 +5,29 @@
 
 use std::ops::ControlFlow;
 
-use prost::Message;
-
+use crate::Corrupt;
+use crate::message::field::{ARRAY, ENTITY_VALUE, EXCLUDED, ITEMS};
+use crate::message::wire::{self, Field};
+use crate::message::{Content, Key, Value};
 use crate::meter::{Meter, cost};
-use crate::stored::{DAMAGED, PROPERTIES, name_and_value};
-use crate::wire::{self, Field};
-use crate::{Corrupt, pb};
-
-// The fields of `Value`, and the field of `ArrayValue`.
-pub const ENTITY_VALUE: u32 = 6;
-const ARRAY_VALUE: u32 = 9;
-pub const EXCLUDED: u32 = 19;
-const ITEMS: u32 = 1;
+use crate::stored::{DAMAGED, properties};
 
 /// No entity that protobuf can decode is nested more deeply.
 const MAX_NESTING: usize = 100;
 
-/// Is shown the place of a name among those that were asked for, and one of its values.
-pub type Found<'a> = dyn FnMut(usize, &pb::Value) + 'a;
+/// One indexed value of an entity. It is never an array or an embedded entity.
+#[derive(Clone, Copy)]
+pub struct Indexed<'a> {
+    /// The place of its name among the names that were asked for.
+    pub place: usize,
+    /// What it holds.
+    pub content: Content<'a>,
+    /// The encoded `Value`.
+    pub encoded: &'a [u8],
+}
+
+/// A function that is shown each indexed value that is found.
+pub type Found<'a> = dyn FnMut(Indexed) + 'a;
 
 /// Visits the indexed values of `entity` under each of `names`, which are sorted and all different. A dot
 /// in a name may lead into an embedded entity, or be part of a property's name. Ends early if `meter` stops.
@@ -38,8 +43,7 @@ pub fn levels_of_values(entity: &[u8]) -> usize {
 }
 
 fn levels_within(entity: &[u8], level: usize) -> usize {
-    let properties = wire::delimited(entity, PROPERTIES).filter_map(name_and_value);
-    properties.map(|(_, value)| levels_of_value(value, level)).sum()
+    properties(entity).map(|(_, value)| levels_of_value(value, level)).sum()
 }
 
 /// The same for one encoded `Value` that lies at `level`, where an entity's own properties are at 1.
@@ -73,7 +77,7 @@ impl<'a> Outline<'a> {
             match field {
                 (EXCLUDED, Field::Number(flag)) => outline.excluded = flag != 0,
                 (ENTITY_VALUE, Field::Bytes(entity)) => outline.entity = Some(entity),
-                (ARRAY_VALUE, Field::Bytes(array)) => outline.array = Some(array),
+                (ARRAY, Field::Bytes(array)) => outline.array = Some(array),
                 _ => {}
             }
         }
@@ -94,6 +98,11 @@ impl<'a> Names<'a> {
     /// Those that continue with `part`, if any do.
     fn followed_by(self, part: &[u8]) -> Option<Names<'a>> {
         let rest = |name: &'a str| name.as_bytes().get(self.matched..).unwrap_or_default();
+        if let [name] = self.names {
+            let continues =
+                rest(name).len() >= part.len() && rest(name).iter().zip(part).all(|(a, b)| a == b);
+            return continues.then_some(Names { matched: self.matched + part.len(), ..self });
+        }
         let before = self.names.partition_point(|name| rest(name) < part);
         let count = self.names[before..].partition_point(|name| rest(name).starts_with(part));
         let names = &self.names[before..before + count];
@@ -121,7 +130,7 @@ impl Walk<'_> {
 
     fn entity(&mut self, entity: &[u8], names: Names, depth: usize) -> Flow {
         let search = cost::FIELD * (1 + names.names.len().max(1).ilog2() as usize / 2);
-        for (name, value) in wire::delimited(entity, PROPERTIES).filter_map(name_and_value) {
+        for (name, value) in properties(entity) {
             self.spend(search)?;
             if let Some(names) = names.followed_by(name) {
                 self.value(value, names.exact(), names.followed_by(b"."), depth + 1)?;
@@ -146,8 +155,12 @@ impl Walk<'_> {
             (Outline { entity: Some(entity), .. }, _, Some(inner)) => self.entity(entity, inner, depth)?,
             (Outline { entity: None, .. }, Some(place), _) => {
                 self.spend(cost::VALUE + 4 * value.len())?;
-                let Ok(value) = pb::Value::decode(value) else { return Flow::Break(Some(DAMAGED)) };
-                (self.found)(place, &value);
+                let content = match Value::parse(value).map(|value| value.content) {
+                    Ok(Some(Content::Key(key))) if Key::parse(key).is_err() => None,
+                    content => content.ok().flatten(),
+                };
+                let Some(content) = content else { return Flow::Break(Some(DAMAGED)) };
+                (self.found)(Indexed { place, content, encoded: value });
             }
             _ => {}
         }

@@ -1,12 +1,13 @@
 //! Checking keys, and finding their groups.
 
+use std::cell::RefCell;
 use std::fmt::Write;
 
-use prost::Message;
 use quorate_protocol::{GroupId, Tenant};
 
 use crate::error::{refuse, require};
-use crate::pb::key::path_element::IdType;
+use crate::message::{Element, Id, Key, Partition};
+use crate::short_bytes::ShortBytes;
 use crate::{Invalid, ordered, pb};
 
 const MAX_KEY_BYTES: usize = 6 * 1024;
@@ -16,25 +17,28 @@ const MAX_NAME_BYTES: usize = 1500;
 /// The project and database that a request names. Its keys must agree, or leave them out.
 #[derive(Clone, Copy, Debug)]
 pub struct Scope<'a> {
-    project: &'a str,
-    database: &'a str,
+    project: &'a [u8],
+    database: &'a [u8],
     is_the_clusters: bool,
 }
 
 impl<'a> Scope<'a> {
+    /// Checks the ids of a project and of one of its databases. The default database has an empty id.
     pub fn new(project: &'a str, database: &'a str) -> Result<Scope<'a>, Invalid> {
+        let (project, database) = (project.as_bytes(), database.as_bytes());
         require!(!project.is_empty(), "the request names no project");
-        check_dimension("project", project, ":~")?;
-        check_dimension("database", database, "")?;
+        check_dimension("project", project, b":~")?;
+        check_dimension("database", database, b"")?;
         Ok(Scope { project, database, is_the_clusters: false })
     }
 
-    /// Stands for the project wherever a node shares its time among projects.
+    /// The number that stands for the project wherever a node shares its time among projects.
     pub fn tenant(self) -> Tenant {
-        if self.is_the_clusters { Tenant::default() } else { tenant_of(self.project.as_bytes()) }
+        if self.is_the_clusters { Tenant::default() } else { tenant_of(self.project) }
     }
 
-    /// For the cluster's own data. Its requests never share a limit with a client's, whatever project that names.
+    /// Marks the scope as that of the cluster's own data. Such requests never share a limit with a client's,
+    /// whatever project the client names.
     #[must_use]
     pub fn of_the_cluster(self) -> Scope<'a> {
         Scope { is_the_clusters: true, ..self }
@@ -42,56 +46,65 @@ impl<'a> Scope<'a> {
 
     /// Checks a key for AllocateIds (`complete` false) or ReserveIds, and fills in its partition.
     pub fn check_writable(self, key: &mut pb::Key, complete: bool) -> Result<(), Invalid> {
+        let mut view = Key::from(&*key);
+        self.check_unreserved(&mut view, complete)?;
+        let checked = pb::Key::from(&view);
+        drop(view);
+        *key = checked;
+        Ok(())
+    }
+
+    /// Checks the key of an entity that the request writes, and fills in its partition.
+    pub(crate) fn check_unreserved(self, key: &mut Key<'a>, complete: bool) -> Result<(), Invalid> {
         self.check_own(key, complete)?;
-        let partition =
-            key.partition_id.iter().flat_map(|id| [&id.project_id, &id.database_id, &id.namespace_id]);
-        let names = key.path.iter().filter_map(|element| match &element.id_type {
-            Some(IdType::Name(name)) => Some(name),
-            _ => None,
-        });
-        let mut parts = partition.chain(names).chain(key.path.iter().map(|element| &element.kind));
+        let has_reserved = |element: &Element| {
+            is_reserved(element.kind) || matches!(element.id, Some(Id::Name(name)) if is_reserved(name))
+        };
         require!(
-            !parts.any(|part| is_reserved(part)),
+            !key.partition.unwrap_or_default().parts().into_iter().any(is_reserved)
+                && !key.path.iter().any(has_reserved),
             "the key {} is reserved: no part of it may begin and end with two underscores",
-            describe(key)
+            key.describe()
         );
         Ok(())
     }
 
     /// Checks the key of an entity that the request reads or writes, and fills in its partition.
-    pub(crate) fn check_own(self, key: &mut pb::Key, complete: bool) -> Result<(), Invalid> {
+    pub(crate) fn check_own(self, key: &mut Key<'a>, complete: bool) -> Result<(), Invalid> {
         self.check_any(key)?;
-        match (complete, is_complete(key)) {
-            (true, false) => refuse!("the key {} is incomplete: it needs an id or a name", describe(key)),
+        match (complete, key.is_complete()) {
+            (true, false) => refuse!("the key {} is incomplete: it needs an id or a name", key.describe()),
             (false, true) => {
-                refuse!("the key {} is complete, so no id can be allocated for it", describe(key))
+                refuse!("the key {} is complete, so no id can be allocated for it", key.describe())
             }
-            _ => key.partition_id.as_ref().map_or(Ok(()), |partition| self.check_partition(partition)),
+            _ => self.check_partition(key.partition.unwrap_or_default()),
         }
     }
 
     /// Checks a key that may be incomplete or another project's, and fills in its partition.
-    pub(crate) fn check_any(self, key: &mut pb::Key) -> Result<(), Invalid> {
-        let partition = key.partition_id.get_or_insert_default();
-        if partition.project_id.is_empty() {
-            partition.project_id = self.project.to_owned();
+    pub(crate) fn check_any(self, key: &mut Key<'a>) -> Result<(), Invalid> {
+        let partition = key.partition.get_or_insert_default();
+        if partition.project.is_empty() {
+            partition.project = self.project;
         }
-        if partition.database_id.is_empty() && partition.project_id == self.project {
-            partition.database_id = self.database.to_owned();
+        if partition.database.is_empty() && !self.database.is_empty() && partition.project == self.project {
+            partition.database = self.database;
         }
-        check_dimension("namespace", &partition.namespace_id, "")?;
+        check_dimension("namespace", partition.namespace, b"")?;
         check_path(&key.path)?;
-        let size = key.encoded_len();
+        let size = key.encoded_size();
         require!(size <= MAX_KEY_BYTES, "a key has {size} bytes, and the most is {MAX_KEY_BYTES}");
         Ok(())
     }
 
-    pub(crate) fn check_partition(self, partition: &pb::PartitionId) -> Result<(), Invalid> {
-        let project = ("project", &partition.project_id, self.project);
-        for (what, named, ours) in [project, ("database", &partition.database_id, self.database)] {
+    /// Checks that a partition names no other project or database than the request does.
+    pub(crate) fn check_partition(self, partition: Partition) -> Result<(), Invalid> {
+        let project = ("project", partition.project, self.project);
+        for (what, named, ours) in [project, ("database", partition.database, self.database)] {
             require!(
                 named.is_empty() || named == ours,
-                "the request is for {what} {ours:?}, but names {what} {:?} too",
+                "the request is for {what} {:?}, but names {what} {:?} too",
+                shortened(ours),
                 shortened(named)
             );
         }
@@ -99,34 +112,55 @@ impl<'a> Scope<'a> {
     }
 }
 
-/// The tenant of the project with this name. Nobody can choose a name that is counted as another's.
-pub fn tenant_of(project: &[u8]) -> Tenant {
-    let mut number = [0; 8];
-    number.copy_from_slice(&blake3::hash(project).as_bytes()[..8]);
-    Tenant(u64::from_le_bytes(number))
+/// The last bytes that a thread has hashed for one purpose, and their hash. A request names its project, and
+/// often its group, several times, and comparing costs much less than a cryptographic hash.
+struct LastHash(RefCell<Option<(ShortBytes, blake3::Hash)>>);
+
+thread_local! {
+    static LAST_PROJECT: LastHash = const { LastHash(RefCell::new(None)) };
+    static LAST_ROOT: LastHash = const { LastHash(RefCell::new(None)) };
 }
 
-fn check_dimension(what: &str, id: &str, also: &str) -> Result<(), Invalid> {
-    let allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '-' | '_') || also.contains(c);
+impl LastHash {
+    /// The first `N` bytes of the hash of `bytes`.
+    fn hash<const N: usize>(&self, bytes: &[u8]) -> [u8; N] {
+        let mut last = self.0.borrow_mut();
+        let hash = match &*last {
+            Some((known, hash)) if **known == *bytes => *hash,
+            // A name that is too long to be valid is not worth its memory.
+            _ if bytes.len() > MAX_KEY_BYTES => blake3::hash(bytes),
+            _ => last.insert((bytes.into(), blake3::hash(bytes))).1,
+        };
+        std::array::from_fn(|place| hash.as_bytes()[place])
+    }
+}
+
+/// The tenant of the project with this name. Nobody can choose a name that is counted as another's.
+pub fn tenant_of(project: &[u8]) -> Tenant {
+    Tenant(u64::from_le_bytes(LAST_PROJECT.with(|last| last.hash(project))))
+}
+
+fn check_dimension(what: &str, id: &[u8], also: &[u8]) -> Result<(), Invalid> {
+    let allowed = |c: &u8| c.is_ascii_alphanumeric() || matches!(c, b'.' | b'-' | b'_') || also.contains(c);
     require!(
-        id.len() <= 100 && id.chars().all(allowed),
+        id.len() <= 100 && id.iter().all(allowed),
         "{:?} is not a {what} id: use at most 100 letters, digits, dots, hyphens and underscores",
         shortened(id)
     );
     Ok(())
 }
 
-fn check_path(path: &[pb::key::PathElement]) -> Result<(), Invalid> {
+fn check_path(path: &[Element]) -> Result<(), Invalid> {
     require!(
         (1..=MAX_ELEMENTS).contains(&path.len()),
         "a key's path has {} elements, and must have 1 to {MAX_ELEMENTS}",
         path.len()
     );
     for (place, element) in path.iter().enumerate() {
-        check_name("a kind", &element.kind)?;
-        match &element.id_type {
-            Some(IdType::Name(name)) => check_name("a key's name", name)?,
-            Some(IdType::Id(0)) => refuse!("a key's id cannot be 0: leave it out to have one allocated"),
+        check_name("a kind", element.kind)?;
+        match element.id {
+            Some(Id::Name(name)) => check_name("a key's name", name)?,
+            Some(Id::Number(0)) => refuse!("a key's id cannot be 0: leave it out to have one allocated"),
             None if place + 1 < path.len() => refuse!("an ancestor in a key's path has no id or name"),
             _ => {}
         }
@@ -134,59 +168,70 @@ fn check_path(path: &[pb::key::PathElement]) -> Result<(), Invalid> {
     Ok(())
 }
 
-/// The rule for kinds, and for the names of keys and properties.
-pub(crate) fn check_name(what: &str, name: &str) -> Result<(), Invalid> {
+/// Checks the length of a kind, or of the name of a key or a property.
+#[inline]
+pub(crate) fn check_name(what: &str, name: impl AsRef<[u8]>) -> Result<(), Invalid> {
+    let length = name.as_ref().len();
     require!(
-        (1..=MAX_NAME_BYTES).contains(&name.len()),
-        "{what} has {} bytes, and must have 1 to {MAX_NAME_BYTES}",
-        name.len()
+        (1..=MAX_NAME_BYTES).contains(&length),
+        "{what} has {length} bytes, and must have 1 to {MAX_NAME_BYTES}"
     );
     Ok(())
 }
 
-pub(crate) fn is_reserved(name: &str) -> bool {
-    name.len() >= 4 && name.starts_with("__") && name.ends_with("__")
-}
-
-pub(crate) fn is_complete(key: &pb::Key) -> bool {
-    key.path.last().is_some_and(|last| last.id_type.is_some())
+/// Whether Datastore keeps the name for its own use.
+pub(crate) fn is_reserved(name: &[u8]) -> bool {
+    matches!(name, [b'_', b'_', .., b'_', b'_'])
 }
 
 /// The group of a key whose partition is filled in.
 pub fn group_of(key: &pb::Key) -> Result<GroupId, Invalid> {
-    require!(key.path.first().is_some_and(|root| root.id_type.is_some()), "the key has no complete root");
-    let mut id = [0; 16];
-    id.copy_from_slice(&blake3::hash(&root_of(key)).as_bytes()[..16]);
-    Ok(GroupId(id))
+    Key::from(key).group()
 }
 
-/// What names the group of `key`, in Datastore's order.
-pub(crate) fn root_of(key: &pb::Key) -> Vec<u8> {
-    let mut root = Vec::with_capacity(64);
-    ordered::partition(&mut root, key);
-    ordered::elements(&mut root, key.path.get(..1).unwrap_or_default());
-    root
-}
-
-/// `User/ada/Event/42`, for messages.
+/// A key as error messages show it, such as `User/ada/Event/42`.
 pub fn describe(key: &pb::Key) -> String {
-    let mut text = String::new();
-    for element in &key.path {
-        let _ = match &element.id_type {
-            Some(IdType::Id(id)) => write!(text, "{}/{id}/", element.kind),
-            Some(IdType::Name(name)) => write!(text, "{}/{name}/", element.kind),
-            None => write!(text, "{}/?/", element.kind),
-        };
-    }
-    text.pop();
-    // The text ends up in logs and on terminals, where a line feed in a name could forge a line.
-    let escape = |letter: char| {
-        if letter.is_control() { letter.escape_default().collect() } else { String::from(letter) }
-    };
-    shortened(&text).chars().map(escape).collect()
+    Key::from(key).describe()
 }
 
-/// Messages travel in HTTP/2 trailers, which clients keep small.
-pub(crate) fn shortened(text: &str) -> &str {
-    text.char_indices().nth(200).map_or(text, |(end, _)| &text[..end])
+impl Key<'_> {
+    /// The group of a key whose partition is filled in.
+    pub fn group(&self) -> Result<GroupId, Invalid> {
+        require!(self.path.first().is_some_and(|root| root.id.is_some()), "the key has no complete root");
+        Ok(GroupId(LAST_ROOT.with(|last| last.hash(&self.root()))))
+    }
+
+    /// The partition and the root, which together name the key's group, encoded in Datastore's order.
+    pub fn root(&self) -> ShortBytes {
+        let mut root = ShortBytes::new();
+        ordered::partition(&mut root, self);
+        ordered::elements(&mut root, self.path.get(..1).unwrap_or_default());
+        root
+    }
+
+    /// The key as error messages show it, such as `User/ada/Event/42`.
+    #[cold]
+    pub fn describe(&self) -> String {
+        let mut text = String::new();
+        for element in &self.path {
+            let kind = String::from_utf8_lossy(element.kind);
+            let _ = match element.id {
+                Some(Id::Number(id)) => write!(text, "{kind}/{id}/"),
+                Some(Id::Name(name)) => write!(text, "{kind}/{}/", String::from_utf8_lossy(name)),
+                None => write!(text, "{kind}/?/"),
+            };
+        }
+        text.pop();
+        // The text ends up in logs and on terminals, where a line feed in a name could forge a line.
+        let escape = |letter: char| {
+            if letter.is_control() { letter.escape_default().collect() } else { String::from(letter) }
+        };
+        shortened(text.as_bytes()).chars().map(escape).collect()
+    }
+}
+
+/// The first 200 characters of a name. Error messages travel in HTTP/2 trailers, which clients keep small.
+#[cold]
+pub(crate) fn shortened(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).chars().take(200).collect()
 }

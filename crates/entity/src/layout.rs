@@ -10,28 +10,39 @@
 //!
 //! Entities are grouped by kind, so that listing messages never steps over their bodies.
 
-use quorate_protocol::TxnId;
-
+use crate::Corrupt;
+use crate::message::Key;
 use crate::ordered::{self, END, KEY};
-use crate::{Corrupt, pb};
+use crate::short_bytes::ShortBytes;
 
+/// The first byte of the key of an entity's row.
 pub const ENTITY: u8 = b'e';
+/// The key of the head's row.
 pub const HEAD: &[u8] = b"h";
+/// The first byte of the key of an index row.
 pub const INDEX: u8 = b'i';
+/// The first byte of the key of an outcome's row.
 pub const OUTCOME: u8 = b'o';
+/// The first byte of the key of a page of recent changes.
 pub const RECENT: u8 = b'r';
 
-/// What the rows of one kind begin with. A path follows.
-pub fn kind_prefix(kind: &str) -> Vec<u8> {
-    let mut row = Vec::with_capacity(kind.len() + 40);
+/// What the keys of the rows of one kind begin with. A path follows.
+pub fn kind_prefix(kind: impl AsRef<[u8]>) -> ShortBytes {
+    let mut row = ShortBytes::new();
     row.push(ENTITY);
-    ordered::text(&mut row, kind.as_bytes());
+    ordered::text(&mut row, kind.as_ref());
     row
 }
 
-/// What the paths of an entity and of its descendants begin with.
-pub fn lineage(key: &pb::Key) -> Vec<u8> {
-    let mut lineage = vec![KEY];
+/// Whether `row` is the key of the row of an entity of this kind.
+pub fn is_of_kind(row: &[u8], kind: &[u8]) -> bool {
+    matches!(row, [ENTITY, rest @ ..] if ordered::starts_with_text(rest, kind))
+}
+
+/// The lineage of an entity: what its own path and the paths of its descendants begin with.
+pub fn lineage(key: &Key) -> ShortBytes {
+    let mut lineage = ShortBytes::new();
+    lineage.push(KEY);
     ordered::elements(&mut lineage, key.path.get(1..).unwrap_or_default());
     lineage
 }
@@ -42,14 +53,15 @@ pub fn lineage_at(path: &[u8], depth: u8) -> Option<&[u8]> {
 }
 
 /// The path of an entity, which is also its value in the order by `__key__`.
-pub fn path(key: &pb::Key) -> Vec<u8> {
+pub fn path(key: &Key) -> ShortBytes {
     let mut path = lineage(key);
     path.push(END);
     path
 }
 
-pub fn entity_row(key: &pb::Key) -> Vec<u8> {
-    let mut row = kind_prefix(key.path.last().map_or("", |last| &last.kind));
+/// The key of an entity's row.
+pub fn entity_row(key: &Key) -> ShortBytes {
+    let mut row = kind_prefix(key.path.last().map_or(&[][..], |last| last.kind));
     row.push(KEY);
     ordered::elements(&mut row, key.path.get(1..).unwrap_or_default());
     row.push(END);
@@ -74,16 +86,17 @@ pub fn is_busy(row: &[u8]) -> bool {
     row == HEAD || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
 }
 
-pub fn index_prefix(number: u32) -> Vec<u8> {
-    let mut row = Vec::with_capacity(64);
+/// What the keys of the rows of one index begin with.
+pub fn index_prefix(number: u32) -> ShortBytes {
+    let mut row = ShortBytes::new();
     row.push(INDEX);
     ordered::integer(&mut row, i64::from(number));
     row
 }
 
 /// Outcomes sort by age, so the oldest are found without looking at the others.
-pub fn outcome_row(begun: u64, id: TxnId) -> Vec<u8> {
-    [&[OUTCOME][..], &begun.to_be_bytes(), &id.0].concat()
+pub fn outcome_row(begun: u64, id: &[u8]) -> ShortBytes {
+    ShortBytes::join(&[&[OUTCOME], &begun.to_be_bytes(), id])
 }
 
 pub fn outcome_stamp(row: &[u8]) -> Result<u64, Corrupt> {

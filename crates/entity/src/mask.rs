@@ -5,44 +5,55 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{refuse, require};
-use crate::indexed::{self, Outline};
+use crate::indexed::Outline;
+use crate::message::{Property, field, wire};
 use crate::meter::{Meter, cost};
 use crate::pb::value::ValueType;
 use crate::query::KEY_PROPERTY;
 use crate::stored::{self, Stored};
 use crate::value::{MAX_DEPTH, check_property_name, plain};
-use crate::{Corrupt, Invalid, pb, wire};
+use crate::write::{Editor, decode_property};
+use crate::{Corrupt, Invalid, pb};
 
 type Properties = BTreeMap<String, pb::Value>;
 
 /// A property, perhaps inside embedded entities. It never leads into an array.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PropertyPath {
-    parents: Vec<String>,
-    name: String,
+    /// The name of one of the entity's own properties.
+    first: CompactString,
+    /// The names that lead on from there, through embedded entities.
+    rest: Vec<CompactString>,
 }
 
 impl PropertyPath {
-    /// Dots separate names, and a backslash makes the next character part of one.
+    /// Reads a path in which dots separate names, and a backslash makes the next character part of a name.
     pub fn parse(text: &str) -> Result<PropertyPath, Invalid> {
-        let mut path = PropertyPath { parents: Vec::new(), name: String::new() };
+        let mut path = PropertyPath { first: CompactString::default(), rest: Vec::new() };
         let mut characters = text.chars();
         while let Some(character) = characters.next() {
+            let name = path.rest.last_mut().unwrap_or(&mut path.first);
             match character {
-                '.' => path.parents.push(std::mem::take(&mut path.name)),
+                '.' => path.rest.push(CompactString::default()),
                 '\\' => match characters.next() {
-                    Some(escaped) => path.name.push(escaped),
+                    Some(escaped) => name.push(escaped),
                     None => refuse!("a property path ends with a lone backslash"),
                 },
-                _ => path.name.push(character),
+                _ => name.push(character),
             }
-            require!(path.parents.len() <= MAX_DEPTH, "a property path is more than {MAX_DEPTH} deep");
+            require!(path.rest.len() <= MAX_DEPTH, "a property path is more than {MAX_DEPTH} deep");
         }
-        path.names().try_for_each(|name| check_property_name(name))?;
+        path.names().try_for_each(|name| check_property_name(name.as_bytes()))?;
         Ok(path)
+    }
+
+    /// Whether a path that came from the log leads to a place where a stored entity can have a value.
+    pub fn is_well_formed(&self) -> bool {
+        self.rest.len() <= MAX_DEPTH && self.names().all(|name| !name.is_empty())
     }
 
     /// About how many bytes it holds.
@@ -52,55 +63,52 @@ impl PropertyPath {
 
     /// How many names it has.
     pub fn depth(&self) -> usize {
-        self.parents.len() + 1
+        self.rest.len() + 1
     }
 
-    fn names(&self) -> impl Iterator<Item = &String> {
-        self.parents.iter().chain([&self.name])
+    fn names(&self) -> impl Iterator<Item = &CompactString> {
+        std::iter::once(&self.first).chain(&self.rest)
     }
 
     /// The name that the path has `depth` levels below the entity, which is empty beyond its end.
     fn name_at(&self, depth: usize) -> &[u8] {
-        self.names().nth(depth).map_or(&[], String::as_bytes)
+        self.names().nth(depth).map_or(&[], |name| name.as_bytes())
     }
 
     /// Whether `other` is this path, or leads into the value at this path.
     fn covers(&self, other: &PropertyPath) -> bool {
-        self.names().eq(other.names().take(self.parents.len() + 1))
+        self.first == other.first && other.rest.starts_with(&self.rest)
     }
 
-    /// The value at this path, made null if it is missing. What stands in the way is replaced.
-    pub fn entry<'a>(&self, entity: &'a mut pb::Entity) -> &'a mut pb::Value {
-        let mut properties = &mut entity.properties;
-        for parent in &self.parents {
-            properties = make_entity(properties.entry(parent.clone()).or_default());
+    /// The value at this path, made null if it is missing. A value on the way that is no entity is replaced.
+    pub fn entry<'a, 'e>(&'a self, entity: &'e mut Editor<'a>) -> Result<&'e mut pb::Value, Corrupt> {
+        let null = || plain(ValueType::NullValue(0));
+        let mut value = entity.property(self.first.as_bytes())?.get_or_insert_with(null);
+        for name in &self.rest {
+            value = make_entity(value).entry(name.to_string()).or_insert_with(null);
         }
-        properties.entry(self.name.clone()).or_insert_with(|| plain(ValueType::NullValue(0)))
+        Ok(value)
     }
+}
 
-    /// Makes `to` agree with `from` at this path.
-    fn copy(&self, mut from: &Properties, mut to: &mut Properties) {
-        static EMPTY: Properties = Properties::new();
-        let wanted = self.parents.iter().try_fold(from, |outer, parent| inner(outer.get(parent)?));
-        let wanted = wanted.and_then(|properties| properties.get(&self.name));
-        for parent in &self.parents {
-            if wanted.is_none() && to.get(parent).and_then(inner).is_none() {
-                return;
-            }
-            let model = from.get(parent);
-            // An embedded entity that is not indexed may hold values too long for an index.
-            let like_model = || pb::Value {
-                exclude_from_indexes: model.is_some_and(|model| model.exclude_from_indexes),
-                ..Default::default()
-            };
-            to = make_entity(to.entry(parent.clone()).or_insert_with(like_model));
-            from = model.and_then(inner).unwrap_or(&EMPTY);
-        }
-        match wanted {
-            Some(value) => to.insert(self.name.clone(), value.clone()),
-            None => to.remove(&self.name),
-        };
+/// Makes `to` agree with `from` at the place within them that `names` lead to. `None` stands for no value.
+fn copy(names: &[CompactString], from: Option<&pb::Value>, to: &mut Option<pb::Value>) {
+    let Some((name, deeper)) = names.split_first() else { return *to = from.cloned() };
+    let is_wanted = names.iter().fold(from, child).is_some();
+    if !is_wanted && to.as_ref().and_then(inner).is_none() {
+        return;
     }
+    // A new embedded entity is excluded from indexes if the given one is, or its values could be too long.
+    let exclude_from_indexes = from.is_some_and(|from| from.exclude_from_indexes);
+    let properties =
+        make_entity(to.get_or_insert_with(|| pb::Value { exclude_from_indexes, ..Default::default() }));
+    let mut value = properties.remove(name.as_str());
+    copy(deeper, child(from, name), &mut value);
+    properties.extend(value.map(|value| (name.to_string(), value)));
+}
+
+fn child<'a>(parent: Option<&'a pb::Value>, name: &CompactString) -> Option<&'a pb::Value> {
+    inner(parent?)?.get(name.as_str())
 }
 
 fn inner(value: &pb::Value) -> Option<&Properties> {
@@ -124,7 +132,7 @@ fn make_entity(value: &mut pb::Value) -> &mut Properties {
 /// The properties that a read returns, or that a mutation writes. A lookup's thousand groups share one.
 ///
 /// Its paths are sorted, and none covers another, so no value is copied twice.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mask(Arc<[PropertyPath]>);
 
 impl Mask {
@@ -152,9 +160,19 @@ impl Mask {
         self.0.iter().map(PropertyPath::size).sum()
     }
 
+    /// Whether a mask that came from the log can be applied, in a time that is in proportion to its entities.
+    pub fn is_well_formed(&self) -> bool {
+        self.0.iter().all(PropertyPath::is_well_formed) && self.0.is_sorted_by_key(|path| &path.first)
+    }
+
     /// Makes `to` agree with `from` in the masked properties, which may delete some.
-    pub fn copy(&self, from: &pb::Entity, to: &mut pb::Entity) {
-        self.0.iter().for_each(|path| path.copy(&from.properties, &mut to.properties));
+    pub fn copy<'a>(&'a self, from: &[Property], to: &mut Editor<'a>) -> Result<(), Corrupt> {
+        for paths in self.0.chunk_by(|a, b| a.first == b.first) {
+            let name = paths[0].first.as_bytes();
+            let (from, to) = (decode_property(from, name)?, to.property(name)?);
+            paths.iter().for_each(|path| copy(&path.rest, from.as_ref(), to));
+        }
+        Ok(())
     }
 }
 
@@ -162,7 +180,7 @@ impl Mask {
 pub fn masked<'a>(mask: Option<&Mask>, row: &'a [u8], meter: &Meter) -> Result<Cow<'a, [u8]>, Corrupt> {
     let Some(mask) = mask else { return Ok(Cow::Borrowed(row)) };
     let stored = Stored::parse(row)?;
-    let mut part = stored::key_only(stored.key()?);
+    let mut part = stored::key_only(stored.encoded_key()?);
     let _ = select(&mask.0, 0, stored.entity, meter, &mut part);
     Ok(Cow::Owned(Stored::encode(&part, stored.version, stored.created()?).into()))
 }
@@ -177,27 +195,25 @@ fn select(
     out: &mut Vec<u8>,
 ) -> ControlFlow<()> {
     let search = cost::FIELD * (1 + paths.len().max(1).ilog2() as usize);
-    for property in wire::delimited(entity, stored::PROPERTIES) {
+    for property in wire::delimited(entity, field::PROPERTIES) {
         meter.spend(search)?;
         let Some((name, value)) = stored::name_and_value(property) else { continue };
         let paths = &paths[paths.partition_point(|path| path.name_at(depth) < name)..];
         let paths = &paths[..paths.partition_point(|path| path.name_at(depth) == name)];
         let Some(first) = paths.first() else { continue };
-        if first.parents.len() <= depth {
+        if first.rest.len() <= depth {
             meter.spend(property.len() * depth / 4)?;
-            wire::put_bytes(out, stored::PROPERTIES, &[property]);
+            wire::put_bytes(out, field::PROPERTIES, &[property]);
         } else if let Outline { entity: Some(embedded), excluded, .. } = Outline::of(value) {
             let mut inner = Vec::new();
             select(paths, depth + 1, embedded, meter, &mut inner)?;
             if !inner.is_empty() {
-                let (mut value, mut property) = (Vec::new(), Vec::new());
-                wire::put_bytes(&mut value, indexed::ENTITY_VALUE, &[&inner]);
+                let mut value = Vec::new();
+                wire::put_bytes(&mut value, field::ENTITY_VALUE, &[&inner]);
                 if excluded {
-                    wire::put_number(&mut value, indexed::EXCLUDED, 1);
+                    wire::put_number(&mut value, field::EXCLUDED, 1);
                 }
-                wire::put_bytes(&mut property, 1, &[name]);
-                wire::put_bytes(&mut property, 2, &[&value]);
-                wire::put_bytes(out, stored::PROPERTIES, &[&property]);
+                stored::copy_property(out, name, &value);
             }
         }
     }

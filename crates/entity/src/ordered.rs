@@ -6,8 +6,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::pb::key::{PathElement, path_element::IdType};
-use crate::pb::value::ValueType;
+use crate::message::{Content, Element, Id, Key};
+use crate::short_bytes::ShortBytes;
 use crate::value::micros;
 
 const NULL: u8 = 0x10;
@@ -24,77 +24,88 @@ const ESCAPE: u8 = 1;
 const ID: u8 = 1;
 const NAME: u8 = 2;
 
-/// Integers and timestamps are one type here, as are strings and blobs. Arrays and entities have no
-/// place in the order: only what they hold has.
-pub fn value(value: &ValueType) -> Option<Vec<u8>> {
-    let mut out = Vec::with_capacity(24);
+/// Encodes a value in normal form. Integers and timestamps are one type here, as are strings and blobs.
+/// Arrays and entities have no place in the order, so they give `None`. Only what they hold has a place.
+pub fn value(value: Content) -> Option<ShortBytes> {
+    let mut out = ShortBytes::new();
     match value {
-        ValueType::NullValue(_) => out.push(NULL),
-        ValueType::IntegerValue(number) => integer(tagged(&mut out, INTEGER), *number),
-        ValueType::TimestampValue(time) => integer(tagged(&mut out, INTEGER), micros(time)),
-        ValueType::BooleanValue(flag) => out.extend([BOOLEAN, u8::from(*flag)]),
-        ValueType::StringValue(string) => text(tagged(&mut out, TEXT), string.as_bytes()),
-        ValueType::BlobValue(blob) => text(tagged(&mut out, TEXT), blob),
-        ValueType::DoubleValue(number) => double(tagged(&mut out, DOUBLE), *number),
-        ValueType::GeoPointValue(point) => {
-            double(tagged(&mut out, POINT), point.latitude);
-            double(&mut out, point.longitude);
+        Content::Null => out.push(NULL),
+        Content::Integer(number) => integer(tagged(&mut out, INTEGER), number),
+        Content::Timestamp(time) => integer(tagged(&mut out, INTEGER), micros(time)),
+        Content::Boolean(flag) => out.append(&[BOOLEAN, u8::from(flag)]),
+        Content::String(bytes) | Content::Blob(bytes) => text(tagged(&mut out, TEXT), bytes),
+        Content::Double(number) => double(tagged(&mut out, DOUBLE), number),
+        Content::Point([latitude, longitude]) => {
+            double(tagged(&mut out, POINT), latitude);
+            double(&mut out, longitude);
         }
-        ValueType::KeyValue(key) => {
-            partition(tagged(&mut out, KEY), key);
+        Content::Key(key) => {
+            let key = Key::parse(key).ok()?;
+            partition(tagged(&mut out, KEY), &key);
             elements(&mut out, &key.path);
             out.push(END);
         }
-        ValueType::EntityValue(_) | ValueType::ArrayValue(_) => return None,
+        Content::Entity(_) | Content::Array(_) => return None,
     }
     Some(out)
 }
 
-fn tagged(out: &mut Vec<u8>, tag: u8) -> &mut Vec<u8> {
+fn tagged(out: &mut ShortBytes, tag: u8) -> &mut ShortBytes {
     out.push(tag);
     out
 }
 
-pub fn text(out: &mut Vec<u8>, text: &[u8]) {
-    for &byte in text {
-        match byte {
-            END | ESCAPE => out.extend([ESCAPE, byte + 1]),
-            _ => out.push(byte),
-        }
+/// Appends a string or a blob. Its zeros are escaped, so that a zero can end it.
+pub fn text(out: &mut ShortBytes, mut text: &[u8]) {
+    while let Some(place) = text.iter().position(|&byte| matches!(byte, END | ESCAPE)) {
+        out.append(&text[..place]);
+        out.append(&[ESCAPE, text[place] + 1]);
+        text = &text[place + 1..];
     }
+    out.append(text);
     out.push(END);
 }
 
+/// Whether `encoded` begins with what [`text`] appends for this text.
+pub fn starts_with_text(encoded: &[u8], text: &[u8]) -> bool {
+    let mut encoded = encoded.iter().copied();
+    let mut is_next = |byte| encoded.next() == Some(byte);
+    let has_all = text.iter().all(|&byte| match byte {
+        END | ESCAPE => is_next(ESCAPE) && is_next(byte + 1),
+        _ => is_next(byte),
+    });
+    has_all && is_next(END)
+}
+
 /// A byte that gives the sign and the length, then only the bytes that matter.
-pub fn integer(out: &mut Vec<u8>, number: i64) {
+pub fn integer(out: &mut ShortBytes, number: i64) {
     let magnitude = if number < 0 { !number } else { number };
     let length = 8 - (magnitude.leading_zeros() / 8) as u8;
     out.push(if number < 0 { 0x7f - length } else { 0x80 + length });
-    out.extend_from_slice(&number.to_be_bytes()[usize::from(8 - length)..]);
+    out.append(&number.to_be_bytes()[usize::from(8 - length)..]);
 }
 
 /// NaN comes first, and the two zeros are equal.
-fn double(out: &mut Vec<u8>, number: f64) {
+fn double(out: &mut ShortBytes, number: f64) {
     let bits = (number + 0.0).to_bits();
     let rank = if bits >> 63 == 1 { !bits } else { bits | 1 << 63 };
-    out.extend(if number.is_nan() { 0 } else { rank }.to_be_bytes());
+    out.append(&if number.is_nan() { 0 } else { rank }.to_be_bytes());
 }
 
-pub fn partition(out: &mut Vec<u8>, key: &crate::pb::Key) {
-    if let Some(partition) = &key.partition_id {
-        for part in [&partition.project_id, &partition.database_id, &partition.namespace_id] {
-            text(out, part.as_bytes());
-        }
+/// Appends the project, the database and the namespace of a key, if it has a partition.
+pub fn partition(out: &mut ShortBytes, key: &Key) {
+    if let Some(partition) = key.partition {
+        partition.parts().into_iter().for_each(|part| text(out, part));
     }
 }
 
 /// The elements of a complete path, without an [`END`]: a prefix of every descendant's.
-pub fn elements(out: &mut Vec<u8>, path: &[PathElement]) {
+pub fn elements(out: &mut ShortBytes, path: &[Element]) {
     for element in path {
-        text(out, element.kind.as_bytes());
-        match &element.id_type {
-            Some(IdType::Id(id)) => integer(tagged(out, ID), *id),
-            Some(IdType::Name(name)) => text(tagged(out, NAME), name.as_bytes()),
+        text(out, element.kind);
+        match element.id {
+            Some(Id::Number(id)) => integer(tagged(out, ID), id),
+            Some(Id::Name(name)) => text(tagged(out, NAME), name),
             None => {}
         }
     }
@@ -186,37 +197,52 @@ impl<'a> Reader<'a> {
 }
 
 /// Appends an encoding so that it sorts in the given direction.
-pub fn directed(out: &mut Vec<u8>, encoded: &[u8], descending: bool) {
-    let flip = if descending { 0xff } else { 0 };
-    out.extend(encoded.iter().map(|byte| byte ^ flip));
+pub fn directed(out: &mut ShortBytes, encoded: &[u8], descending: bool) {
+    let start = out.len();
+    out.append(encoded);
+    if descending {
+        out[start..].iter_mut().for_each(|byte| *byte = !*byte);
+    }
+}
+
+/// A copy of an encoding with all of its bits inverted, which sorts in the opposite direction.
+pub fn inverted(encoded: &[u8]) -> ShortBytes {
+    let mut out = ShortBytes::new();
+    directed(&mut out, encoded, true);
+    out
 }
 
 /// A cut in the order: just before all tuples that start with `at`, or just past them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edge {
-    pub at: Vec<u8>,
+    pub at: ShortBytes,
     pub past: bool,
 }
 
 impl Edge {
-    pub const FIRST: Edge = Edge { at: Vec::new(), past: false };
-    pub const LAST: Edge = Edge { at: Vec::new(), past: true };
+    pub const FIRST: Edge = Edge { at: ShortBytes::new(), past: false };
+    pub const LAST: Edge = Edge { at: ShortBytes::new(), past: true };
 
     pub fn before(at: &[u8]) -> Edge {
-        Edge { at: at.to_vec(), past: false }
+        Edge { at: at.into(), past: false }
     }
 
     pub fn past(at: &[u8]) -> Edge {
-        Edge { at: at.to_vec(), past: true }
+        Edge { at: at.into(), past: true }
     }
 
     /// The same cut among inverted tuples, provided that `at` does not go on beyond the end of any of them.
     pub fn inverted(&self) -> Edge {
-        Edge { at: self.at.iter().map(|byte| !byte).collect(), past: !self.past }
+        Edge { at: inverted(&self.at), past: !self.past }
     }
 
     /// The least byte string that lies beyond the cut, among tuples that follow `prefix`.
-    pub fn under(&self, prefix: &[u8]) -> Vec<u8> {
-        [prefix, &self.at, if self.past { &[0xff] } else { &[] }].concat()
+    pub fn under(&self, prefix: &[u8]) -> ShortBytes {
+        let mut bound = ShortBytes::from(prefix);
+        bound.append(&self.at);
+        if self.past {
+            bound.push(0xff);
+        }
+        bound
     }
 }

@@ -1,20 +1,22 @@
 //! A read, from the request to the encoded response.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use prost::Message;
 use quorate_protocol::{Footprint, GroupId, Slot, Tenant};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::error::require;
-use crate::head::Head;
-use crate::lookup::{Sought, lookup};
+use crate::head::HeadSummary;
+use crate::lookup::{LookupKeys, lookup};
 use crate::mask::Mask;
+use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Listing, Query, Searcher};
-use crate::{Index, Invalid, ReadSet, Rows, Scope, Wish, group_of, layout, pb};
+use crate::{Index, Invalid, ReadSet, Rows, Scope, Wish, layout, pb};
 
 /// A reply takes no more entities once it is this long. One more can add 1 MiB, and some clients
 /// refuse 4 MiB.
@@ -23,7 +25,7 @@ pub(crate) const FULL_REPLY: usize = 2 << 20;
 const MAX_KEYS: usize = 1000;
 
 /// A validated lookup, query or aggregation within one group.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Read {
     /// Shared, since a read is handed from thread to thread and can be large.
     request: Arc<Request>,
@@ -33,49 +35,80 @@ pub struct Read {
     room: Option<usize>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Request {
-    Lookup(Vec<Sought>, Option<Mask>),
+    Lookup(LookupKeys, Option<Mask>),
     Listing(Box<Listing>),
     Aggregation(Box<Aggregation>),
 }
 
 impl Read {
-    /// One read for each group that the keys name.
+    /// Checks a lookup, and returns one read for each group that its keys name.
     pub fn lookups(
         scope: Scope,
         keys: Vec<pb::Key>,
         mask: Option<pb::PropertyMask>,
     ) -> Result<Vec<(GroupId, Read)>, Invalid> {
-        require!(keys.len() <= MAX_KEYS, "a lookup has {} keys, and the most is {MAX_KEYS}", keys.len());
-        let mask = Mask::parse(mask)?;
-        let mut groups: BTreeMap<GroupId, Vec<Sought>> = BTreeMap::new();
-        for mut key in keys {
-            scope.check_own(&mut key, true)?;
-            groups.entry(group_of(&key)?).or_default().push(Sought::new(&key));
-        }
-        Ok(groups
-            .into_iter()
-            .map(|(group, keys)| Read::of(scope, group, Request::Lookup(keys, mask.clone())))
-            .collect())
+        let encoded = Vec::from_iter(keys.iter().map(Message::encode_to_vec));
+        Read::parse_lookups(scope, &Vec::from_iter(encoded.iter().map(Vec::as_slice)), mask)
     }
 
+    /// Does the same as [`Read::lookups`] for encoded keys, without decoding them.
+    ///
+    /// It also fails for the unusual encodings that protobuf allows, such as those with unknown fields. So after
+    /// an error the caller must decode the request, encode it again, and take the answer for that.
+    pub fn parse_lookups(
+        scope: Scope,
+        keys: &[&[u8]],
+        mask: Option<pb::PropertyMask>,
+    ) -> Result<Vec<(GroupId, Read)>, Invalid> {
+        require!(keys.len() <= MAX_KEYS, "a lookup has {} keys, and the most is {MAX_KEYS}", keys.len());
+        let mask = Mask::parse(mask)?;
+        let mut groups: SmallVec<[(GroupId, LookupKeys); 1]> = SmallVec::new();
+        for key in keys {
+            let mut key = Key::parse(key)?;
+            scope.check_own(&mut key, true)?;
+            let group = key.group()?;
+            let place = groups.binary_search_by_key(&group, |(group, _)| *group).unwrap_or_else(|place| {
+                groups.insert(place, (group, LookupKeys::default()));
+                place
+            });
+            groups[place].1.push(&key);
+        }
+        let read = |(group, keys)| Read::of(scope, group, Request::Lookup(keys, mask.clone()));
+        Ok(groups.into_iter().map(read).collect())
+    }
+
+    /// Checks a query, and returns its ancestor's group with the read.
     pub fn query(
         scope: Scope,
         partition: Option<&pb::PartitionId>,
         query: pb::Query,
         mask: Option<pb::PropertyMask>,
     ) -> Result<(GroupId, Read), Invalid> {
-        let (group, listing) = Listing::parse(scope, partition, query, Mask::parse(mask)?)?;
+        Read::parse_query(scope, partition, &query.encode_to_vec(), mask)
+    }
+
+    /// Does the same as [`Read::query`] for an encoded query, without decoding it. After an error, the caller
+    /// must try again as for [`Read::parse_lookups`].
+    pub fn parse_query(
+        scope: Scope,
+        partition: Option<&pb::PartitionId>,
+        query: &[u8],
+        mask: Option<pb::PropertyMask>,
+    ) -> Result<(GroupId, Read), Invalid> {
+        let (group, listing) =
+            Listing::parse(scope, partition.map(Partition::from), query, Mask::parse(mask)?)?;
         Ok(Read::of(scope, group, Request::Listing(Box::new(listing))))
     }
 
+    /// Checks an aggregation query, and returns its ancestor's group with the read.
     pub fn aggregation(
         scope: Scope,
         partition: Option<&pb::PartitionId>,
         query: pb::AggregationQuery,
     ) -> Result<(GroupId, Read), Invalid> {
-        let (group, aggregation) = Aggregation::parse(scope, partition, query)?;
+        let (group, aggregation) = Aggregation::parse(scope, partition.map(Partition::from), query)?;
         Ok(Read::of(scope, group, Request::Aggregation(Box::new(aggregation))))
     }
 
@@ -107,7 +140,7 @@ impl Read {
         };
         match &*self.request {
             Request::Lookup(keys, _) => {
-                Footprint::of(keys.iter().map(|sought| layout::footprint(&sought.row)))
+                Footprint::of(keys.iter().map(|sought| layout::footprint(sought.row)))
             }
             Request::Listing(listing) => of_query(&listing.query),
             Request::Aggregation(aggregation) => of_query(&aggregation.over.query),
@@ -118,7 +151,7 @@ impl Read {
     pub fn size(&self) -> usize {
         match &*self.request {
             Request::Lookup(keys, mask) => {
-                keys.iter().map(Sought::size).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
+                keys.iter().map(|key| key.size()).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
             }
             Request::Listing(listing) => listing.size(),
             Request::Aggregation(aggregation) => aggregation.over.size(),
@@ -219,13 +252,13 @@ fn search<R: Rows>(
     meter: &Meter,
     observed: &mut Option<ReadSet>,
     listing: &Listing,
-    run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Vec<u8>, Option<Edge>), R::Error>,
+    run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Bytes, Option<Edge>), R::Error>,
 ) -> Result<Reply, R::Error> {
-    let head = Head::load(rows)?.unwrap_or_else(|| Head::new(Vec::new()));
+    let head = HeadSummary::load(rows)?;
     let mut searcher = Searcher::new(rows, &head.indexes, meter);
     let (body, stopped) = run(&mut searcher, head.version)?;
     if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
-        observed.saw_query(&mut searcher, listing.query.read_up_to(stopped))?;
+        observed.add_query(&mut searcher, listing.query.read_up_to(stopped))?;
     }
-    Ok(Reply { body: body.into(), wish: searcher.wish, ..Reply::default() })
+    Ok(Reply { body, wish: searcher.wish, ..Reply::default() })
 }

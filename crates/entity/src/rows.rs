@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 
 use crate::Corrupt;
+use crate::short_bytes::ShortBytes;
 
 /// Is shown a row's key and value. It may call [`Rows::get`] meanwhile.
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
@@ -95,7 +96,7 @@ pub fn scan_changed<'a, E>(
 /// [`Rows::scan`] for a range that may be empty, and a visitor that may fail.
 pub(crate) fn try_scan<R: Rows>(
     rows: &R,
-    range: &Range<Vec<u8>>,
+    range: &Range<ShortBytes>,
     reverse: bool,
     mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
 ) -> Result<(), R::Error> {

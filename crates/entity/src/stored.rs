@@ -3,43 +3,51 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use prost::Message;
 
+use crate::message::wire::{self, Field, delimited_size, take_field};
+use crate::message::{Irregular, Key, field};
 use crate::value::{micros, timestamp};
-use crate::wire::{self, Field};
-use crate::{Corrupt, Meter, Rows, indexed, layout, ordered, pb};
+use crate::{Corrupt, Rows, layout, pb};
 
-// The fields of `EntityResult`.
+/// The number of `entity` in an `EntityResult`.
 pub const ENTITY: u32 = 1;
+/// The number of `cursor` in an `EntityResult`.
 pub const CURSOR: u32 = 3;
+/// The number of `version` in an `EntityResult`.
 pub const VERSION: u32 = 4;
 const UPDATE_TIME: u32 = 5;
 const CREATE_TIME: u32 = 6;
-// The fields of `Entity`.
-pub const KEY: u32 = 1;
-pub const PROPERTIES: u32 = 3;
 
+/// The error for an entity that cannot be read.
 pub const DAMAGED: Corrupt = Corrupt("an entity");
 
+/// The parts of an entity's row.
 #[derive(Clone, Copy)]
 pub struct Stored<'a> {
-    /// An encoded `Entity`.
+    /// An encoded `Entity`, in [normal form](crate::value).
     pub entity: &'a [u8],
-    /// Also the time of its last change, in microseconds.
+    /// The entity's version, which is also the time of its last change, in microseconds.
     pub version: u64,
     create_time: &'a [u8],
 }
 
 impl<'a> Stored<'a> {
+    /// Makes the row of an encoded `Entity`, in one allocation of exactly its size.
     pub fn encode(entity: &[u8], version: u64, created: u64) -> Bytes {
-        let mut row = Vec::with_capacity(entity.len() + 48);
+        let (updated, created) = (timestamp(version), timestamp(created));
+        let size = delimited_size(ENTITY, entity.len())
+            + wire::number_size(VERSION, version)
+            + delimited_size(UPDATE_TIME, wire::timestamp_size(updated))
+            + delimited_size(CREATE_TIME, wire::timestamp_size(created));
+        let mut row = Vec::with_capacity(size);
         wire::put_bytes(&mut row, ENTITY, &[entity]);
         wire::put_number(&mut row, VERSION, version);
-        prost::encoding::message::encode(UPDATE_TIME, &timestamp(version), &mut row);
-        prost::encoding::message::encode(CREATE_TIME, &timestamp(created), &mut row);
+        wire::put_timestamp(&mut row, UPDATE_TIME, updated);
+        wire::put_timestamp(&mut row, CREATE_TIME, created);
         row.into()
     }
 
+    /// Finds the parts of a row, without looking inside the entity.
     pub fn parse(row: &'a [u8]) -> Result<Stored<'a>, Corrupt> {
         let mut fields = wire::fields(row);
         match [fields.next(), fields.next(), fields.nth(1)] {
@@ -52,63 +60,79 @@ impl<'a> Stored<'a> {
         }
     }
 
+    /// When the entity was created, in microseconds since 1970.
     pub fn created(self) -> Result<u64, Corrupt> {
-        let time = prost_types::Timestamp::decode(self.create_time).map_err(|_| DAMAGED)?;
-        micros(&time).try_into().map_err(|_| DAMAGED)
+        let time = wire::timestamp(self.create_time).map_err(damaged)?;
+        micros(time).try_into().map_err(|_| DAMAGED)
     }
 
-    pub fn decode(self) -> Result<pb::Entity, Corrupt> {
-        decode(self.entity)
+    /// The entity's encoded `Key`.
+    pub fn encoded_key(self) -> Result<&'a [u8], Corrupt> {
+        wire::delimited(self.entity, field::KEY).next().ok_or(DAMAGED)
     }
 
-    /// An encoded `Key`.
-    pub fn key(self) -> Result<&'a [u8], Corrupt> {
-        wire::delimited(self.entity, KEY).next().ok_or(DAMAGED)
-    }
-
-    /// What queries see under `name`: its indexed values in order, each once.
-    pub fn ordered(self, name: &str) -> Result<Vec<Vec<u8>>, Corrupt> {
-        let mut values = Vec::new();
-        self.each_indexed(name, &mut |value| {
-            values.extend(value.value_type.as_ref().and_then(ordered::value))
-        })?;
-        values.sort_unstable();
-        values.dedup();
-        Ok(values)
-    }
-
-    /// Visits the indexed values under `name`, where a dot may lead into an embedded entity or be
-    /// part of a property's name. No other property is decoded.
-    pub fn each_indexed(self, name: &str, visit: &mut dyn FnMut(&pb::Value)) -> Result<(), Corrupt> {
-        indexed::each_indexed(self.entity, &[name], &Meter::allowing(u64::MAX), &mut |_, value| visit(value))
+    /// The entity's key.
+    pub fn key(self) -> Result<Key<'a>, Corrupt> {
+        Key::parse(self.encoded_key()?).map_err(damaged)
     }
 }
 
-pub fn decode(entity: &[u8]) -> Result<pb::Entity, Corrupt> {
-    pb::Entity::decode(entity).map_err(|_| DAMAGED)
+/// Stored entities are regular, so one that is not has been damaged.
+pub fn damaged(Irregular: Irregular) -> Corrupt {
+    DAMAGED
 }
 
-/// Whether [`Stored`] can answer every question about this encoded `Entity`.
-pub fn is_readable(entity: &Bytes) -> bool {
-    pb::Entity::decode(entity.clone()).is_ok()
-        && wire::delimited(entity, KEY).next().is_some()
-        && wire::delimited(entity, PROPERTIES).all(|property| name_and_value(property).is_some())
+/// The key of an encoded `Entity`, as error messages show it.
+#[cold]
+pub fn describe(entity: &[u8]) -> String {
+    let key = wire::delimited(entity, field::KEY).next().and_then(|key| Key::parse(key).ok());
+    key.map(|key| key.describe()).unwrap_or_default()
 }
 
-/// The name and the encoded `Value` of one of an entity's properties.
-pub fn name_and_value(property: &[u8]) -> Option<(&[u8], &[u8])> {
-    let mut fields = wire::fields(property);
-    match (fields.next()?, fields.next()?) {
-        ((1, Field::Bytes(name)), (2, Field::Bytes(value))) => Some((name, value)),
-        _ => None,
-    }
+/// The name and the encoded `Value` of each property of an `Entity` in normal form.
+#[inline]
+pub fn properties(entity: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    wire::delimited(entity, field::PROPERTIES).filter_map(name_and_value)
 }
 
-/// The root key of a group, which its id only hashes. `None` if it has no entities.
+/// The name and the encoded `Value` of one property in normal form.
+#[inline]
+pub fn name_and_value(mut property: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (field::PROPERTY_NAME, Field::Bytes(name)) = take_field(&mut property).ok()?? else { return None };
+    let (field::PROPERTY_VALUE, Field::Bytes(value)) = take_field(&mut property).ok()?? else { return None };
+    property.is_empty().then_some((name, value))
+}
+
+/// Appends one property to an encoded `Entity`. `write` appends the fields of its `Value`, which are expected
+/// to take `expected_length` bytes.
+pub fn put_property<E>(
+    out: &mut Vec<u8>,
+    name: &[u8],
+    expected_length: usize,
+    write: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
+) -> Result<(), E> {
+    let length = delimited_size(field::PROPERTY_NAME, name.len())
+        + delimited_size(field::PROPERTY_VALUE, expected_length);
+    wire::put_message(out, field::PROPERTIES, length, |out| {
+        wire::put_header(out, field::PROPERTY_NAME, name.len());
+        out.extend_from_slice(name);
+        wire::put_message(out, field::PROPERTY_VALUE, expected_length, write)
+    })
+}
+
+/// Appends one property, whose `Value` is encoded already, to an encoded `Entity`.
+pub fn copy_property(out: &mut Vec<u8>, name: &[u8], value: &[u8]) {
+    let Ok(()) = put_property::<std::convert::Infallible>(out, name, value.len(), |out| {
+        out.extend_from_slice(value);
+        Ok(())
+    });
+}
+
+/// The root key of a group, which cannot be worked out from the group's id. `None` if it has no entities.
 pub fn root_of<R: Rows>(rows: &R) -> Result<Option<pb::Key>, R::Error> {
     let mut key = Ok(None);
     rows.scan(&[layout::ENTITY][..]..&[layout::ENTITY + 1][..], false, &mut |_, row| {
-        key = Stored::parse(row).and_then(Stored::decode).map(|entity| entity.key);
+        key = Stored::parse(row).and_then(Stored::key).map(|key| Some(pb::Key::from(&key)));
         ControlFlow::Break(())
     })?;
     Ok(key?.map(|key| pb::Key { path: key.path.into_iter().take(1).collect(), ..key }))
@@ -117,6 +141,6 @@ pub fn root_of<R: Rows>(rows: &R) -> Result<Option<pb::Key>, R::Error> {
 /// An encoded `Entity` that has only this encoded `Key`.
 pub fn key_only(key: &[u8]) -> Vec<u8> {
     let mut entity = Vec::new();
-    wire::put_bytes(&mut entity, KEY, &[key]);
+    wire::put_bytes(&mut entity, field::KEY, &[key]);
     entity
 }

@@ -1,16 +1,20 @@
 //! Decoding and checking a request: all of a call's work that needs nothing but the request.
 //! It can take a second, so a heavy request is prepared on a thread of the node's pool.
+//!
+//! The bulk of a request, which is a lookup's keys, a query or a commit's mutations, is not decoded here. The
+//! entity crate checks it in its encoded form.
 
 use bytes::Bytes;
 use prost::Message;
-use quorate_entity::pb::{run_aggregation_query_request, run_query_request};
-use quorate_entity::{Mutation, Read, Scope, pb};
+use quorate_entity::pb::run_aggregation_query_request;
+use quorate_entity::{Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
+use smallvec::SmallVec;
 use tonic::Status;
 
 use super::commit::{Writes, check_mode};
 use super::request::{Method, Request};
-use super::survey::{MUTATIONS_FIELD, Part, next_field};
+use super::survey::{Part, next_field};
 use super::{errors, ids, invalid};
 use crate::access::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
@@ -24,6 +28,7 @@ pub struct Prepared {
     pub database: [String; 2],
     /// The transaction that the request names.
     pub handle: Option<Handle>,
+    /// What the request asks for.
     pub action: Action,
     /// About how many bytes the action holds.
     pub size: usize,
@@ -35,23 +40,55 @@ pub struct Prepared {
 pub enum Action {
     /// One read for each group.
     Read(Vec<(GroupId, Read)>, Option<pb::ReadOptions>),
+    /// Begins a transaction.
     Begin(pb::TransactionOptions),
+    /// Commits mutations, and ends the transaction if the request names one.
     Commit(Writes),
+    /// Ends the transaction that the request names, without writing.
     Rollback,
+    /// Completes these keys with new ids.
     AllocateIds(Vec<pb::Key>),
-    /// There is nothing to record: ids from elsewhere are out of the counter's way, and random ones are checked.
+    /// Reserves ids, which needs no record: ids from elsewhere lie outside the counter's range, and an entity
+    /// with a random id is only ever inserted.
     ReserveIds,
 }
 
-/// With no `grant`, the caller may do anything.
+/// The encoded keys of a lookup, the query of a `RunQuery`, or the mutations of a commit.
+type Bulk<'a> = SmallVec<[&'a [u8]; 4]>;
+
+/// Decodes and checks a request. With no `grant`, the caller may do anything.
 pub fn prepare(method: Method, bytes: &Bytes, grant: Option<&Grant>) -> Result<Prepared, Status> {
-    let (bytes, mutations) =
-        if method == Method::Commit { set_mutations_apart(bytes)? } else { (bytes.clone(), Vec::new()) };
-    check_weight(Part::Request(method), &bytes)?;
-    let (request, database) = Request::decode(method, bytes)?;
+    // A commit is weighed one mutation at a time, since all of them together may take a gigabyte.
+    if method != Method::Commit {
+        check_weight(Part::Request(method), bytes)?;
+    }
+    match prepare_encoded(method, bytes, grant) {
+        // The bytes may be malformed, or valid but in an unusual encoding. Only decoding them can tell.
+        Err(_) if matches!(method, Method::Lookup | Method::RunQuery) => {
+            prepare_encoded(method, &Request::encode_again(method, bytes)?, grant)
+        }
+        prepared => prepared,
+    }
+}
+
+fn prepare_encoded(method: Method, bytes: &[u8], grant: Option<&Grant>) -> Result<Prepared, Status> {
+    let (mut others, mut bulk) = (SmallVec::new(), Bulk::new());
+    let others = match method.bulk_field() {
+        Some(number) => {
+            set_apart(bytes, number, &mut bulk, &mut others)
+                .ok_or_else(|| method.malformed("it is not valid protobuf"))?;
+            &others[..]
+        }
+        None => bytes,
+    };
+    if method == Method::Commit {
+        check_weight(Part::Request(method), others)?;
+    }
+    let (request, database) = Request::decode(method, others)?;
     let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&database[0])));
     // A commit of nothing is how a reader's transaction ends.
-    let writes = !mutations.is_empty() || matches!(method, Method::AllocateIds | Method::ReserveIds);
+    let writes = (method == Method::Commit && !bulk.is_empty())
+        || matches!(method, Method::AllocateIds | Method::ReserveIds);
     check(if writes { Access::Write } else { Access::Read })?;
     let scope = Scope::new(&database[0], &database[1]).map_err(invalid)?;
     let handle =
@@ -62,13 +99,13 @@ pub fn prepare(method: Method, bytes: &Bytes, grant: Option<&Grant>) -> Result<P
     let is_snapshot_read = request.is_snapshot_read();
     let action = match request {
         Request::Lookup(request) => {
-            let reads = Read::lookups(scope, request.keys, request.property_mask).map_err(invalid)?;
+            let reads = Read::parse_lookups(scope, &bulk, request.property_mask).map_err(invalid)?;
             Action::Read(reads, request.read_options)
         }
-        Request::RunQuery(request) => query(scope, request)?,
+        Request::RunQuery(request) => query(scope, request, &bulk)?,
         Request::RunAggregationQuery(request) => aggregation(scope, request)?,
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
-        Request::Commit(request) => Action::Commit(commit(scope, handle, &request, mutations)?),
+        Request::Commit(request) => Action::Commit(commit(scope, handle, &request, &bulk)?),
         Request::Rollback(_) => Action::Rollback,
         Request::AllocateIds(request) => Action::AllocateIds(writable(scope, request.keys, false)?),
         Request::ReserveIds(request) => writable(scope, request.keys, true).map(|_| Action::ReserveIds)?,
@@ -90,22 +127,26 @@ impl Action {
     }
 }
 
-/// A commit without its mutations, and its encoded mutations. They are decoded one at a time, since all of
-/// them together could take a gigabyte.
-fn set_mutations_apart(commit: &Bytes) -> Result<(Bytes, Vec<Bytes>), Status> {
-    let (mut others, mut mutations, mut rest) = (Vec::new(), Vec::new(), &commit[..]);
-    while !rest.is_empty() {
-        let before = rest;
-        match next_field(&mut rest).ok_or_else(|| Method::Commit.malformed("it is not valid protobuf"))? {
-            (MUTATIONS_FIELD, Some(mutation)) => mutations.push(commit.slice_ref(mutation)),
-            _ => others.extend_from_slice(&before[..before.len() - rest.len()]),
+/// Adds the content of each field of `request` that has this number to `bulk`, and copies its other fields to
+/// `others`. Returns `None` if the request is malformed.
+fn set_apart<'a>(
+    mut request: &'a [u8],
+    number: u32,
+    bulk: &mut Bulk<'a>,
+    others: &mut SmallVec<[u8; 128]>,
+) -> Option<()> {
+    while !request.is_empty() {
+        let before = request;
+        match next_field(&mut request)? {
+            (found, Some(content)) if found == number => bulk.push(content),
+            _ => others.extend_from_slice(&before[..before.len() - request.len()]),
         }
     }
-    Ok((others.into(), mutations))
+    Some(())
 }
 
 fn check_weight(part: Part, message: &[u8]) -> Result<(), Status> {
-    // No byte weighs as much as 8 KiB, which spares ordinary requests a second survey.
+    // No byte weighs as much as 8 KiB. A short message that is malformed gets a better error from its decoder.
     if message.len() > MAX_DECODED_BYTES >> 13 && part.outweighs(message, MAX_DECODED_BYTES) {
         return Err(Status::invalid_argument(format!(
             "a mutation or a request is malformed, or exceeds the limit of {} MiB once decoded, which is about \
@@ -120,30 +161,33 @@ fn commit(
     scope: Scope,
     handle: Option<Handle>,
     request: &pb::CommitRequest,
-    encoded: Vec<Bytes>,
+    encoded: &[&[u8]],
 ) -> Result<Writes, Status> {
     let transactional = check_mode(request, handle, !encoded.is_empty())?;
     let id = handle.map_or_else(|| TxnId(unguessable()), |handle| handle.id);
-    let decode = |mutation: Bytes| {
-        check_weight(Part::Mutation, &mutation)?;
-        pb::Mutation::decode(mutation).map_err(|error| Method::Commit.malformed(error))
-    };
-    let mut all_decoded = Ok(());
-    let decoded =
-        encoded.into_iter().map_while(|mutation| decode(mutation).map_err(|why| all_decoded = Err(why)).ok());
-    let mutations = Mutation::of_commit(scope, decoded, transactional, |place| ids::derive(id, place));
-    all_decoded?;
-    Ok(Writes { id, transactional, mutations: mutations.map_err(invalid)? })
+    let mut all_are_light = Ok(());
+    let light = encoded.iter().copied().take_while(|mutation| {
+        check_weight(Part::Mutation, mutation).map_err(|why| all_are_light = Err(why)).is_ok()
+    });
+    let mutations = Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, place));
+    all_are_light?;
+    match mutations {
+        Ok(mutations) => Ok(Writes { id, transactional, mutations }),
+        Err(ParseError::Malformed(error)) => Err(Method::Commit.malformed(error)),
+        Err(ParseError::Invalid(why)) => Err(invalid(why)),
+    }
 }
 
-fn query(scope: Scope, request: pb::RunQueryRequest) -> Result<Action, Status> {
-    let query = match request.query_type {
+/// `queries` are the fields that were set apart, so `request` itself can hold only a query in GQL.
+fn query(scope: Scope, request: pb::RunQueryRequest, queries: &[&[u8]]) -> Result<Action, Status> {
+    let query = match queries {
         _ if request.explain_options.is_some() => return Err(errors::explain()),
-        Some(run_query_request::QueryType::Query(query)) => query,
-        Some(run_query_request::QueryType::GqlQuery(_)) => return Err(errors::gql()),
-        None => return Err(Status::invalid_argument("the request has no query.")),
+        _ if request.query_type.is_some() => return Err(errors::gql()),
+        [query] => query,
+        // Several queries are merged into one when the request is decoded and encoded again.
+        _ => return Err(Status::invalid_argument("the request has no query.")),
     };
-    let read = Read::query(scope, request.partition_id.as_ref(), query, request.property_mask);
+    let read = Read::parse_query(scope, request.partition_id.as_ref(), query, request.property_mask);
     Ok(Action::Read(vec![read.map_err(invalid)?], request.read_options))
 }
 
@@ -161,4 +205,73 @@ fn aggregation(scope: Scope, request: pb::RunAggregationQueryRequest) -> Result<
 fn writable(scope: Scope, mut keys: Vec<pb::Key>, complete: bool) -> Result<Vec<pb::Key>, Status> {
     keys.iter_mut().try_for_each(|key| scope.check_writable(key, complete)).map_err(invalid)?;
     Ok(keys)
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_entity::pb::key::{PathElement, path_element::IdType};
+    use quorate_entity::pb::run_query_request::QueryType;
+
+    use super::*;
+
+    /// A field that no message of the API has.
+    const UNKNOWN_FIELD: [u8; 3] = [0xa0, 0x06, 0x01];
+
+    fn key() -> pb::Key {
+        pb::Key {
+            partition_id: None,
+            path: vec![PathElement { kind: "K".into(), id_type: Some(IdType::Id(1)) }],
+        }
+    }
+
+    /// A request of the project `mail` with these contents in its fields of this number.
+    fn request(number: u32, contents: &[&[u8]]) -> Vec<u8> {
+        let mut request =
+            pb::LookupRequest { project_id: "mail".into(), ..Default::default() }.encode_to_vec();
+        contents
+            .iter()
+            .for_each(|content| prost::encoding::bytes::encode(number, &content.to_vec(), &mut request));
+        request
+    }
+
+    fn reads(method: Method, request: Vec<u8>) -> Result<Vec<(GroupId, Read)>, String> {
+        match prepare(method, &request.into(), None).map_err(|status| status.message().to_owned())?.action {
+            Action::Read(reads, _) => Ok(reads),
+            _ => unreachable!("the request is a read"),
+        }
+    }
+
+    #[test]
+    fn a_lookup_with_an_unknown_field_is_served_and_a_malformed_one_is_refused_as_such() {
+        let key = key().encode_to_vec();
+        let plain = reads(Method::Lookup, request(3, &[&key])).unwrap();
+        assert_eq!(reads(Method::Lookup, request(3, &[&[&key[..], &UNKNOWN_FIELD].concat()])), Ok(plain));
+        // The first key is invalid, but that the second is malformed comes first.
+        let refusal = reads(Method::Lookup, request(3, &[&[], &key[..3]])).unwrap_err();
+        assert!(refusal.starts_with("this is not a Lookup request: failed to decode"), "{refusal}");
+    }
+
+    #[test]
+    fn a_query_that_comes_in_two_parts_is_merged_and_replaces_an_earlier_one_in_gql() {
+        let filter = pb::PropertyFilter {
+            property: Some(pb::PropertyReference { name: "__key__".into() }),
+            op: pb::property_filter::Operator::HasAncestor.into(),
+            value: Some(pb::Value {
+                value_type: Some(pb::value::ValueType::KeyValue(key())),
+                ..Default::default()
+            }),
+        };
+        let filter = Some(pb::Filter { filter_type: Some(pb::filter::FilterType::PropertyFilter(filter)) });
+        let first = pb::Query { filter, ..Default::default() }.encode_to_vec();
+        let second = pb::Query { limit: Some(3), ..Default::default() }.encode_to_vec();
+        let whole = request(3, &[&[&first[..], &second].concat()]);
+        let expected = reads(Method::RunQuery, whole.clone());
+        assert!(expected.is_ok());
+        assert_eq!(reads(Method::RunQuery, request(3, &[&first, &second])), expected);
+
+        let query_type = Some(QueryType::GqlQuery(pb::GqlQuery::default()));
+        let gql = pb::RunQueryRequest { query_type, ..Default::default() }.encode_to_vec();
+        assert_eq!(reads(Method::RunQuery, [&gql[..], &whole].concat()), expected);
+        assert_eq!(reads(Method::RunQuery, [whole, gql].concat()), Err(errors::gql().message().into()));
+    }
 }

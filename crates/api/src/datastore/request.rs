@@ -12,6 +12,8 @@ use tonic::Status;
 
 /// The number of `project_id`, in every request.
 pub const PROJECT_FIELD: u32 = 8;
+/// The number of `mutations` in a commit.
+pub const MUTATIONS_FIELD: u32 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
@@ -49,6 +51,15 @@ impl Method {
         matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery)
     }
 
+    /// The number of the field that holds the bulk of a request: a lookup's keys, a query, or a commit's mutations.
+    pub fn bulk_field(self) -> Option<u32> {
+        match self {
+            Method::Lookup | Method::RunQuery => Some(3),
+            Method::Commit => Some(MUTATIONS_FIELD),
+            _ => None,
+        }
+    }
+
     /// The refusal of bytes that are not a request of this method.
     pub fn malformed(self, why: impl std::fmt::Display) -> Status {
         Status::invalid_argument(format!("this is not a {self:?} request: {why}."))
@@ -68,7 +79,7 @@ pub enum Request {
 
 impl Request {
     /// The request, and the project and database that it names.
-    pub fn decode(method: Method, bytes: Bytes) -> Result<(Request, [String; 2]), Status> {
+    pub fn decode(method: Method, bytes: &[u8]) -> Result<(Request, [String; 2]), Status> {
         macro_rules! decode {
             ($($name:ident: $kind:ident),*) => {
                 match method {
@@ -90,6 +101,16 @@ impl Request {
             AllocateIds: AllocateIdsRequest,
             ReserveIds: ReserveIdsRequest
         )
+    }
+
+    /// Decodes a lookup or a query and encodes it again, which gives the usual encoding of the same request.
+    #[cold]
+    pub fn encode_again(method: Method, bytes: &[u8]) -> Result<Vec<u8>, Status> {
+        let encoded = match method {
+            Method::Lookup => pb::LookupRequest::decode(bytes).map(|request| request.encode_to_vec()),
+            _ => pb::RunQueryRequest::decode(bytes).map(|request| request.encode_to_vec()),
+        };
+        encoded.map_err(|error| method.malformed(error))
     }
 
     /// The transaction that it belongs to, if an earlier call began one.

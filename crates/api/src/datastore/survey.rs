@@ -5,11 +5,10 @@
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use tonic::Status;
 
-use super::request::{Method, PROJECT_FIELD};
+use super::request::{MUTATIONS_FIELD, Method, PROJECT_FIELD};
 
-/// The number of `transaction` in a commit, and that of `mutations`.
+/// The number of `transaction` in a commit.
 const TRANSACTION_FIELD: u32 = 1;
-pub const MUTATIONS_FIELD: u32 = 6;
 /// The most keys or mutations in a request.
 const MAX_FIELDS: usize = 100_000;
 /// Protobuf's own limit.
@@ -50,7 +49,20 @@ impl<'a> Envelope<'a> {
 }
 
 /// Takes one field: its number, and its content if it is a string or a message. `None` if it is malformed.
+#[inline]
 pub fn next_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>)> {
+    // Most fields are strings or messages whose number and length take one byte each.
+    if let [key @ 0x08..0x80, length @ ..0x80, rest @ ..] = *message
+        && key & 7 == WireType::LengthDelimited as u8
+    {
+        let content;
+        (content, *message) = rest.split_at_checked(usize::from(*length))?;
+        return Some((u32::from(key >> 3), Some(content)));
+    }
+    next_other_field(message)
+}
+
+fn next_other_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>)> {
     match decode_key(message).ok()? {
         (number, WireType::LengthDelimited) => {
             let length = decode_varint(message).ok()?.try_into().ok()?;

@@ -1,6 +1,6 @@
 //! Which indexes a group gets by asking. Any reader can cause one, so they are few, short, and not for good.
 
-use super::{Held, Index, State};
+use super::{GroupIndex, Index, State};
 use crate::head::Head;
 use crate::{Changes, Rows, layout};
 
@@ -19,19 +19,19 @@ pub enum Wish {
 }
 
 /// Whether asking for `index` would lead to anything.
-pub fn has_room_for(held: &[Held], index: &Index) -> bool {
+pub fn has_room_for(held: &[GroupIndex], index: &Index) -> bool {
     matches!(wish_for(held, index.clone()), Some(Wish::Build(_)))
 }
 
 /// What a group with these indexes should do to get `index`, if it may have it and does not yet.
-pub fn wish_for(held: &[Held], index: Index) -> Option<Wish> {
+pub fn wish_for(held: &[GroupIndex], index: Index) -> Option<Wish> {
     let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
     let is_short = index.kind.len() + columns.sum::<usize>() <= MAX_AUTOMATIC_BYTES;
     let is_new = held.iter().all(|held| held.index != index);
     (is_short && is_new).then(|| if is_full(held) { Wish::MakeRoom } else { Wish::Build(index) })
 }
 
-fn is_full(held: &[Held]) -> bool {
+fn is_full(held: &[GroupIndex]) -> bool {
     held.iter().filter(|held| !held.declared).count() >= MAX_AUTOMATIC
 }
 

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Held, Index, Sort, State};
+use super::{GroupIndex, Index, Sort, State};
 use crate::Invalid;
 use crate::error::require;
 use crate::key::check_name;
@@ -66,11 +66,11 @@ impl Catalog {
 
     pub fn to_yaml(&self) -> String {
         let declare = |index: &Index| Declaration {
-            kind: index.kind.clone(),
+            kind: index.kind.to_string(),
             ancestor: true.into(),
             properties: (index.declared_columns())
                 .map(|sort| Property {
-                    name: sort.property.clone(),
+                    name: sort.property.to_string(),
                     direction: if sort.descending { Direction::Desc } else { Direction::Asc },
                 })
                 .collect(),
@@ -80,8 +80,8 @@ impl Catalog {
     }
 
     /// A group with no entities has every index already.
-    pub(crate) fn at_birth(&self) -> Vec<Held> {
-        let held = |(number, index): (u32, &Index)| Held {
+    pub(crate) fn at_birth(&self) -> Vec<GroupIndex> {
+        let held = |(number, index): (u32, &Index)| GroupIndex {
             number,
             index: index.clone(),
             declared: true,
@@ -107,12 +107,12 @@ impl TryFrom<Declaration> for Index {
                 columns.iter().all(|sort| sort.property != KEY_PROPERTY),
                 "{KEY_PROPERTY} must come last in an index"
             );
-            columns.push(Sort { property: name, descending: direction == Direction::Desc });
+            columns.push(Sort { property: name.into(), descending: direction == Direction::Desc });
         }
         if columns.iter().all(|sort| sort.property != KEY_PROPERTY) {
             columns.push(Sort::ascending(KEY_PROPERTY));
         }
-        Ok(Index { kind, depth: 0, columns })
+        Ok(Index { kind: kind.into(), depth: 0, columns })
     }
 }
 

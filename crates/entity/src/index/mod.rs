@@ -10,6 +10,7 @@ mod upkeep;
 
 pub use automatic::{Wish, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
+use compact_str::CompactString;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};
 pub use upkeep::upkeep;
@@ -17,7 +18,7 @@ pub use upkeep::upkeep;
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Index {
-    pub(crate) kind: String,
+    pub(crate) kind: CompactString,
     /// It serves queries whose ancestor is this far below the root.
     pub(crate) depth: u8,
     /// The last, and only the last, is `__key__`.
@@ -26,19 +27,19 @@ pub struct Index {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sort {
-    pub property: String,
+    pub property: CompactString,
     pub descending: bool,
 }
 
 impl Sort {
     pub fn ascending(property: &str) -> Sort {
-        Sort { property: property.to_owned(), descending: false }
+        Sort { property: property.into(), descending: false }
     }
 }
 
 /// An index as one group has it.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Held {
+pub struct GroupIndex {
     /// Names its rows.
     pub number: u32,
     pub index: Index,
@@ -61,6 +62,6 @@ pub enum State {
 }
 
 /// Whether any of a group's indexes is half built or half deleted.
-pub fn needs_upkeep(held: &[Held]) -> bool {
+pub fn needs_upkeep(held: &[GroupIndex]) -> bool {
     held.iter().any(|held| matches!(held.state, State::Building { .. } | State::Clearing { .. }))
 }

@@ -1,11 +1,15 @@
 //! The rows of an index, and how a write changes them.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
-use super::{Held, Index, State};
+use super::{GroupIndex, Index, State};
+use crate::indexed::each_indexed;
+use crate::message::wire::{put_varint, take_bytes, take_varint};
+use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Interrupt, Work};
-use crate::{Changes, Corrupt, layout, ordered};
+use crate::{Changes, Corrupt, Meter, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
 const MAX_COVERED_BYTES: usize = 1000;
@@ -20,8 +24,11 @@ const WORK_PER_ROW_BYTE: Work = 4;
 /// For finding a column's values in one byte of an entity.
 const WORK_PER_ENTITY_BYTE: Work = 2;
 
+// The flags with which the value of an index row begins.
+const ONLY: u8 = 1;
+const COVERED: u8 = 2;
+
 /// The value of an index row.
-#[derive(serde::Serialize, serde::Deserialize)]
 pub struct Row<'a> {
     /// The entity has no other row in this index.
     pub only: bool,
@@ -32,37 +39,66 @@ pub struct Row<'a> {
 }
 
 impl<'a> Row<'a> {
-    pub fn parse(value: &'a [u8]) -> Result<Row<'a>, Corrupt> {
-        postcard::from_bytes(value).map_err(|_| Corrupt("an index row"))
+    /// Decodes the value of an index row.
+    #[inline]
+    pub fn parse(mut value: &'a [u8]) -> Result<Row<'a>, Corrupt> {
+        let mut parse = || {
+            let flags = value.split_off_first().filter(|&&flags| flags <= ONLY | COVERED)?;
+            let path_length = take_varint(&mut value)?.try_into().ok()?;
+            let covered = if flags & COVERED == 0 { None } else { Some(take_bytes(&mut value)?) };
+            Some(Row { only: flags & ONLY != 0, path_length, covered })
+        };
+        parse().ok_or(Corrupt("an index row"))
     }
 
     fn encode(&self) -> Bytes {
-        // Serde would write the copy byte by byte. Its length, then its bytes, are the same thing.
-        let copy = self.covered.unwrap_or_default();
-        let start = (self.only, self.path_length, self.covered.map(<[u8]>::len));
-        let mut value =
-            postcard::to_io(&start, Vec::with_capacity(copy.len() + 8)).expect("a vector takes any value");
-        value.extend_from_slice(copy);
+        let size = |number: usize| prost::encoding::encoded_len_varint(number as u64);
+        let copy_size = self.covered.map_or(0, |copy| size(copy.len()) + copy.len());
+        let mut value = Vec::with_capacity(1 + size(self.path_length) + copy_size);
+        value.push(if self.only { ONLY } else { 0 } | if self.covered.is_some() { COVERED } else { 0 });
+        put_varint(&mut value, self.path_length as u64);
+        if let Some(copy) = self.covered {
+            put_varint(&mut value, copy.len() as u64);
+            value.extend_from_slice(copy);
+        }
         value.into()
     }
 }
 
+/// Some keys or values. An entity without arrays has one of each.
+type Several = SmallVec<[ShortBytes; 1]>;
+
+/// The rows that one entity has in one index. They all have the same value.
+#[derive(Default)]
+pub(super) struct EntityRows {
+    keys: Several,
+    value: Bytes,
+}
+
+impl EntityRows {
+    /// The changes that put the rows.
+    pub fn into_changes(self) -> impl Iterator<Item = (Vec<u8>, Option<Bytes>)> {
+        let values = std::iter::repeat_n(Some(self.value), self.keys.len());
+        self.keys.into_iter().map(|key| key.to_vec()).zip(values)
+    }
+}
+
 /// Whether a write of the entity in `row` concerns any index.
-pub fn follows(indexes: &[Held], row: &[u8]) -> bool {
+pub fn follows(indexes: &[GroupIndex], row: &[u8]) -> bool {
     indexes.iter().any(|held| held.follows(row))
 }
 
-impl Held {
+impl GroupIndex {
     fn follows(&self, row: &[u8]) -> bool {
         matches!(self.state, State::Building { .. } | State::Ready)
-            && row.starts_with(&layout::kind_prefix(&self.index.kind))
+            && layout::is_of_kind(row, self.index.kind.as_bytes())
     }
 }
 
 /// Brings the indexes in step with a write of the entity in `row`, given its value before and after.
 /// An index that would take more than the budget allows is dropped, to be built again in the background.
 pub fn revise<E: From<Corrupt>>(
-    indexes: &mut [Held],
+    indexes: &mut [GroupIndex],
     row: &[u8],
     [before, after]: [Option<&[u8]>; 2],
     changes: &mut Changes,
@@ -71,20 +107,21 @@ pub fn revise<E: From<Corrupt>>(
     let (_, path) = layout::split_entity_row(row)?;
     let bytes = [before, after].into_iter().flatten().map(<[u8]>::len).sum::<usize>();
     for held in indexes.iter_mut().filter(|held| held.follows(row)) {
-        let mut rows = Vec::new();
-        let columns = held.index.columns.len() - 1;
+        let columns = held.index.columns.len().saturating_sub(1);
         let can_look = budget.index((bytes * columns) as Work * WORK_PER_ENTITY_BYTE)?;
+        let (mut old, mut new) = (Several::new(), EntityRows::default());
         if let Some(before) = before.filter(|_| can_look) {
-            rows.extend(keys(held, path, before)?.into_iter().flatten().map(|key| (key, None)));
+            old = keys(held, path, before)?.unwrap_or_default();
         }
         if let Some(after) = after.filter(|_| can_look) {
-            add(held, path, after, &mut rows)?;
+            new = rows(held, path, after)?;
         }
-        let size = |(key, value): &(Vec<u8>, Option<Bytes>)| {
-            (ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, Bytes::len)) as Work
-        };
-        if can_look && budget.index(rows.iter().map(size).sum::<Work>() * WORK_PER_ROW_BYTE)? {
-            changes.extend(rows);
+        let keys = old.iter().chain(&new.keys).map(|key| ROW_OVERHEAD_BYTES + key.len()).sum::<usize>();
+        if can_look && budget.index((keys + new.keys.len() * new.value.len()) as Work * WORK_PER_ROW_BYTE)? {
+            if old != new.keys {
+                changes.extend(old.iter().map(|key| (key.to_vec(), None)));
+            }
+            changes.extend(new.into_changes());
         } else if held.follows(row) {
             held.state = State::Clearing { next: Vec::new(), unfit: false };
         }
@@ -92,37 +129,39 @@ pub fn revise<E: From<Corrupt>>(
     Ok(())
 }
 
-/// Puts an entity's rows, or gives the index up if they are too many.
-pub(super) fn add(
-    held: &mut Held,
-    path: &[u8],
-    entity: &[u8],
-    changes: &mut impl Extend<(Vec<u8>, Option<Bytes>)>,
-) -> Result<(), Corrupt> {
+/// The rows of an entity in one index. If they are too many, this marks the index as given up, and returns none.
+pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<EntityRows, Corrupt> {
     let Some(keys) = keys(held, path, entity)? else {
         held.state = State::Clearing { next: Vec::new(), unfit: true };
-        return Ok(());
+        return Ok(EntityRows::default());
     };
     let only = keys.len() == 1;
     let covered = (only && entity.len() <= MAX_COVERED_BYTES).then_some(entity);
-    let value = Row { only, path_length: path.len(), covered }.encode();
-    changes.extend(keys.into_iter().map(|key| (key, Some(value.clone()))));
-    Ok(())
+    Ok(EntityRows { keys, value: Row { only, path_length: path.len(), covered }.encode() })
 }
 
 /// The keys of an entity's rows, unless they are too many.
-fn keys(held: &Held, path: &[u8], entity: &[u8]) -> Result<Option<Vec<Vec<u8>>>, Corrupt> {
+fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>, Corrupt> {
     let Index { depth, columns, .. } = &held.index;
     let (Some(lineage), Some((by_key, by_values))) = (layout::lineage_at(path, *depth), columns.split_last())
     else {
-        return Ok(Some(Vec::new()));
+        return Ok(Some(Several::new()));
     };
-    let stored = Stored::parse(entity)?;
-    let mut keys = vec![layout::index_prefix(held.number)];
-    keys[0].extend_from_slice(lineage);
+    let (stored, meter) = (Stored::parse(entity)?, Meter::allowing(u64::MAX));
+    let (mut keys, mut values) = (Several::from_buf([layout::index_prefix(held.number)]), Several::new());
+    keys[0].append(lineage);
     for sort in by_values {
-        let values = stored.ordered(&sort.property)?;
-        let bytes = |parts: &[Vec<u8>]| parts.iter().map(Vec::len).sum::<usize>();
+        values.clear();
+        each_indexed(stored.entity, &[&sort.property], &meter, &mut |found| {
+            if let Some(value) = ordered::value(found.content) {
+                values.push(value);
+            }
+        })?;
+        if values.len() > 1 {
+            values.sort_unstable();
+            values.dedup();
+        }
+        let bytes = |parts: &[ShortBytes]| parts.iter().map(|part| part.len()).sum::<usize>();
         let grown = (bytes(&keys) + keys.len() * path.len()) * values.len() + keys.len() * bytes(&values);
         if grown > MAX_KEY_BYTES.min(MAX_GROWTH * entity.len()) {
             return Ok(None);

@@ -1,9 +1,10 @@
 //! Building and dropping a group's indexes, in steps short enough for writes to go on between them.
 
-use super::{Catalog, Held, Index, State, has_room_for, row};
+use super::{Catalog, GroupIndex, Index, State, has_room_for, row};
 use crate::head::Head;
 use crate::ordered::Edge;
 use crate::rows::{go_on, try_scan};
+use crate::short_bytes::ShortBytes;
 use crate::{Changes, Rows, layout};
 
 const STEP_ROWS: usize = 256;
@@ -26,7 +27,7 @@ pub fn upkeep<R: Rows>(
         let held = &mut head.indexes[place];
         match &held.state {
             State::Ready | State::Unfit => continue,
-            State::Building { next } => build(rows, next.clone(), held, &mut changes)?,
+            State::Building { next } => build(rows, next[..].into(), held, &mut changes)?,
             &State::Clearing { ref next, unfit } => match clear(rows, held.number, next, &mut changes)? {
                 Some(next) => held.state = State::Clearing { next, unfit },
                 None if unfit => held.state = State::Unfit,
@@ -43,7 +44,7 @@ pub fn upkeep<R: Rows>(
 }
 
 /// Marks the indexes that are to go, and lists those that are to come.
-fn enlist(indexes: &mut Vec<Held>, catalog: &Catalog, wanted: Option<&Index>) {
+fn enlist(indexes: &mut Vec<GroupIndex>, catalog: &Catalog, wanted: Option<&Index>) {
     for held in indexes.iter_mut() {
         let declared = catalog.indexes.contains(&held.index);
         if held.declared && !declared {
@@ -58,12 +59,17 @@ fn enlist(indexes: &mut Vec<Held>, catalog: &Catalog, wanted: Option<&Index>) {
         if is_new && (declared || has_room_for(indexes, index)) {
             let number = (0..u32::MAX).find(|&number| indexes.iter().all(|held| held.number != number));
             let state = State::Building { next: Vec::new() };
-            indexes.extend(number.map(|number| Held { number, index: index.clone(), declared, state }));
+            indexes.extend(number.map(|number| GroupIndex { number, index: index.clone(), declared, state }));
         }
     }
 }
 
-fn build<R: Rows>(rows: &R, from: Vec<u8>, held: &mut Held, changes: &mut Changes) -> Result<(), R::Error> {
+fn build<R: Rows>(
+    rows: &R,
+    from: ShortBytes,
+    held: &mut GroupIndex,
+    changes: &mut Changes,
+) -> Result<(), R::Error> {
     let kind = layout::kind_prefix(&held.index.kind);
     let (mut seen, mut bytes) = (0, 0);
     held.state = State::Ready;
@@ -71,7 +77,7 @@ fn build<R: Rows>(rows: &R, from: Vec<u8>, held: &mut Held, changes: &mut Change
         if seen == STEP_ROWS || bytes >= STEP_BYTES || changes.len() >= 4 * STEP_ROWS {
             held.state = State::Building { next: key.to_vec() };
         } else {
-            row::add(held, layout::split_entity_row(key)?.1, entity, changes)?;
+            changes.extend(row::rows(held, layout::split_entity_row(key)?.1, entity)?.into_changes());
             (seen, bytes) = (seen + 1, bytes + entity.len());
         }
         Ok(go_on(held.state == State::Ready))
@@ -87,7 +93,7 @@ fn clear<R: Rows>(
 ) -> Result<Option<Vec<u8>>, R::Error> {
     let prefix = layout::index_prefix(number);
     let mut next = None;
-    try_scan(rows, &(from.max(&prefix).to_vec()..Edge::LAST.under(&prefix)), false, |key, _| {
+    try_scan(rows, &(from.max(&prefix).into()..Edge::LAST.under(&prefix)), false, |key, _| {
         if changes.len() == STEP_ROWS {
             next = Some(key.to_vec());
         } else {

@@ -2,15 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::exact_sum::ExactSum;
-use super::filter::property_name;
+use super::filter::checked_name;
 use super::{KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
 use crate::indexed::each_indexed;
+use crate::message::{Content, Partition};
 use crate::ordered::Edge;
 use crate::pb::aggregation_query::{QueryType, aggregation::Operator};
 use crate::pb::query_result_batch::MoreResultsType;
@@ -22,14 +24,14 @@ use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
 
 const MAX_MEASURES: usize = 5;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregation {
     pub over: Listing,
     /// By alias.
     measures: BTreeMap<String, Measure>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 enum Measure {
     Count { up_to: Option<usize> },
     Sum(String),
@@ -39,7 +41,7 @@ enum Measure {
 impl Aggregation {
     pub fn parse(
         scope: Scope,
-        partition: Option<&pb::PartitionId>,
+        partition: Option<Partition>,
         request: pb::AggregationQuery,
     ) -> Result<(GroupId, Aggregation), Invalid> {
         let Some(QueryType::NestedQuery(mut query)) = request.query_type else {
@@ -63,7 +65,7 @@ impl Aggregation {
                 .projection
                 .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
-        let (group, mut over) = Listing::parse(scope, partition, query, None)?;
+        let (group, mut over) = Listing::parse(scope, partition, &query.encode_to_vec(), None)?;
         // It is over entities: the arrays of a projection could multiply without bound.
         over.query.columns.iter_mut().for_each(|column| column.spread = false);
         let needed = measures.values().try_fold(0, |most: usize, measure| match measure {
@@ -75,7 +77,7 @@ impl Aggregation {
     }
 
     /// Returns an encoded `RunAggregationQueryResponse`, and the edge at which it stopped early, if it did.
-    pub fn run<R: Rows>(&self, searcher: &mut Searcher<R>) -> Result<(Vec<u8>, Option<Edge>), R::Error> {
+    pub fn run<R: Rows>(&self, searcher: &mut Searcher<R>) -> Result<(Bytes, Option<Edge>), R::Error> {
         let Listing { query, offset, limit, .. } = &self.over;
         let needs = self.over.needs();
         let order = if *offset == 0 && limit.is_none() { Order::Any } else { Order::Kept };
@@ -107,7 +109,9 @@ impl Aggregation {
             read_time: None,
         };
         Ok((
-            pb::RunAggregationQueryResponse { batch: Some(batch), ..Default::default() }.encode_to_vec(),
+            pb::RunAggregationQueryResponse { batch: Some(batch), ..Default::default() }
+                .encode_to_vec()
+                .into(),
             stopped,
         ))
     }
@@ -128,7 +132,7 @@ impl Measure {
                 unnamed += 1;
                 alias = format!("property_{unnamed}");
             }
-            check_property_name(&alias)?;
+            check_property_name(alias.as_bytes())?;
             let measure = Measure::parse(operator)?;
             require!(
                 measure.property() != Some(KEY_PROPERTY),
@@ -147,15 +151,16 @@ impl Measure {
     }
 
     fn parse(operator: Option<Operator>) -> Result<Measure, Invalid> {
+        let name_of = |property: Option<pb::PropertyReference>| {
+            checked_name(&property.unwrap_or_default().name).map(str::to_owned)
+        };
         Ok(match operator {
             Some(Operator::Count(count)) => match count.up_to.map(usize::try_from).transpose() {
                 Ok(up_to) => Measure::Count { up_to },
                 Err(_) => refuse!("a count's bound cannot be negative"),
             },
-            Some(Operator::Sum(sum)) => Measure::Sum(property_name(sum.property.as_ref())?.to_owned()),
-            Some(Operator::Avg(average)) => {
-                Measure::Average(property_name(average.property.as_ref())?.to_owned())
-            }
+            Some(Operator::Sum(sum)) => Measure::Sum(name_of(sum.property)?),
+            Some(Operator::Avg(average)) => Measure::Average(name_of(average.property)?),
             None => refuse!("an aggregation must be a count, a sum or an average"),
         })
     }
@@ -175,10 +180,10 @@ impl Total {
             self.count += 1;
             return Ok(());
         };
-        each_indexed(entity.entity, &[property], meter, &mut |_, value| {
-            match value.value_type {
-                Some(ValueType::IntegerValue(integer)) => self.integers += i128::from(integer),
-                Some(ValueType::DoubleValue(double)) => self.doubles.get_or_insert_default().add(double),
+        each_indexed(entity.entity, &[property], meter, &mut |found| {
+            match found.content {
+                Content::Integer(integer) => self.integers += i128::from(integer),
+                Content::Double(double) => self.doubles.get_or_insert_default().add(double),
                 _ => return,
             }
             self.count += 1;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::matcher::Position;
 use crate::meter::cost;
+use crate::short_bytes::ShortBytes;
 
 const MAX_RESULTS: usize = 16_384;
 const MAX_BYTES: usize = 16 << 20;
@@ -16,13 +17,13 @@ pub struct Best {
     capacity: usize,
     bytes: usize,
     /// By identity.
-    pub results: BTreeMap<Vec<u8>, Candidate>,
+    pub results: BTreeMap<ShortBytes, Candidate>,
 }
 
 pub struct Candidate {
-    pub position: Vec<u8>,
+    pub position: ShortBytes,
     /// The key of the entity's row, and perhaps its value.
-    pub key: Vec<u8>,
+    pub key: ShortBytes,
     pub copy: Option<Vec<u8>>,
 }
 
@@ -55,10 +56,10 @@ impl Best {
             return search;
         }
         let copy = (entity.len() <= MAX_COPIED_BYTES).then(|| entity.to_vec());
-        let candidate = Candidate { position: position.bytes.clone(), key: key.concat(), copy };
+        let candidate = Candidate { position: position.bytes.clone(), key: ShortBytes::join(&key), copy };
         let size = candidate.size();
         self.bytes += size;
-        self.bytes -= self.results.insert(identity.to_vec(), candidate).map_or(0, |rival| rival.size());
+        self.bytes -= self.results.insert(identity.into(), candidate).map_or(0, |rival| rival.size());
         while self.results.len() > self.capacity || (self.bytes > MAX_BYTES && self.results.len() > 1) {
             self.bytes -= self.results.pop_last().map_or(0, |(_, last)| last.size());
             self.capacity = self.results.len();

@@ -6,11 +6,12 @@
 
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{KEY_PROPERTY, Query};
 use crate::error::{refuse, require};
 use crate::ordered::{Edge, Reader};
-use crate::{Invalid, head};
+use crate::{Invalid, codec};
 
 const FORMAT: u8 = 1;
 const PAST: u8 = 1;
@@ -18,7 +19,7 @@ const DESCENDING: u8 = 2;
 const HEADER: usize = 10;
 
 /// A query and its exact reverse share a hash, so that a cursor can page backwards.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Seal {
     hash: [u8; 8],
     /// The direction of the first column.
@@ -30,12 +31,10 @@ impl Seal {
         let descending = query.columns.first().is_some_and(|first| first.sort.descending);
         let order =
             query.columns.iter().map(|column| (&column.sort.property, column.sort.descending != descending));
+        let order: SmallVec<[_; 4]> = order.collect();
         let essence =
-            (group, &query.kind, &query.lineage, &query.clauses, order.collect::<Vec<_>>(), query.distinct);
-        Seal {
-            hash: xxhash_rust::xxh3::xxh3_64(&head::encode(FORMAT, &essence, 128)).to_le_bytes(),
-            descending,
-        }
+            (FORMAT, group, &query.kind, &query.lineage, &query.clauses, &order[..], query.distinct);
+        Seal { hash: codec::with_encoded(&essence, xxhash_rust::xxh3::xxh3_64).to_le_bytes(), descending }
     }
 
     /// What comes before the position in a cursor.
@@ -51,7 +50,7 @@ impl Seal {
         match cursor.split_first_chunk::<HEADER>() {
             None if cursor.is_empty() => Ok(None),
             Some(([FORMAT, flags, hash @ ..], at)) if *hash == self.hash => {
-                let edge = Edge { at: at.to_vec(), past: flags & PAST != 0 };
+                let edge = Edge { at: at.into(), past: flags & PAST != 0 };
                 let edge = if (flags & DESCENDING != 0) == self.descending { edge } else { edge.inverted() };
                 require!(
                     flags & !(PAST | DESCENDING) == 0 && query.is_whole(&edge),

@@ -1,13 +1,16 @@
-//! A query's filter, multiplied out into clauses.
+//! A query's filter, multiplied out into clauses: an OR of ANDs.
 
+use smallvec::{SmallVec, smallvec};
+
+use super::request::{Comparison, Filter};
 use super::{Clause, Condition, KEY_PROPERTY, Test};
 use crate::error::{refuse, require};
-use crate::key::{check_name, root_of};
+use crate::key::check_name;
+use crate::message::{Content, Key, Value, array_items};
 use crate::pb::composite_filter::Operator as Junction;
-use crate::pb::filter::FilterType;
 use crate::pb::property_filter::Operator;
-use crate::pb::value::ValueType;
-use crate::{Invalid, Scope, layout, ordered, pb, value};
+use crate::short_bytes::ShortBytes;
+use crate::{Invalid, layout, ordered};
 
 const MAX_CLAUSES: usize = 30;
 const MAX_CONDITIONS: usize = 100;
@@ -16,41 +19,44 @@ const MAX_NOT_IN: usize = 10;
 const MAX_FILTER_BYTES: usize = 2 << 20;
 
 /// One comparison. `test` is `None` for an ancestor.
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 struct Term<'a> {
     property: &'a str,
     test: Option<Test>,
-    value: &'a ValueType,
+    value: Content<'a>,
 }
 
+/// An entity passes a filter if it satisfies all the terms of one of these lists.
+type Alternatives<'a> = SmallVec<[Vec<Term<'a>>; 1]>;
+
 /// Returns the ancestor, which all clauses must share, and the clauses.
-pub(super) fn parse(scope: Scope, filter: Option<pb::Filter>) -> Result<(pb::Key, Vec<Clause>), Invalid> {
-    let Some(mut filter) = filter else { return Err(no_ancestor()) };
-    normalize(scope, &mut filter)?;
-    let alternatives = multiply_out(&filter)?;
+pub(super) fn clauses<'a>(filter: Option<&'a Filter>) -> Result<(Key<'a>, Vec<Clause>), Invalid> {
+    let alternatives = multiply_out(filter.ok_or_else(no_ancestor)?)?;
     let ancestors = || alternatives.iter().flatten().filter(|term| term.test.is_none());
     let Some(first) = ancestors().next() else { return Err(no_ancestor()) };
-    let (KEY_PROPERTY, ValueType::KeyValue(ancestor)) = (first.property, first.value) else {
+    let (KEY_PROPERTY, Content::Key(ancestor)) = (first.property, first.value) else {
         refuse!("an ancestor filter must compare {KEY_PROPERTY} with a key")
     };
+    // Keys in normal form are equal if their bytes are.
     require!(
-        ancestors().all(|term| (term.property, term.value) == (first.property, first.value))
+        ancestors().skip(1).all(|term| (term.property, term.value) == (first.property, first.value))
             && alternatives.iter().all(|terms| terms.iter().any(|term| term.test.is_none())),
         "a query can have only one ancestor, which must apply to every branch of an OR"
     );
+    let ancestor = Key::parse(ancestor)?;
     let (mut clauses, mut bytes) = (Vec::with_capacity(alternatives.len()), 0);
     for terms in &alternatives {
-        let mut clause = Clause::new();
+        let mut clause = Clause::with_capacity(terms.len() - 1);
         for term in terms {
             if let Some(test) = term.test {
-                let value = term.operand(ancestor)?;
+                let value = term.operand(&ancestor)?;
                 bytes += term.property.len() + value.len();
                 require!(
                     bytes <= MAX_FILTER_BYTES,
                     "the names and values in a query's filters multiply out to more than {} MiB: use fewer or shorter ones",
                     MAX_FILTER_BYTES >> 20
                 );
-                clause.push(Condition { property: term.property.to_owned(), test, value: value.into() });
+                clause.push(Condition { property: term.property.into(), test, value });
             }
         }
         // Some clients list their filters in a different order each time, and cursors must not mind.
@@ -60,7 +66,7 @@ pub(super) fn parse(scope: Scope, filter: Option<pb::Filter>) -> Result<(pb::Key
     }
     clauses.sort_unstable();
     clauses.dedup();
-    Ok((ancestor.clone(), clauses))
+    Ok((ancestor, clauses))
 }
 
 fn no_ancestor() -> Invalid {
@@ -70,38 +76,28 @@ fn no_ancestor() -> Invalid {
     )
 }
 
-fn normalize(scope: Scope, filter: &mut pb::Filter) -> Result<(), Invalid> {
-    match &mut filter.filter_type {
-        Some(FilterType::CompositeFilter(composite)) => {
-            composite.filters.iter_mut().try_for_each(|inner| normalize(scope, inner))
-        }
-        Some(FilterType::PropertyFilter(pb::PropertyFilter { value: Some(value), .. })) => {
-            value::normalize(scope, value)
-        }
-        _ => Ok(()),
-    }
-}
-
-fn multiply_out(filter: &pb::Filter) -> Result<Vec<Vec<Term<'_>>>, Invalid> {
-    let composite = match &filter.filter_type {
-        Some(FilterType::PropertyFilter(filter)) => return comparison(filter),
-        Some(FilterType::CompositeFilter(composite)) if !composite.filters.is_empty() => composite,
+fn multiply_out<'a>(filter: &'a Filter) -> Result<Alternatives<'a>, Invalid> {
+    let (junction, filters) = match filter {
+        Filter::Comparison(comparison) => return terms(comparison),
+        Filter::Composite(junction, filters) if !filters.is_empty() => (*junction, filters),
         _ => refuse!("a filter is empty"),
     };
-    let mut clauses = match composite.op() {
-        Junction::And => vec![Vec::new()],
-        Junction::Or => Vec::new(),
+    let junction = Junction::try_from(junction).unwrap_or_default();
+    let mut clauses = match junction {
+        Junction::And => smallvec![Vec::new()],
+        Junction::Or => Alternatives::new(),
         Junction::Unspecified => refuse!("a composite filter must be an AND or an OR"),
     };
-    for inner in &composite.filters {
+    for inner in filters {
         let inner = multiply_out(inner)?;
-        if composite.op() == Junction::Or {
-            clauses.extend(inner);
-        } else {
-            clauses = clauses
-                .iter()
-                .flat_map(|ours| inner.iter().map(|theirs| [&ours[..], theirs].concat()))
-                .collect();
+        match &inner[..] {
+            _ if junction == Junction::Or => clauses.extend(inner),
+            [theirs] => clauses.iter_mut().for_each(|ours| ours.extend_from_slice(theirs)),
+            _ => {
+                let with_each =
+                    |ours: &Vec<_>| Vec::from_iter(inner.iter().map(|theirs| [&ours[..], theirs].concat()));
+                clauses = clauses.iter().flat_map(with_each).collect();
+            }
         }
         check_size(&clauses)?;
     }
@@ -120,24 +116,32 @@ fn check_size(clauses: &[Vec<Term>]) -> Result<(), Invalid> {
     Ok(())
 }
 
-fn comparison(filter: &pb::PropertyFilter) -> Result<Vec<Vec<Term<'_>>>, Invalid> {
-    let property = property_name(filter.property.as_ref())?;
-    let Some(value) = filter.value.as_ref().and_then(|value| value.value_type.as_ref()) else {
-        refuse!("a filter has no value")
-    };
-    let each = |test, most: usize| match value {
-        ValueType::ArrayValue(array) if (1..=most).contains(&array.values.len()) => {
-            let values = array.values.iter().filter_map(|item| item.value_type.as_ref());
-            Ok(values.map(move |value| Term { property, test: Some(test), value }))
+fn terms<'a>(comparison: &'a Comparison) -> Result<Alternatives<'a>, Invalid> {
+    let property = checked_name(comparison.property)?;
+    let Some(value) = Value::parse(&comparison.value)?.content else { refuse!("a filter has no value") };
+    let operator = Operator::try_from(comparison.operator).unwrap_or_default();
+    let each = |test, most: usize| -> Result<Vec<Term>, Invalid> {
+        let array = if let Content::Array(array) = value { array } else { &[] };
+        let mut terms = Vec::new();
+        for item in array_items(array).take(most + 1) {
+            terms.extend(Value::parse(item?)?.content.map(|value| Term {
+                property,
+                test: Some(test),
+                value,
+            }));
         }
-        _ => Err(Invalid::Argument(format!(
+        require!(
+            (1..=most).contains(&terms.len()),
             "{} needs an array of 1 to {most} values",
-            filter.op().as_str_name()
-        ))),
+            operator.as_str_name()
+        );
+        Ok(terms)
     };
-    let test = match filter.op() {
-        Operator::In => return Ok(each(Test::Equal, MAX_CLAUSES)?.map(|term| vec![term]).collect()),
-        Operator::NotIn => return Ok(vec![each(Test::NotEqual, MAX_NOT_IN)?.collect()]),
+    let test = match operator {
+        Operator::In => {
+            return Ok(each(Test::Equal, MAX_CLAUSES)?.into_iter().map(|term| vec![term]).collect());
+        }
+        Operator::NotIn => return Ok(smallvec![each(Test::NotEqual, MAX_NOT_IN)?]),
         Operator::Equal => Some(Test::Equal),
         Operator::NotEqual => Some(Test::NotEqual),
         Operator::LessThan => Some(Test::Below),
@@ -147,29 +151,30 @@ fn comparison(filter: &pb::PropertyFilter) -> Result<Vec<Vec<Term<'_>>>, Invalid
         Operator::HasAncestor => None,
         Operator::Unspecified => refuse!("a filter has no operator"),
     };
-    Ok(vec![vec![Term { property, test, value }]])
+    Ok(smallvec![vec![Term { property, test, value }]])
 }
 
-pub(super) fn property_name(reference: Option<&pb::PropertyReference>) -> Result<&str, Invalid> {
-    let name = reference.map_or("", |reference| &reference.name);
-    check_name("a property's name", name)?;
-    Ok(name)
+/// Returns the name of a property that a query mentions, if its length is allowed.
+pub(super) fn checked_name(name: &str) -> Result<&str, Invalid> {
+    check_name("a property's name", name).map(|()| name)
 }
 
 impl Term<'_> {
-    fn operand(&self, ancestor: &pb::Key) -> Result<Vec<u8>, Invalid> {
+    /// The value that the term compares with, in its [ordered](crate::ordered) encoding.
+    fn operand(&self, ancestor: &Key) -> Result<ShortBytes, Invalid> {
         match (self.property, self.value) {
-            (KEY_PROPERTY, ValueType::KeyValue(key)) => {
-                require!(key.partition_id == ancestor.partition_id, "a key in a filter is not in the query's namespace");
+            (KEY_PROPERTY, Content::Key(key)) => {
+                let key = Key::parse(key)?;
+                require!(key.partition == ancestor.partition, "a key in a filter is not in the query's namespace");
                 // A key in another group lies before all of this one's, or after.
-                Ok(match root_of(key).cmp(&root_of(ancestor)) {
-                    std::cmp::Ordering::Less => vec![ordered::KEY - 1],
-                    std::cmp::Ordering::Equal => layout::path(key),
-                    std::cmp::Ordering::Greater => vec![ordered::KEY + 1],
+                Ok(match key.root().cmp(&ancestor.root()) {
+                    std::cmp::Ordering::Less => [ordered::KEY - 1][..].into(),
+                    std::cmp::Ordering::Equal => layout::path(&key),
+                    std::cmp::Ordering::Greater => [ordered::KEY + 1][..].into(),
                 })
             }
             (KEY_PROPERTY, _) => refuse!("{KEY_PROPERTY} can only be compared with a key"),
-            (_, ValueType::ArrayValue(_)) => refuse!("only IN and NOT_IN compare with an array"),
+            (_, Content::Array(_)) => refuse!("only IN and NOT_IN compare with an array"),
             (_, value) => ordered::value(value).ok_or_else(|| {
                 Invalid::Unsupported("filters on a whole embedded entity are not supported yet: filter on its properties, as in address.city".into())
             }),

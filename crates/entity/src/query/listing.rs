@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use bytes::{Buf, Bytes};
+use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
@@ -10,18 +12,23 @@ use super::search::Hit;
 use super::{Query, Searcher};
 use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
+use crate::message::wire;
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::pb::entity_result::ResultType;
 use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::read::FULL_REPLY;
 use crate::rows::go_on;
+use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, pb, wire};
+use crate::{Corrupt, Rows, pb};
 
 /// What one batch returns and skips at most. Clients ask for the rest by themselves.
 const MAX_RETURNED: usize = 1000;
 const MAX_SKIPPED: usize = 10_000;
+
+/// The results are written after this many bytes, where their header is put once its length is known.
+const HEADER_ROOM: usize = 8;
 
 // The field of `RunQueryResponse`, and those of `QueryResultBatch`.
 const BATCH: u32 = 1;
@@ -34,7 +41,7 @@ const SKIPPED: u32 = 6;
 const SNAPSHOT_VERSION: u32 = 7;
 
 /// A query, and which of its results to return in which form.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Listing {
     pub query: Query,
     pub(super) shape: Shape,
@@ -43,15 +50,15 @@ pub struct Listing {
     pub(super) limit: Option<usize>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Shape {
     Whole(Option<Mask>),
     /// The key, and one value of each of these properties.
-    Projected(Vec<String>),
+    Projected(Vec<CompactString>),
 }
 
 impl Shape {
-    pub fn projected(&self) -> &[String] {
+    pub fn projected(&self) -> &[CompactString] {
         match self {
             Shape::Whole(_) => &[],
             Shape::Projected(names) => names,
@@ -73,7 +80,7 @@ impl Listing {
         self.query.size()
             + match &self.shape {
                 Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
-                Shape::Projected(names) => names.iter().map(String::len).sum(),
+                Shape::Projected(names) => names.iter().map(CompactString::len).sum(),
             }
     }
 
@@ -87,32 +94,30 @@ impl Listing {
         &self,
         searcher: &mut Searcher<R>,
         version: u64,
-    ) -> Result<(Vec<u8>, Option<Edge>), R::Error> {
+    ) -> Result<(Bytes, Option<Edge>), R::Error> {
         let most = self.needs().min(if self.offset > MAX_SKIPPED {
             MAX_SKIPPED
         } else {
             self.offset + MAX_RETURNED
         });
-        let mut batch = Vec::with_capacity(most.min(32) * 512);
-        let mut cursor = Vec::new();
+        let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
+        batch.extend_from_slice(&[0; HEADER_ROOM]);
+        let (full, cursor_header) = (HEADER_ROOM + FULL_REPLY, self.seal.header(true));
         let mut edge = self.query.start.clone();
         let (mut seen, mut paused, meter) = (0, None, searcher.meter);
         if most > 0 {
             paused = searcher.batch(&self.query, most, &mut |hit| {
                 seen += 1;
-                hit.identity.clone_into(&mut edge.at);
-                edge.past = true;
+                edge = Edge::past(hit.identity);
                 if seen > self.offset {
-                    cursor.clear();
-                    wire::put_bytes(&mut cursor, stored::CURSOR, &[&self.seal.header(true), hit.identity]);
-                    wire::put_bytes(&mut batch, RESULTS, &[&self.result(&hit, meter)?, &cursor]);
+                    put_result(&mut batch, &self.result(&hit, meter)?, &cursor_header, hit.identity);
                 } else if seen == self.offset {
-                    wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&self.seal.header(true), hit.identity]);
+                    wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
-                Ok(go_on(seen < most && batch.len() < FULL_REPLY))
+                Ok(go_on(seen < most && batch.len() < full))
             })?;
         }
-        let stopped = seen == most || batch.len() >= FULL_REPLY || paused.is_some();
+        let stopped = seen == most || batch.len() >= full || paused.is_some();
         let edge = paused.unwrap_or(edge);
         let more = match stopped {
             true if seen == self.needs() => More::MoreResultsAfterLimit,
@@ -129,16 +134,16 @@ impl Listing {
         wire::put_number(&mut batch, RESULT_TYPE, self.shape.result_type() as u64);
         wire::put_number(&mut batch, MORE_RESULTS, more as u64);
         wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
-        let mut response = Vec::new();
-        wire::put_bytes(&mut response, BATCH, &[&batch]);
-        Ok((response, stopped.then_some(edge)))
+        Ok((into_response(batch), stopped.then_some(edge)))
     }
 
     /// An encoded `EntityResult`, without its cursor.
     fn result<'a>(&self, hit: &Hit<'a>, meter: &Meter) -> Result<Cow<'a, [u8]>, Corrupt> {
         let entity = match &self.shape {
             Shape::Whole(mask) => return masked(mask.as_ref(), hit.row, meter),
-            Shape::Projected(names) if names.is_empty() => stored::key_only(Stored::parse(hit.row)?.key()?),
+            Shape::Projected(names) if names.is_empty() => {
+                stored::key_only(Stored::parse(hit.row)?.encoded_key()?)
+            }
             Shape::Projected(names) => self.project(names, hit, meter)?.encode_to_vec(),
         };
         let mut result = Vec::new();
@@ -147,16 +152,16 @@ impl Listing {
     }
 
     /// Finds the entity's values that the position was made of. Some are missing if `meter` stops.
-    fn project(&self, names: &[String], hit: &Hit, meter: &Meter) -> Result<pb::Entity, Corrupt> {
+    fn project(&self, names: &[CompactString], hit: &Hit, meter: &Meter) -> Result<pb::Entity, Corrupt> {
         const DAMAGED: Corrupt = Corrupt("a projected entity");
         let stored = Stored::parse(hit.row)?;
-        let key = pb::Key::decode(stored.key()?).map_err(|_| DAMAGED)?;
+        let key = pb::Key::from(&stored.key()?);
         let for_names: usize = names.iter().map(|name| cost::VALUE + 8 * name.len()).sum();
-        meter.note(16 * stored.key()?.len() + for_names);
+        meter.note(16 * stored.encoded_key()?.len() + for_names);
         let mut sought = Vec::with_capacity(names.len());
         for (column, directed) in self.query.columns.iter().zip(self.query.split(hit.position).0) {
             if names.contains(&column.sort.property) {
-                let mut encoded = Vec::new();
+                let mut encoded = ShortBytes::new();
                 ordered::directed(&mut encoded, directed, column.sort.descending);
                 sought.push((column.sort.property.as_str(), encoded));
             }
@@ -164,15 +169,40 @@ impl Listing {
         sought.sort_unstable();
         let names: Vec<&str> = sought.iter().map(|(name, _)| *name).collect();
         let mut entity = pb::Entity { key: Some(key), ..Default::default() };
-        each_indexed(stored.entity, &names, meter, &mut |place, value| {
-            let (name, encoded) = &sought[place];
-            if value.value_type.as_ref().and_then(ordered::value).as_ref() == Some(encoded)
+        each_indexed(stored.entity, &names, meter, &mut |found| {
+            let (name, encoded) = &sought[found.place];
+            if ordered::value(found.content).as_ref() == Some(encoded)
                 && !entity.properties.contains_key(*name)
             {
-                entity.properties.insert(name.to_string(), value.clone());
+                entity
+                    .properties
+                    .extend(pb::Value::decode(found.encoded).map(|value| (name.to_string(), value)));
             }
         })?;
         let is_whole = entity.properties.len() == sought.len() || meter.stopped().is_some();
         is_whole.then_some(entity).ok_or(DAMAGED)
     }
+}
+
+/// Adds an encoded `EntityResult` to a batch, with a cursor that has this header and this position.
+#[inline]
+fn put_result(batch: &mut Vec<u8>, result: &[u8], header: &[u8], position: &[u8]) {
+    let cursor = header.len() + position.len();
+    wire::put_header(batch, RESULTS, result.len() + wire::delimited_size(stored::CURSOR, cursor));
+    batch.extend_from_slice(result);
+    wire::put_header(batch, stored::CURSOR, cursor);
+    batch.extend_from_slice(header);
+    batch.extend_from_slice(position);
+}
+
+/// Makes a `RunQueryResponse` of a batch that begins after [`HEADER_ROOM`], without moving the batch.
+fn into_response(mut batch: Vec<u8>) -> Bytes {
+    let end = batch.len();
+    wire::put_header(&mut batch, BATCH, end - HEADER_ROOM);
+    let start = HEADER_ROOM - (batch.len() - end);
+    batch.copy_within(end.., start);
+    batch.truncate(end);
+    let mut response = Bytes::from(batch);
+    response.advance(start);
+    response
 }

@@ -8,13 +8,14 @@ use std::ops::{ControlFlow, Range};
 use super::{Condition, KEY_PROPERTY, Query, Test};
 use crate::indexed::each_indexed;
 use crate::meter::{Meter, cost};
+use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, ordered};
 
 /// Where a result lies. Results are the same, or not distinct, if their identities are.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
-    pub bytes: Vec<u8>,
+    pub bytes: ShortBytes,
     /// The identity is this much of the bytes.
     pub identity: usize,
 }
@@ -26,11 +27,11 @@ pub type Offer<'a> = dyn FnMut(&Position) -> ControlFlow<()> + 'a;
 pub struct Matcher<'q> {
     query: &'q Query,
     /// The positions between the cursors.
-    pub window: Range<Vec<u8>>,
+    pub window: Range<ShortBytes>,
     /// Each property that the query names, in order. Elsewhere a property is its place in this list.
     names: Vec<&'q str>,
     /// For each property, its values in the entity at hand, in order and each once.
-    values: Vec<Vec<Vec<u8>>>,
+    values: Vec<Vec<ShortBytes>>,
     /// For each clause, its rules in the order of their properties.
     clauses: Vec<Vec<Rule<'q>>>,
     /// The property of each column.
@@ -84,8 +85,8 @@ impl<'q> Matcher<'q> {
     ) -> Result<(), Corrupt> {
         let values = &mut self.values;
         values.iter_mut().for_each(Vec::clear);
-        each_indexed(entity.entity, &self.names, meter, &mut |place, value| {
-            values[place].extend(value.value_type.as_ref().and_then(ordered::value));
+        each_indexed(entity.entity, &self.names, meter, &mut |found| {
+            values[found.place].extend(ordered::value(found.content));
         })?;
         if meter.spend(cost::CONDITION + 4 * values.len()).is_break() {
             return Ok(());
@@ -96,7 +97,7 @@ impl<'q> Matcher<'q> {
         }
         if let Ok(key) = self.names.binary_search(&KEY_PROPERTY) {
             values[key].clear();
-            values[key].push(path.to_vec());
+            values[key].push(path.into());
         }
         let _ = self.offer_positions(meter, offer);
         Ok(())
@@ -157,7 +158,7 @@ impl<'q> Matcher<'q> {
     }
 
     fn first_position(&self, clause: &[Rule]) -> Option<Position> {
-        let mut position = Position { bytes: Vec::with_capacity(48), identity: 0 };
+        let mut position = Position::default();
         for (place, column) in self.query.columns.iter().enumerate() {
             let mut values = self.sorted_by(clause, place);
             let first = if column.sort.descending { values.next_back() } else { values.next() }?;
@@ -221,7 +222,7 @@ impl<'q> Matcher<'q> {
 /// range, or else those that it is to equal, or else all. The entity must have those that it is to equal.
 /// The conditions are sorted by their test, and then by their value.
 fn admitted<'a>(
-    values: &'a [Vec<u8>],
+    values: &'a [ShortBytes],
     conditions: &'a [Condition],
 ) -> impl DoubleEndedIterator<Item = &'a [u8]> {
     let (equal, unequal) = conditions.split_at(conditions.partition_point(|on| on.test == Test::Equal));
@@ -238,7 +239,7 @@ fn admitted<'a>(
     }
     let in_range = range
         .iter()
-        .map(Vec::as_slice)
+        .map(|value| &value[..])
         .filter(|value| excluded.binary_search_by(|on| on.value[..].cmp(value)).is_err());
     equal.iter().map(|condition| &condition.value[..]).chain(in_range)
 }

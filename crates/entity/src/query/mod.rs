@@ -14,10 +14,11 @@ mod matcher;
 mod parse;
 mod plan;
 mod probe;
+mod request;
 mod search;
 
 pub use aggregation::Aggregation;
-use bytes::Bytes;
+use compact_str::CompactString;
 pub use listing::Listing;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
 pub use search::{Order, Searcher};
@@ -25,15 +26,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::index::Sort;
 use crate::ordered::Edge;
+use crate::short_bytes::ShortBytes;
 
 pub const KEY_PROPERTY: &str = "__key__";
 
 /// Which entities, and in which order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Query {
-    pub kind: Option<String>,
+    pub kind: Option<CompactString>,
     /// What the paths under the ancestor begin with, and how far the ancestor is below the root.
-    lineage: Vec<u8>,
+    lineage: ShortBytes,
     depth: u8,
     /// An entity must satisfy one of these.
     clauses: Vec<Clause>,
@@ -49,14 +51,14 @@ pub struct Query {
 type Clause = Vec<Condition>;
 
 /// Each equality may be met by any of a property's values. One value must meet all its inequalities.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Condition {
-    property: String,
+    property: CompactString,
     test: Test,
-    value: Bytes,
+    value: ShortBytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 enum Test {
     Equal,
     NotEqual,
@@ -66,7 +68,7 @@ enum Test {
     AtLeast,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Column {
     sort: Sort,
     /// An array gives a result for each value, as in a projection. Otherwise only its first counts.

@@ -1,46 +1,55 @@
 //! Checking a query, and settling its order.
 
+use compact_str::CompactString;
 use quorate_protocol::GroupId;
+use smallvec::SmallVec;
 
-use super::filter::{self, property_name};
+use super::filter::{self, checked_name};
 use super::listing::{Listing, Shape};
+use super::request::{Filter, QueryRequest};
 use super::{Clause, Column, KEY_PROPERTY, Query, conditions_on, cursor, has_inequality};
 use crate::error::{refuse, require};
 use crate::index::Sort;
 use crate::key::{check_name, is_reserved};
 use crate::mask::Mask;
+use crate::message::{Nesting, Partition};
 use crate::ordered::Edge;
 use crate::pb::property_order::Direction;
-use crate::{Invalid, Scope, group_of, layout, pb};
+use crate::{Invalid, Scope, layout};
 
 const MAX_COLUMNS: usize = 100;
 
 impl Listing {
+    /// Checks an encoded `Query` that is a field of a request, and returns its ancestor's group with it.
     pub fn parse(
         scope: Scope,
-        partition: Option<&pb::PartitionId>,
-        mut request: pb::Query,
+        partition: Option<Partition>,
+        encoded: &[u8],
         mask: Option<Mask>,
     ) -> Result<(GroupId, Listing), Invalid> {
-        if request.find_nearest.is_some() {
+        let request = QueryRequest::parse(encoded)?;
+        if request.finds_nearest {
             return Err(Invalid::Unsupported(
                 "vector search is not supported: rank the results in the client".into(),
             ));
         }
-        let (mut ancestor, clauses) = filter::parse(scope, request.filter.take())?;
-        scope.check_own(&mut ancestor, true)?;
+        let nesting = Nesting::OUTERMOST.inner()?;
+        let filter = request.filter.map(|filter| Filter::parse(scope, filter, nesting)).transpose()?;
+        let (ancestor, clauses) = filter::clauses(filter.as_ref())?;
+        // The ancestor has been checked as a value, but a value may be a key of another project.
+        let own = ancestor.partition.unwrap_or_default();
+        scope.check_partition(own)?;
         if let Some(partition) = partition {
             scope.check_partition(partition)?;
-            let namespace = ancestor.partition_id.as_ref().map_or("", |own| &own.namespace_id);
             require!(
-                partition.namespace_id == namespace,
+                partition.namespace == own.namespace,
                 "the query and its ancestor are in different namespaces"
             );
         }
         let shape = shape(&request, mask)?;
         let (columns, distinct) = columns(&request, &clauses, shape.projected())?;
         let mut query = Query {
-            kind: kind(request.kind)?,
+            kind: kind(&request.kinds)?,
             lineage: layout::lineage(&ancestor),
             depth: (ancestor.path.len() - 1) as u8,
             clauses,
@@ -53,10 +62,10 @@ impl Listing {
             query.kind.is_some() || query.properties().all(|property| property == KEY_PROPERTY),
             "a kind is required to filter, order or project by anything but {KEY_PROPERTY}"
         );
-        let group = group_of(&ancestor)?;
+        let group = ancestor.group()?;
         let seal = cursor::Seal::of(group, &query);
-        query.start = seal.open(&query, &request.start_cursor)?.unwrap_or(Edge::FIRST);
-        query.end = seal.open(&query, &request.end_cursor)?.unwrap_or(Edge::LAST);
+        query.start = seal.open(&query, request.start_cursor)?.unwrap_or(Edge::FIRST);
+        query.end = seal.open(&query, request.end_cursor)?.unwrap_or(Edge::LAST);
         let (Ok(offset), Ok(limit)) =
             (request.offset.try_into(), request.limit.map(usize::try_from).transpose())
         else {
@@ -66,19 +75,19 @@ impl Listing {
     }
 }
 
-fn kind(mut kinds: Vec<pb::KindExpression>) -> Result<Option<String>, Invalid> {
+fn kind(kinds: &[&str]) -> Result<Option<CompactString>, Invalid> {
     require!(kinds.len() <= 1, "a query can name at most one kind");
-    let Some(pb::KindExpression { name }) = kinds.pop() else { return Ok(None) };
-    check_name("a kind", &name)?;
-    if is_reserved(&name) {
+    let Some(&name) = kinds.first() else { return Ok(None) };
+    check_name("a kind", name)?;
+    if is_reserved(name.as_bytes()) {
         return Err(Invalid::Unsupported(
             "metadata and statistics are not supported yet: query your own kinds".into(),
         ));
     }
-    Ok(Some(name))
+    Ok(Some(name.into()))
 }
 
-fn shape(request: &pb::Query, mask: Option<Mask>) -> Result<Shape, Invalid> {
+fn shape(request: &QueryRequest, mask: Option<Mask>) -> Result<Shape, Invalid> {
     let named = request.projection.len() + request.order.len() + request.distinct_on.len();
     require!(named <= MAX_COLUMNS, "a query orders and projects by more than {MAX_COLUMNS} properties");
     if request.projection.is_empty() {
@@ -87,7 +96,7 @@ fn shape(request: &pb::Query, mask: Option<Mask>) -> Result<Shape, Invalid> {
     require!(mask.is_none(), "a projection cannot have a property mask");
     let mut names = Vec::new();
     for projection in &request.projection {
-        names.push(property_name(projection.property.as_ref())?.to_owned());
+        names.push(CompactString::from(checked_name(projection)?));
     }
     names.retain(|name| name != KEY_PROPERTY);
     Ok(Shape::Projected(names))
@@ -96,12 +105,12 @@ fn shape(request: &pb::Query, mask: Option<Mask>) -> Result<Shape, Invalid> {
 /// The whole order: as asked, then the distinct properties, then (if none was asked) those with
 /// inequalities, then the projected ones, then the key. Also how many columns are distinct.
 fn columns(
-    request: &pb::Query,
+    request: &QueryRequest,
     clauses: &[Clause],
-    projected: &[String],
+    projected: &[CompactString],
 ) -> Result<(Vec<Column>, usize), Invalid> {
     let mut distinct =
-        request.distinct_on.iter().map(|on| property_name(Some(on))).collect::<Result<Vec<_>, _>>()?;
+        request.distinct_on.iter().map(|on| checked_name(on)).collect::<Result<Vec<_>, _>>()?;
     distinct.sort_unstable();
     distinct.dedup();
     let is_projected = |property: &str| projected.iter().any(|name| name == property);
@@ -110,34 +119,33 @@ fn columns(
         _ => false,
     };
 
-    let mut sorts = Vec::new();
-    for order in &request.order {
-        let property = property_name(order.property.as_ref())?;
-        let Ok(direction) = Direction::try_from(order.direction) else {
+    let mut sorts: SmallVec<[(&str, bool); 4]> = SmallVec::new();
+    for &(property, direction) in &request.order {
+        let property = checked_name(property)?;
+        let Ok(direction) = Direction::try_from(direction) else {
             refuse!("an order has an unknown direction")
         };
         // An order that changes nothing would only keep an index from fitting.
         if !is_constant(property) || is_projected(property) || distinct.contains(&property) {
-            sorts
-                .push(Sort { property: property.to_owned(), descending: direction == Direction::Descending });
+            sorts.push((property, direction == Direction::Descending));
         }
     }
     let ranged = clauses.iter().take(usize::from(request.order.is_empty())).flatten();
     let ranged = ranged.map(|condition| condition.property.as_str()).filter(|&property| {
         property != KEY_PROPERTY && clauses.iter().all(|clause| has_inequality(clause, property))
     });
-    let implied = distinct.iter().copied().chain(ranged).chain(projected.iter().map(String::as_str));
-    sorts.extend(implied.chain([KEY_PROPERTY]).map(Sort::ascending));
+    let implied = distinct.iter().copied().chain(ranged).chain(projected.iter().map(CompactString::as_str));
+    sorts.extend(implied.chain([KEY_PROPERTY]).map(|property| (property, false)));
 
     // Each clause may sort a filtered array by another value, so a projection treats it as projected.
     let varies =
         |property: &str| clauses.len() > 1 && clauses.iter().flatten().any(|on| on.property == property);
-    let mut columns: Vec<Column> = Vec::new();
-    for sort in sorts {
-        if columns.iter().all(|column| column.sort.property != sort.property) {
-            let shown = is_projected(&sort.property) || (!projected.is_empty() && varies(&sort.property));
+    let mut columns: Vec<Column> = Vec::with_capacity(2);
+    for &(property, descending) in &sorts {
+        if columns.iter().all(|column| column.sort.property != property) {
+            let shown = is_projected(property) || (!projected.is_empty() && varies(property));
             let spread = shown && (distinct.is_empty() || columns.len() < distinct.len());
-            columns.push(Column { sort, spread });
+            columns.push(Column { sort: Sort { property: property.into(), descending }, spread });
         }
     }
     require!(

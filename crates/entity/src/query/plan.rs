@@ -2,11 +2,15 @@
 
 use std::ops::{ControlFlow, Range};
 
+use compact_str::CompactString;
+use smallvec::SmallVec;
+
 use super::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality};
-use crate::index::{Held, Sort, State};
+use crate::index::{GroupIndex, Sort, State};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::rows::try_scan;
+use crate::short_bytes::ShortBytes;
 use crate::{Index, Rows, layout};
 
 /// A plan's memory beyond this is counted as work, at a price that keeps it under 8 MiB.
@@ -15,7 +19,7 @@ const WORK_PER_PLAN_BYTE: usize = (Meter::MAX_WORK >> 23) as usize;
 
 /// One scan.
 pub struct Source {
-    pub range: Range<Vec<u8>>,
+    pub range: Range<ShortBytes>,
     /// What follows this much of a row's key is its position, if the source is `ordered`.
     pub prefix: usize,
     pub over: Over,
@@ -31,7 +35,7 @@ pub enum Over {
     },
     /// `kind` is what the entities' own rows begin with.
     Index {
-        kind: Vec<u8>,
+        kind: ShortBytes,
         key_descending: bool,
     },
 }
@@ -41,7 +45,7 @@ impl Query {
     pub(super) fn plan<R: Rows>(
         &self,
         rows: &R,
-        indexes: &[Held],
+        indexes: &[GroupIndex],
         meter: &Meter,
     ) -> Result<Vec<Source>, R::Error> {
         let edges = self.lineage.len() + self.start.at.len() + self.end.at.len();
@@ -79,7 +83,7 @@ impl Query {
             })?;
             let Some(kind) = next else { break };
             // A kind's prefix ends in a zero, so with a one instead it lies past all of its rows.
-            rest.start = [&kind[..kind.len() - 1], &[ordered::END + 1]].concat();
+            rest.start = ShortBytes::join(&[&kind[..kind.len() - 1], &[ordered::END + 1]]);
             let source = self.over_entities(&kind, self.only_clause());
             let size = size_of::<Source>() + source.range.start.len() + source.range.end.len();
             bytes += size;
@@ -109,8 +113,9 @@ impl Query {
     /// The best index for each clause, where there is one that beats the entities' own order.
     pub(super) fn ideal_indexes(&self) -> impl Iterator<Item = Index> {
         self.clauses.iter().filter_map(|clause| {
-            let leads =
-                |property: &String| self.sorts().next().is_some_and(|first| first.property == *property);
+            let leads = |property: &CompactString| {
+                self.sorts().next().is_some_and(|first| first.property == *property)
+            };
             let equal = clause
                 .iter()
                 .filter(|condition| condition.test == Test::Equal)
@@ -149,16 +154,16 @@ impl Query {
         Source { range: span.range, prefix: kind.len(), over: Over::Entities { reverse }, ordered, exact }
     }
 
-    fn over_index(&self, kind: &[u8], held: &Held, clause: &[Condition]) -> Source {
+    fn over_index(&self, kind: &[u8], held: &GroupIndex, clause: &[Condition]) -> Source {
         let (equal, order) = held.index.columns.split_at(held.index.columns.len() - self.columns.len());
         let mut prefix = layout::index_prefix(held.number);
-        prefix.extend_from_slice(&self.lineage);
-        let mut unchecked: Vec<&Condition> = clause.iter().collect();
+        prefix.append(&self.lineage);
+        let mut unchecked: SmallVec<[&Condition; 4]> = clause.iter().collect();
         for (sort, condition) in
             equal.iter().filter_map(|sort| Some((sort, equality(clause, &sort.property)?)))
         {
             ordered::directed(&mut prefix, &condition.value, sort.descending);
-            unchecked.retain(|other| *other != condition);
+            unchecked.retain(|other| !std::ptr::eq(*other, condition));
         }
         let mut span = Span::all(&prefix);
         span.narrow(&self.start, &self.end, false);
@@ -170,7 +175,7 @@ impl Query {
                 conditions_on(clause, property).filter(|on| on.test != Test::Equal || sorts_by_equal)
             {
                 if span.restrict(condition, *descending) {
-                    unchecked.retain(|other| *other != condition);
+                    unchecked.retain(|other| !std::ptr::eq(*other, condition));
                 }
             }
         }
@@ -178,7 +183,7 @@ impl Query {
         Source {
             range: span.range,
             prefix: prefix.len(),
-            over: Over::Index { kind: kind.to_vec(), key_descending },
+            over: Over::Index { kind: kind.into(), key_descending },
             ordered: true,
             exact: unchecked.is_empty() && self.clauses.len() == 1,
         }
@@ -192,12 +197,12 @@ fn equality<'a>(clause: &'a [Condition], property: &'a str) -> Option<&'a Condit
 /// A range of the rows under one prefix.
 struct Span<'a> {
     prefix: &'a [u8],
-    range: Range<Vec<u8>>,
+    range: Range<ShortBytes>,
 }
 
 impl<'a> Span<'a> {
     fn all(prefix: &'a [u8]) -> Span<'a> {
-        Span { prefix, range: prefix.to_vec()..Edge::LAST.under(prefix) }
+        Span { prefix, range: prefix.into()..Edge::LAST.under(prefix) }
     }
 
     /// Keeps what lies between two edges, which are given for the opposite order if `inverted`.

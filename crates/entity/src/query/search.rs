@@ -9,10 +9,11 @@ use super::Query;
 use super::best::Best;
 use super::matcher::Matcher;
 use super::plan::{Over, Source};
-use crate::index::{self, Held};
+use crate::index::{self, GroupIndex};
 use crate::meter::{Meter, cost};
-use crate::ordered::Edge;
+use crate::ordered::{self, Edge};
 use crate::rows::{go_on, try_scan};
+use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, Rows, Wish, layout};
 
@@ -48,7 +49,7 @@ pub struct Searcher<'a, R> {
     pub rows: &'a R,
     /// Counts the work of its searches, and of what is done with their results.
     pub meter: &'a Meter<'a>,
-    indexes: &'a [Held],
+    indexes: &'a [GroupIndex],
     examined: usize,
     /// What would have spared a long scan.
     pub wish: Option<Wish>,
@@ -66,7 +67,7 @@ struct Met<'a> {
 }
 
 impl<'a, R: Rows> Searcher<'a, R> {
-    pub fn new(rows: &'a R, indexes: &'a [Held], meter: &'a Meter<'a>) -> Self {
+    pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
         Searcher { rows, meter, indexes, examined: 0, wish: None }
     }
 
@@ -140,7 +141,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
                 let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
                 matcher.positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
                     // An entity with an array is met several times, and counts at its own position only.
-                    if met.at.is_none_or(|at| at == position.bytes) {
+                    if met.at.is_none_or(|at| *at == *position.bytes) {
                         flow = found(&position.bytes);
                     }
                     ControlFlow::Break(())
@@ -151,7 +152,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
             }
             if pause == Pause::WhenLong && meter.wants_pause() {
                 let window = query.start.under(&[])..query.end.under(&[]);
-                paused = met.at.filter(|at| window.contains(&at.to_vec())).map(Edge::past);
+                paused = met.at.filter(|at| window.contains(&ShortBytes::from(*at))).map(Edge::past);
             }
             Ok(go_on(paused.is_none()))
         })?;
@@ -235,22 +236,23 @@ impl<'a, R: Rows> Searcher<'a, R> {
             match &source.over {
                 Over::Entities { .. } => {
                     let (kind, path) = layout::split_entity_row(key)?;
-                    let at = inverted_if(reverse, suffix);
+                    let inverted = reverse.then(|| ordered::inverted(suffix));
                     Ok(meet(Met {
                         kind,
                         path,
                         row: value,
-                        at: source.ordered.then_some(&at),
+                        at: source.ordered.then_some(inverted.as_deref().unwrap_or(suffix)),
                         certain: source.exact,
                     })?)
                 }
                 Over::Index { kind, key_descending } => {
                     let index::Row { only, path_length, covered } = index::Row::parse(value)?;
                     let path = &suffix[suffix.len().checked_sub(path_length).ok_or(DAMAGED)?..];
-                    let path = &inverted_if(*key_descending, path);
+                    let inverted = key_descending.then(|| ordered::inverted(path));
+                    let path = inverted.as_deref().unwrap_or(path);
                     let row = match covered {
                         Some(copy) => copy,
-                        None => &self.entity(&[kind, &path[..]].concat())?,
+                        None => &self.entity(&ShortBytes::join(&[kind, path]))?,
                     };
                     Ok(meet(Met { kind, path, row, at: Some(suffix), certain: source.exact && only })?)
                 }
@@ -263,8 +265,4 @@ impl<'a, R: Rows> Searcher<'a, R> {
         self.meter.note(cost::GET + key.len() + row.len());
         Ok(row)
     }
-}
-
-fn inverted_if(inverted: bool, bytes: &[u8]) -> Cow<'_, [u8]> {
-    if inverted { bytes.iter().map(|byte| !byte).collect() } else { Cow::Borrowed(bytes) }
 }

@@ -5,15 +5,16 @@
 
 use bytes::Bytes;
 use quorate_protocol::{Effort, Entry, Slot, Txn};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::budget::{Budget, Interrupt};
-use super::commit::{Body, Work};
+use super::commit::{Body, Proposal};
 use super::draft::Draft;
 use super::overlay::Overlay;
 use super::{Committed, Outcome, Window, packing};
 use crate::head::{Head, UNWRITTEN};
-use crate::{Catalog, Changes, Invalid, Rows, index, layout};
+use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 
 /// What some entries do to a group.
 #[derive(Debug, Default)]
@@ -104,41 +105,40 @@ impl<R: Rows> Group<'_, R> {
         }
         self.budget.decode(packing::unpacked_size(&txn.body))?;
         // Every replica has the same bytes. Were this an error, it would stop them all, for good.
-        let Some(Body { begun, work }) = Body::decode(txn) else {
-            let why = "the transaction was garbled inside the cluster, which is a bug: nothing was written";
-            return Ok(Some(Outcome::Invalid(Invalid::Argument(why.into())).encode()));
+        let unpacked = packing::unpack(&txn.body);
+        let Some(Body { begun, proposal }) = unpacked.as_deref().and_then(Body::decode) else {
+            return Ok(Some(Outcome::garbled().encode()));
         };
-        if let Some(outcome) =
-            self.head.ledger.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)?
-        {
+        if let Some(outcome) = self.head.dedup.recall(&self.rows, txn.id, begun).map_err(Interrupt::Failed)? {
             self.budget.recall(outcome.len())?;
             return Ok(Some(outcome));
         }
-        let outcome = match work {
+        let outcome = match proposal {
             // Its stamp comes from an id that a client handed in, so it is not taken for the time.
             None => Outcome::Cancelled,
             Some(_) if !self.budget.begin_transaction() => return Ok(None),
-            Some(work) => {
-                self.head.ledger.expire(&mut self.rows, work.now).map_err(Interrupt::Failed)?;
-                match self.decide(&work) {
+            Some(proposal) => {
+                self.head.dedup.expire(&mut self.rows, proposal.now).map_err(Interrupt::Failed)?;
+                match self.decide(&proposal) {
                     Err(Interrupt::Refused(outcome)) => outcome,
                     decided => Outcome::Committed(decided?),
                 }
             }
         };
         let outcome = outcome.encode();
-        self.head.ledger.record(&mut self.rows, txn.id, begun, outcome.clone());
+        self.head.dedup.record(&mut self.rows, txn.id, begun, &outcome);
         Ok(Some(outcome))
     }
 
-    fn decide(&mut self, work: &Work) -> Step<Committed, R> {
-        work.observed.check(&self.rows, &self.head, &mut self.window, &mut self.budget)?;
-        let mut draft = Draft::new(&self.head, work.now);
-        let add = |change| draft.add(&self.rows, &self.head, change, &mut self.budget);
-        let effects = work.changes.iter().map(add).collect::<Result<Vec<_>, _>>()?;
-        let version = draft.version;
-        self.adopt(draft, work.now)?;
-        Ok(Committed::new(version, &effects))
+    fn decide(&mut self, proposal: &Proposal) -> Step<Committed, R> {
+        ReadSet::check(proposal.read_set, &self.rows, &self.head, &mut self.window, &mut self.budget)?;
+        let mut draft = Draft::new(&self.head, proposal.now);
+        let mut committed = Committed::new(draft.version);
+        for change in &proposal.changes {
+            committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);
+        }
+        self.adopt(draft, proposal.now)?;
+        Ok(committed)
     }
 
     /// The transaction has committed, so nothing in here may refuse it.
@@ -149,7 +149,7 @@ impl<R: Rows> Group<'_, R> {
         }
         self.head.version = draft.version;
         if !draft.revisions.is_empty() {
-            let rows = Vec::from_iter(draft.revisions.keys().copied());
+            let rows: SmallVec<[&[u8]; 8]> = draft.revisions.keys().copied().collect();
             self.head.recent.record(&mut self.rows.changes, self.slot, now, &rows);
             self.window.follow(&self.head.recent, self.slot, &rows)?;
             self.head.written = self.slot;

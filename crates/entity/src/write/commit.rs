@@ -1,72 +1,110 @@
-//! A transaction as the log holds it: what it saw and what it wants, not yet decided.
+//! A transaction as the log holds it: what it read and what it wants to write, not yet decided.
 
-use quorate_protocol::{Footprint, Tenant, Txn, TxnId};
+use quorate_protocol::{Entry, Footprint, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
 use super::packing::{pack, unpack};
-use crate::{ReadSet, head, layout};
+use crate::{ReadSet, codec, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
-/// Stamps are microseconds since 1970.
+/// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are
+/// microseconds since 1970.
 #[derive(Clone, Debug)]
 pub struct Commit {
     id: TxnId,
     tenant: Tenant,
-    body: Body,
+    begun: u64,
+    /// The stamp of the commit. A cancellation has none.
+    now: Option<u64>,
+    read_set: ReadSet,
+    changes: Vec<Change<'static>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Body {
+/// The body of a [`Txn`], once it is unpacked. It borrows from the unpacked bytes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Body<'a> {
+    /// The stamp with which the transaction began.
     pub begun: u64,
     /// `None` cancels the transaction.
-    pub work: Option<Work>,
+    #[serde(borrow)]
+    pub proposal: Option<Proposal<'a>>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Work {
+/// What a transaction asks its group to do.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Proposal<'a> {
+    /// The stamp of the commit.
     pub now: u64,
-    pub observed: ReadSet,
-    pub changes: Vec<Change>,
+    /// The encoded [`ReadSet`]. It is decoded only if the group has been written since the transaction read it.
+    #[serde(serialize_with = "codec::as_bytes")]
+    pub read_set: &'a [u8],
+    /// The mutations, in the order of the request.
+    #[serde(borrow)]
+    pub changes: Vec<Change<'a>>,
 }
 
 impl Commit {
-    /// Every copy of one `id`, and its cancellation, must have the same `begun`: its outcome is
-    /// filed under both. Versions and update times follow `now`. All mutations are in one group.
-    pub fn new(id: TxnId, begun: u64, now: u64, observed: ReadSet, mutations: Vec<Mutation>) -> Commit {
+    /// A transaction whose mutations are all in one group. Versions and update times follow `now`. Every copy
+    /// of one `id`, and its cancellation, must have the same `begun`, because the outcome is filed under both.
+    pub fn new(id: TxnId, begun: u64, now: u64, read_set: ReadSet, mutations: Vec<Mutation>) -> Commit {
         let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, tenant, body: Body { begun, work: Some(Work { now, observed, changes }) } }
+        Commit { id, tenant, begun, now: Some(now), read_set, changes }
     }
 
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
-        Commit { id, tenant: Tenant::default(), body: Body { begun, work: None } }
+        let (tenant, read_set, changes) = Default::default();
+        Commit { id, tenant, begun, now: None, read_set, changes }
     }
 
+    /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let changes = self.body.work.as_ref().map_or(&[][..], |work| &work.changes);
-        let touched = changes.iter().flat_map(|change| {
+        let Commit { id, tenant, begun, now, read_set, changes } = self;
+        let mut touched = Vec::with_capacity(2 * changes.len());
+        for change in &changes {
             let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
-            [layout::footprint(&change.row), layout::footprint(kind)]
-        });
-        let size = changes.iter().map(|change| change.entity.len() + 96).sum::<usize>() + 64;
-        Txn {
-            id: self.id,
-            tenant: self.tenant,
-            writes: Footprint::of(touched),
-            body: pack(head::encode(FORMAT, &self.body, size)),
+            touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
         }
+        let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
+        let plain = codec::with_encoded(&read_set, |read_set| {
+            let body = Body { begun, proposal: now.map(|now| Proposal { now, read_set, changes }) };
+            let buffer = Vec::with_capacity(size + read_set.len() + 32);
+            postcard::to_io(&(FORMAT, body), buffer).expect("a vector takes any value")
+        });
+        Txn { id, tenant, writes: Footprint::of(touched), body: pack(&plain) }
     }
 }
 
-impl Body {
-    /// `None` if it is garbage, which only a faulty node sends.
-    pub fn decode(txn: &Txn) -> Option<Body> {
-        let body: Body = head::decode(FORMAT, &unpack(&txn.body)?, "a transaction").ok()?;
-        body.work.iter().flat_map(|work| &work.changes).all(Change::is_well_formed).then_some(body)
+impl<'a> Body<'a> {
+    /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
+    pub fn decode(unpacked: &'a [u8]) -> Option<Body<'a>> {
+        Body::decode_unchecked(unpacked).filter(|body| body.changes().iter().all(Change::is_well_formed))
+    }
+
+    fn decode_unchecked(unpacked: &'a [u8]) -> Option<Body<'a>> {
+        codec::decode(FORMAT, unpacked, "a transaction").ok()
+    }
+
+    fn changes(&self) -> &[Change<'a>] {
+        self.proposal.as_ref().map_or(&[], |proposal| &proposal.changes)
+    }
+}
+
+/// Shows `visit` the key of each entity's row that the entries' mutations name, perhaps more than once.
+///
+/// [`apply`](crate::apply) reads these rows and the head, so a store can fetch them from its disk in one batch
+/// beforehand. It reads others only to check a transaction that has lost a race, to recognize a copy, or
+/// to forget old outcomes.
+pub fn rows_to_read(entries: &[Entry], visit: &mut dyn FnMut(&[u8])) {
+    for unpacked in entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(|txn| unpack(&txn.body)) {
+        if let Some(body) = Body::decode_unchecked(&unpacked) {
+            let rows = body.changes().iter().map(|change| &change.row[..]);
+            rows.filter(|row| layout::is_entity(row)).for_each(&mut *visit);
+        }
     }
 }

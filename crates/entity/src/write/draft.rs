@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use prost::Message;
 
 use super::Outcome;
 use super::budget::{Budget, Interrupt};
+use super::editor::Editor;
 use super::mutation::{Change, Precondition, Verb};
 use super::outcome::Effect;
 use super::transform::Transform;
 use crate::head::Head;
 use crate::indexed::levels_of_values;
+use crate::message::Entity;
 use crate::stored::{self, Stored};
 use crate::{Corrupt, Rows, value};
 
@@ -47,7 +48,7 @@ impl<'a> Draft<'a> {
         &mut self,
         rows: &R,
         head: &Head,
-        change: &'a Change,
+        change: &'a Change<'a>,
         budget: &mut Budget,
     ) -> Result<Effect, Interrupt<R::Error>> {
         let refuse = |outcome| Err(Interrupt::Refused(outcome));
@@ -85,11 +86,12 @@ impl<'a> Draft<'a> {
         effect.ages = after.as_ref().map(|_| (age(created), 0));
         self.kept_bytes += bytes;
         let before = (bytes == 0 || self.kept_bytes <= MAX_KEPT_BYTES).then_some(row);
-        self.revisions.entry(&change.row).or_insert(Revision { before, after: None }).after = after;
+        self.revisions.entry(&change.row[..]).or_insert(Revision { before, after: None }).after = after;
         Ok(effect)
     }
 
     /// Returns the encoded entity that a mask and transforms make.
+    #[inline(never)]
     fn edit<E: From<Corrupt>>(
         &self,
         change: &Change,
@@ -107,17 +109,22 @@ impl<'a> Draft<'a> {
             + levels_of_values(&change.entity)
             + change.transforms.iter().map(Transform::levels).sum::<usize>();
         budget.edit_values(levels * passes)?;
-        let mut entity = stored::decode(&change.entity)?;
+        let given = Entity::parse(&change.entity).map_err(stored::damaged)?;
+        let old = current.filter(|_| change.mask.is_some()).map(|current| Entity::parse(current.entity));
+        let old = old.transpose().map_err(stored::damaged)?.unwrap_or_default();
+        let mut editor = Editor::new(if change.mask.is_some() { &old.properties } else { &given.properties });
         if let Some(mask) = &change.mask {
-            let given =
-                std::mem::replace(&mut entity, current.map(Stored::decode).transpose()?.unwrap_or_default());
-            mask.copy(&given, &mut entity);
-            entity.key = given.key;
+            mask.copy(&given.properties, &mut editor)?;
         }
+        effect.transformed.reserve_exact(change.transforms.len());
         for transform in &change.transforms {
-            effect.transformed.push(transform.apply(&mut entity, self.now)?.encode_to_vec().into());
+            effect.transformed.push(transform.apply(&mut editor, self.now)?);
         }
-        value::encode_within_limits(&entity).map_err(|invalid| Interrupt::Refused(Outcome::Invalid(invalid)))
+        let edited = editor.encode(given.key.ok_or(stored::DAMAGED)?, size + 64);
+        match value::check_limits(&edited).map_err(stored::damaged)? {
+            Ok(()) => Ok(edited),
+            Err(invalid) => Err(Interrupt::Refused(Outcome::Invalid(invalid))),
+        }
     }
 }
 

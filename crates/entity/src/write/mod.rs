@@ -3,8 +3,9 @@
 mod apply;
 mod budget;
 mod commit;
+mod dedup;
 mod draft;
-mod ledger;
+mod editor;
 mod mutation;
 mod outcome;
 mod overlay;
@@ -15,8 +16,9 @@ mod window;
 
 pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
-pub use commit::Commit;
-pub use ledger::Ledger;
+pub use commit::{Commit, rows_to_read};
+pub use dedup::DedupTable;
+pub use editor::{Editor, decode_property};
 pub use mutation::Mutation;
 pub use outcome::{Committed, Outcome};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};

@@ -1,132 +1,253 @@
-//! Checking a mutation, as far as that needs no data.
+//! Checking a mutation, as far as that needs no stored data.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
 
-use bytes::Bytes;
+use prost::Message;
 use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::transform::Transform;
 use crate::error::{refuse, require};
 use crate::mask::Mask;
-use crate::pb::key::path_element::IdType;
-use crate::pb::mutation::{
-    ConflictDetectionStrategy as Detection, ConflictResolutionStrategy as Resolution, Operation,
-};
-use crate::{Invalid, Scope, describe, group_of, layout, pb, stored, value};
+use crate::message::wire::{self, Field, take_field};
+use crate::message::{Entity, Id, Irregular, Key, Nesting, field};
+use crate::pb::mutation::ConflictResolutionStrategy as Resolution;
+use crate::validate::is_valid_entity;
+use crate::{Invalid, ParseError, Scope, codec, layout, pb, stored, value};
 
 const MAX_TRANSFORMS: usize = 500;
 /// A request's keys may leave out their project and database, and filling those in can make it twenty
 /// times as large. This bounds what it becomes, which is what every replica must hold and write.
 const MAX_COMMIT_BYTES: usize = 16 << 20;
 
+// The fields of a `Mutation`.
+const INSERT: u32 = 4;
+const UPDATE: u32 = 5;
+const UPSERT: u32 = 6;
+const DELETE: u32 = 7;
+const BASE_VERSION: u32 = 8;
+const MASK: u32 = 9;
+const RESOLUTION: u32 = 10;
+const UPDATE_TIME: u32 = 11;
+const TRANSFORMS: u32 = 12;
+
 /// A validated mutation with a complete key.
 #[derive(Clone, Debug)]
 pub struct Mutation {
+    /// The group of its entity.
     pub group: GroupId,
     /// The key, if it was completed with an id from `allocate`.
     pub allocated: Option<pb::Key>,
     pub(super) tenant: Tenant,
-    pub(super) change: Change,
+    pub(super) change: Change<'static>,
 }
 
 /// A mutation as the log holds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Change {
-    pub row: Vec<u8>,
+pub struct Change<'a> {
+    /// The key of the entity's row.
+    #[serde(borrow, serialize_with = "codec::as_bytes")]
+    pub row: Cow<'a, [u8]>,
+    /// What is done to the entity.
     pub verb: Verb,
-    /// An encoded `Entity`, which is stored as it is unless there is a mask or a transform.
+    /// An `Entity` in normal form, which is stored as it is unless there is a mask or a transform.
     /// That of a delete has only a key.
-    pub entity: Bytes,
+    #[serde(borrow, serialize_with = "codec::as_bytes")]
+    pub entity: Cow<'a, [u8]>,
+    /// Only these properties are taken from `entity`. The stored entity keeps its others.
     pub mask: Option<Mask>,
+    /// These are applied in order, after the mask.
     pub transforms: Vec<Transform>,
+    /// The mutation applies only if this holds.
     pub precondition: Option<Precondition>,
 }
 
+/// What a mutation does to its entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verb {
+    /// Writes an entity that must not exist yet.
     Insert,
+    /// Writes an entity that must exist already.
     Update,
+    /// Writes an entity whether it exists or not.
     Upsert,
+    /// Deletes an entity if it exists.
     Delete,
 }
 
+/// The version that a mutation expects its entity to have.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Precondition {
+    /// The base version, or the update time in microseconds, which is the same number.
     pub version: u64,
-    /// Only a version can say that an entity was missing; an update time cannot.
+    /// Only a base version can say that an entity was missing. An update time cannot.
     pub may_be_missing: bool,
     /// A conflict fails the whole commit, instead of skipping this mutation.
     pub fatal: bool,
 }
 
+/// The fields of a `Mutation` in a request, which have not been checked.
+#[derive(Default)]
+struct Unchecked<'a> {
+    /// The verb, and the encoded `Entity`, or for a delete the encoded `Key`.
+    operation: Option<(Verb, &'a [u8])>,
+    /// The expected version, and whether it was given as a base version.
+    expected: Option<(i64, bool)>,
+    resolution: i32,
+    mask: Option<pb::PropertyMask>,
+    transforms: SmallVec<[&'a [u8]; 4]>,
+}
+
+impl<'a> Unchecked<'a> {
+    fn parse(mut encoded: &'a [u8]) -> Result<Unchecked<'a>, Irregular> {
+        let mut given = Unchecked::default();
+        while let Some(field) = take_field(&mut encoded)? {
+            match field {
+                (number @ (INSERT | UPDATE | UPSERT | DELETE), Field::Bytes(subject))
+                    if given.operation.is_none() =>
+                {
+                    let verbs = [Verb::Insert, Verb::Update, Verb::Upsert, Verb::Delete];
+                    given.operation = Some((verbs[(number - INSERT) as usize], subject));
+                }
+                (BASE_VERSION, Field::Number(version)) => given.expected = Some((version as i64, true)),
+                (UPDATE_TIME, Field::Bytes(time)) if given.expected.is_none() => {
+                    given.expected = Some((value::micros(wire::timestamp(time)?), false));
+                }
+                (RESOLUTION, Field::Number(resolution)) => given.resolution = resolution as i32,
+                (MASK, Field::Bytes(mask)) if given.mask.is_none() => given.mask = Some(parse_mask(mask)?),
+                (TRANSFORMS, Field::Bytes(transform)) => given.transforms.push(transform),
+                _ => return Err(Irregular),
+            }
+        }
+        Ok(given)
+    }
+
+    fn precondition(&self) -> Result<Option<Precondition>, Invalid> {
+        let Ok(resolution) = Resolution::try_from(self.resolution) else {
+            refuse!("a mutation has an unknown conflict resolution strategy")
+        };
+        let (version, may_be_missing) = match self.expected {
+            Some(expected) => expected,
+            None if resolution == Resolution::StrategyUnspecified => return Ok(None),
+            None => refuse!("a conflict resolution strategy needs a base version or an update time"),
+        };
+        let Ok(version) = version.try_into() else { refuse!("a base version or an update time is negative") };
+        Ok(Some(Precondition { version, may_be_missing, fatal: resolution == Resolution::Fail }))
+    }
+}
+
+fn parse_mask(mut encoded: &[u8]) -> Result<pb::PropertyMask, Irregular> {
+    let mut mask = pb::PropertyMask::default();
+    while let Some(field) = take_field(&mut encoded)? {
+        let (1, Field::Bytes(path)) = field else { return Err(Irregular) };
+        mask.paths.push(wire::string(path)?.to_owned());
+    }
+    Ok(mask)
+}
+
 impl Mutation {
-    /// Checks one request's mutations, each and together. `allocate` is told the place of the one that asks.
-    pub fn of_commit(
+    /// Checks one request's encoded mutations, each and together. `allocate` gives a positive id for an
+    /// incomplete key. It is told the place of the mutation, and may be asked twice for the same place.
+    pub fn parse_commit<'a>(
         scope: Scope,
-        given: impl IntoIterator<Item = pb::Mutation>,
+        encoded: impl IntoIterator<Item = &'a [u8]>,
         transactional: bool,
         allocate: impl Fn(usize) -> i64,
-    ) -> Result<Vec<Mutation>, Invalid> {
+    ) -> Result<Vec<Mutation>, ParseError> {
         let (mut mutations, mut bytes) = (Vec::new(), 0);
-        for (place, mutation) in given.into_iter().enumerate() {
-            let mutation = Mutation::new(scope, mutation, || allocate(place))?;
+        for (place, encoded) in encoded.into_iter().enumerate() {
+            let mutation = match Mutation::parse_regular(scope, encoded, || allocate(place)) {
+                Ok(mutation) => mutation,
+                Err(_) => Mutation::new(scope, pb::Mutation::decode(encoded)?, || allocate(place))?,
+            };
             bytes += mutation.change.size();
-            require!(
-                bytes <= MAX_COMMIT_BYTES,
-                "with the project filled into every key, the commit has more than {} MiB: split it",
-                MAX_COMMIT_BYTES >> 20
-            );
+            if bytes > MAX_COMMIT_BYTES {
+                return Err(ParseError::Invalid(Invalid::Argument(format!(
+                    "with the project filled into every key, the commit has more than {} MiB: split it",
+                    MAX_COMMIT_BYTES >> 20
+                ))));
+            }
             mutations.push(mutation);
         }
         Mutation::check_repeats(&mutations, transactional)?;
         Ok(mutations)
     }
 
-    /// `allocate` gives a positive id, if the key needs one.
+    /// Does the same as [`Mutation::parse_commit`] for mutations that have been decoded.
+    pub fn of_commit(
+        scope: Scope,
+        given: impl IntoIterator<Item = pb::Mutation>,
+        transactional: bool,
+        allocate: impl Fn(usize) -> i64,
+    ) -> Result<Vec<Mutation>, Invalid> {
+        let encoded = Vec::from_iter(given.into_iter().map(|mutation| mutation.encode_to_vec()));
+        let parsed =
+            Mutation::parse_commit(scope, encoded.iter().map(Vec::as_slice), transactional, allocate);
+        parsed.map_err(|error| match error {
+            ParseError::Invalid(invalid) => invalid,
+            ParseError::Malformed(_) => Irregular.into(),
+        })
+    }
+
+    /// Checks one decoded mutation. `allocate` gives a positive id, if the key needs one.
+    #[inline(never)]
     pub fn new(
         scope: Scope,
         mutation: pb::Mutation,
         allocate: impl FnOnce() -> i64,
     ) -> Result<Mutation, Invalid> {
-        let precondition = Precondition::parse(&mutation)?;
-        let (mut verb, mut entity) = match mutation.operation {
-            Some(Operation::Insert(entity)) => (Verb::Insert, entity),
-            Some(Operation::Update(entity)) => (Verb::Update, entity),
-            Some(Operation::Upsert(entity)) => (Verb::Upsert, entity),
-            Some(Operation::Delete(key)) => {
-                (Verb::Delete, pb::Entity { key: Some(key), ..Default::default() })
-            }
-            None => refuse!("a mutation must be an insert, an update, an upsert or a delete"),
+        Mutation::parse_regular(scope, &mutation.encode_to_vec(), allocate)
+    }
+
+    fn parse_regular(
+        scope: Scope,
+        encoded: &[u8],
+        allocate: impl FnOnce() -> i64,
+    ) -> Result<Mutation, Invalid> {
+        let given = Unchecked::parse(encoded)?;
+        let precondition = given.precondition()?;
+        let Some((mut verb, subject)) = given.operation else {
+            refuse!("a mutation must be an insert, an update, an upsert or a delete")
         };
-        let Some(key) = &mut entity.key else { refuse!("an entity to be written has no key") };
-        let incomplete = key.path.last_mut().filter(|last| last.id_type.is_none());
-        let allocated = incomplete.is_some() && matches!(verb, Verb::Insert | Verb::Upsert);
-        if let Some(last) = incomplete.filter(|_| allocated) {
-            last.id_type = Some(IdType::Id(allocate()));
+        let entity = match verb {
+            Verb::Delete => Entity { key: Some(subject), ..Entity::default() },
+            _ => Entity::parse(subject)?,
+        };
+        let Some(key) = entity.key else { refuse!("an entity to be written has no key") };
+        let mut key = Key::parse(key)?;
+        let incomplete = key.path.last_mut().filter(|last| last.id.is_none());
+        let is_allocated = incomplete.is_some() && matches!(verb, Verb::Insert | Verb::Upsert);
+        if let Some(last) = incomplete.filter(|_| is_allocated) {
+            last.id = Some(Id::Number(allocate()));
             // Should the id be taken after all, that must not overwrite somebody's entity.
             verb = Verb::Insert;
         }
-        scope.check_writable(key, true)?;
-        let (group, row, allocated) =
-            (group_of(key)?, layout::entity_row(key), allocated.then(|| key.clone()));
-        value::normalize_properties(scope, &mut entity)?;
+        scope.check_unreserved(&mut key, true)?;
+        let mut normal = Vec::with_capacity(subject.len() + 64);
+        key.put(&mut normal, field::KEY);
+        value::normalize_properties(scope, &entity, Nesting::OUTERMOST.inner()?, &mut normal)?;
 
-        let transforms = mutation.property_transforms;
-        require!(verb != Verb::Delete || transforms.is_empty(), "a delete cannot have transforms");
-        require!(transforms.len() <= MAX_TRANSFORMS, "a mutation has more than {MAX_TRANSFORMS} transforms");
+        require!(verb != Verb::Delete || given.transforms.is_empty(), "a delete cannot have transforms");
+        require!(
+            given.transforms.len() <= MAX_TRANSFORMS,
+            "a mutation has more than {MAX_TRANSFORMS} transforms"
+        );
+        value::check_limits(&normal)??;
         let change = Change {
-            row,
+            row: layout::entity_row(&key).to_vec().into(),
             verb,
-            entity: value::encode_within_limits(&entity)?.into(),
-            mask: Mask::parse(mutation.property_mask.filter(|_| verb != Verb::Delete))?,
-            transforms: transforms
-                .into_iter()
+            entity: normal.into(),
+            mask: Mask::parse(given.mask.filter(|_| verb != Verb::Delete))?,
+            transforms: given
+                .transforms
+                .iter()
                 .map(|one| Transform::parse(scope, one))
                 .collect::<Result<_, _>>()?,
             precondition,
         };
-        Ok(Mutation { group, allocated, tenant: scope.tenant(), change })
+        let allocated = is_allocated.then(|| pb::Key::from(&key));
+        Ok(Mutation { group: key.group()?, allocated, tenant: scope.tenant(), change })
     }
 
     /// About how many bytes it holds.
@@ -139,60 +260,50 @@ impl Mutation {
         self.change.transforms.len()
     }
 
-    /// Datastore's rules for several mutations of one entity in one request.
+    /// Applies Datastore's rules for several mutations of one entity in one request.
     fn check_repeats(mutations: &[Mutation], transactional: bool) -> Result<(), Invalid> {
-        let mut last = HashMap::with_capacity(mutations.len());
-        for Mutation { group, change, .. } in mutations {
-            let Some(before) = last.insert((group, &change.row), change.verb) else { continue };
-            let key = || change.describe();
-            require!(transactional, "a commit outside a transaction has two mutations of {}", key());
-            let impossible = match change.verb {
-                Verb::Insert => before != Verb::Delete,
-                Verb::Update => before == Verb::Delete,
-                Verb::Upsert | Verb::Delete => false,
-            };
-            require!(!impossible, "{:?} cannot follow {before:?} of {} in one commit", change.verb, key());
-        }
-        Ok(())
+        let entity = |place: usize| (&mutations[place].change.row, mutations[place].group);
+        let mut places: SmallVec<[usize; 8]> = (0..mutations.len()).collect();
+        places.sort_unstable_by_key(|&place| (entity(place), place));
+        let repeats = places.windows(2).filter(|pair| entity(pair[0]) == entity(pair[1]));
+        let repeats = repeats.map(|pair| (mutations[pair[0]].change.verb, pair[1]));
+        let is_refused = |&(before, place): &(Verb, usize)| match mutations[place].change.verb {
+            _ if !transactional => true,
+            Verb::Insert => before != Verb::Delete,
+            Verb::Update => before == Verb::Delete,
+            Verb::Upsert | Verb::Delete => false,
+        };
+        let Some((before, place)) = repeats.filter(is_refused).min_by_key(|(_, place)| *place) else {
+            return Ok(());
+        };
+        let change = &mutations[place].change;
+        require!(transactional, "a commit outside a transaction has two mutations of {}", change.describe());
+        refuse!("{:?} cannot follow {before:?} of {} in one commit", change.verb, change.describe())
     }
 }
 
-impl Change {
+impl Change<'_> {
     /// The bytes of its values and of its paths.
-    fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         let transforms = self.transforms.iter().map(Transform::size);
         self.entity.len() + self.mask.as_ref().map_or(0, Mask::size) + transforms.sum::<usize>()
     }
 
+    /// The key of its entity, as error messages show it.
     pub fn describe(&self) -> String {
-        let key = stored::decode(&self.entity).ok().and_then(|entity| entity.key);
-        key.as_ref().map(describe).unwrap_or_default()
+        stored::describe(&self.entity)
     }
 
     /// Whether it can be decided. An entity that indexes or reads could not use would stop every replica.
     pub fn is_well_formed(&self) -> bool {
         layout::split_entity_row(&self.row).is_ok()
-            && stored::is_readable(&self.entity)
-            && self.transforms.iter().all(|transform| transform.operand().is_ok())
+            && is_valid_entity(&self.entity)
+            && self.mask.as_ref().is_none_or(Mask::is_well_formed)
+            && self.transforms.iter().all(Transform::is_well_formed)
     }
 
+    /// Whether its entity is stored as it is.
     pub fn is_verbatim(&self) -> bool {
         self.mask.is_none() && self.transforms.is_empty()
-    }
-}
-
-impl Precondition {
-    fn parse(mutation: &pb::Mutation) -> Result<Option<Precondition>, Invalid> {
-        let Ok(resolution) = Resolution::try_from(mutation.conflict_resolution_strategy) else {
-            refuse!("a mutation has an unknown conflict resolution strategy")
-        };
-        let (version, may_be_missing) = match &mutation.conflict_detection_strategy {
-            Some(Detection::BaseVersion(version)) => (*version, true),
-            Some(Detection::UpdateTime(time)) => (value::micros(time), false),
-            None if resolution == Resolution::StrategyUnspecified => return Ok(None),
-            None => refuse!("a conflict resolution strategy needs a base version or an update time"),
-        };
-        let Ok(version) = version.try_into() else { refuse!("a base version or an update time is negative") };
-        Ok(Some(Precondition { version, may_be_missing, fatal: resolution == Resolution::Fail }))
     }
 }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::{Corrupt, Invalid, head, pb, timestamp};
+use crate::short_bytes::ShortBytes;
+use crate::{Corrupt, Invalid, codec, pb, timestamp};
 
 const FORMAT: u8 = 2;
 
@@ -35,7 +36,7 @@ pub enum Outcome {
 
 impl Outcome {
     pub fn decode(bytes: &[u8]) -> Result<Outcome, Corrupt> {
-        head::decode(FORMAT, bytes, "an outcome")
+        codec::decode(FORMAT, bytes, "an outcome")
     }
 
     /// The encoded outcome with only the first `room` bytes of its results, or `None` if it has no more.
@@ -46,13 +47,20 @@ impl Outcome {
         enum Borrowed<'a> {
             Committed { version: u64, effects: &'a [u8] },
         }
-        let Borrowed::Committed { version, effects } = head::decode(FORMAT, encoded, "an outcome").ok()?;
-        let effects = (effects.len() > room).then(|| Bytes::copy_from_slice(&effects[..room]))?;
+        let Borrowed::Committed { version, effects } = codec::decode(FORMAT, encoded, "an outcome").ok()?;
+        let effects = (effects.len() > room).then(|| effects[..room].into())?;
         Some(Outcome::Committed(Committed { version, effects }).encode())
     }
 
+    /// The outcome of a transaction whose bytes make no sense, which only a faulty node sends.
+    #[cold]
+    pub(crate) fn garbled() -> Outcome {
+        let why = "the transaction was garbled inside the cluster, which is a bug: nothing was written";
+        Outcome::Invalid(Invalid::Argument(why.into()))
+    }
+
     pub(super) fn encode(&self) -> Bytes {
-        head::encode(FORMAT, self, 48)
+        codec::encode(FORMAT, self)
     }
 }
 
@@ -61,7 +69,7 @@ pub struct Committed {
     /// Also the commit's time, in microseconds since 1970.
     pub version: u64,
     /// One encoded [`Effect`] after another. There can be megabytes of them, and a rollback needs none.
-    effects: Bytes,
+    effects: ShortBytes,
 }
 
 /// What one mutation did. Times count back from the commit's version, which keeps them short.
@@ -71,13 +79,18 @@ pub(super) struct Effect {
     pub ages: Option<(u64, u64)>,
     pub conflict: bool,
     /// Encoded `Value`s.
-    pub transformed: Vec<Bytes>,
+    pub transformed: Vec<ShortBytes>,
 }
 
 impl Committed {
-    pub(super) fn new(version: u64, effects: &[Effect]) -> Committed {
-        let append = |bytes, effect| postcard::to_io(effect, bytes).expect("a vector takes any value");
-        Committed { version, effects: effects.iter().fold(Vec::new(), append).into() }
+    /// A commit with no results yet.
+    pub(super) fn new(version: u64) -> Committed {
+        Committed { version, effects: ShortBytes::new() }
+    }
+
+    /// Adds what the next mutation did.
+    pub(super) fn push(&mut self, effect: &Effect) {
+        codec::with_encoded(effect, |encoded| self.effects.append(encoded));
     }
 
     /// One for each mutation, without `key`.

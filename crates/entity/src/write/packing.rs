@@ -5,18 +5,29 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 
-use crate::head;
+use crate::message::wire::put_varint;
 
 /// No format of transaction begins with this.
 const LZ4: u8 = 0x80;
 /// Queues and batches are bounded by the packed size, so that must say something of the real one.
 const MAX_RATIO: usize = 4;
 
-pub fn pack(plain: Bytes) -> Bytes {
-    let block = lz4_flex::block::compress(&plain);
-    let mut packed = Vec::from(head::encode(LZ4, &(plain.len(), Bytes::from(block)), plain.len()));
-    packed.resize(packed.len().max(plain.len().div_ceil(MAX_RATIO)), 0);
-    if packed.len() < plain.len() { packed.into() } else { plain }
+/// Compresses the body of a transaction, unless that would not make it shorter.
+pub fn pack(plain: &[u8]) -> Bytes {
+    let block = lz4_flex::block::compress(plain);
+    let size = |length: usize| prost::encoding::encoded_len_varint(length as u64);
+    let length =
+        (1 + size(plain.len()) + size(block.len()) + block.len()).max(plain.len().div_ceil(MAX_RATIO));
+    if length >= plain.len() {
+        return Bytes::copy_from_slice(plain);
+    }
+    let mut packed = Vec::with_capacity(length);
+    packed.push(LZ4);
+    put_varint(&mut packed, plain.len() as u64);
+    put_varint(&mut packed, block.len() as u64);
+    packed.extend_from_slice(&block);
+    packed.resize(length, 0);
+    packed.into()
 }
 
 /// The most bytes that [`unpack`] can return, found without unpacking.
@@ -45,7 +56,7 @@ mod tests {
             let mut plain = vec![1; 4000];
             rng.fill(&mut plain[4000 - noise..]);
             plain[0] = 1;
-            let packed = pack(plain.clone().into());
+            let packed = pack(&plain);
             assert!(size.contains(&packed.len()), "{}", packed.len());
             assert_eq!(unpack(&packed).as_deref(), Some(&plain[..]));
         }

@@ -11,9 +11,10 @@ use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
 use super::budget::{Budget, Interrupt, Work};
-use crate::{Changes, Corrupt, Rows, head, layout};
+use crate::packed_list::{Item, PackedList};
+use crate::{Changes, Corrupt, Rows, codec, layout};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 /// At least this many changes are remembered, and usually up to twice as many.
 pub const KEPT_CHANGES: usize = 2048;
 /// Changes may be forgotten after this many microseconds, which is longer than a transaction lives.
@@ -28,8 +29,8 @@ type Change = (Slot, Vec<u8>);
 pub struct RecentChanges {
     /// Every change in a later slot than this is in the record.
     floor: Slot,
-    /// Oldest first, with each entity once.
-    inline: Vec<Change>,
+    /// The newest changes, oldest first, and each entity once. An item has a slot and the key of a row.
+    inline: PackedList,
     /// The stamp of the newest change.
     last_stamp: u64,
     /// The number of the oldest page.
@@ -58,8 +59,8 @@ impl RecentChanges {
             self.forget_all(changes, self.last_slot());
         }
         self.last_stamp = now;
-        self.inline.retain(|(_, row)| rows.binary_search(&&row[..]).is_err());
-        self.inline.extend(rows.iter().map(|row| (slot, row.to_vec())));
+        self.inline.retain(|(_, row)| rows.binary_search(&row).is_err());
+        rows.iter().for_each(|row| self.inline.push(slot.0, &[row]));
         if self.inline.iter().map(size).sum::<usize>() <= MAX_INLINE_BYTES {
             return;
         }
@@ -90,8 +91,9 @@ impl RecentChanges {
         let (mut changed, mut list) = (Vec::new(), self.inline.clone());
         let mut pages = (self.first_page..self.next_page()).rev();
         loop {
-            let is_far_enough = list.first().is_some_and(|(oldest, _)| *oldest <= slot);
-            changed.extend(list.into_iter().filter(|(written, _)| *written > slot));
+            let is_far_enough = list.iter().next().is_some_and(|(oldest, _)| oldest <= slot.0);
+            let later = list.iter().filter(|(written, _)| *written > slot.0);
+            changed.extend(later.map(|(written, row)| (Slot(written), row.to_vec())));
             let Some(number) = pages.next().filter(|_| !is_far_enough) else { return Ok(changed) };
             let page = rows.get(&layout::recent_row(number)).map_err(Interrupt::Failed)?.ok_or(DAMAGED)?;
             budget.fill_cache(page.len(), 4 * page.len() as Work)?;
@@ -113,23 +115,23 @@ impl RecentChanges {
 
     /// The slot of the newest change.
     pub(super) fn last_slot(&self) -> Slot {
-        let inline = self.inline.last().map(|(slot, _)| *slot);
+        let inline = self.inline.iter().last().map(|(slot, _)| Slot(slot));
         inline.unwrap_or(self.floor.max(self.older.last_slot).max(self.newer.last_slot))
     }
 
     /// Moves the oldest of the inline changes to a page.
     fn write_page(&mut self, changes: &mut Changes) {
         let mut bytes = 0;
-        let fits = |change: &&Change| {
-            bytes += size(change);
+        let fits = |change: &Item| {
+            bytes += size(*change);
             bytes <= MAX_PAGE_BYTES
         };
         let count = self.inline.iter().take_while(fits).count().max(1);
-        let page: Vec<Change> = self.inline.drain(..count).collect();
-        changes.insert(layout::recent_row(self.next_page()), Some(head::encode(FORMAT, &page, bytes + 8)));
+        let page = self.inline.take_first(count);
+        changes.insert(layout::recent_row(self.next_page()), Some(codec::encode(FORMAT, &page)));
         self.newer.pages += 1;
         self.newer.changes += count;
-        self.newer.last_slot = page[count - 1].0;
+        self.newer.last_slot = page.iter().last().map_or(self.newer.last_slot, |(slot, _)| Slot(slot));
     }
 
     fn forget_older_generation(&mut self, changes: &mut Changes) {
@@ -143,19 +145,19 @@ impl RecentChanges {
     fn forget_all(&mut self, changes: &mut Changes, up_to: Slot) {
         self.forget_older_generation(changes);
         self.forget_older_generation(changes);
-        self.inline.clear();
+        self.inline = PackedList::default();
         self.floor = up_to;
     }
 }
 
 const DAMAGED: Corrupt = Corrupt("the record of recent changes");
 
-fn size((_, row): &Change) -> usize {
+fn size((_, row): Item) -> usize {
     row.len() + 4
 }
 
-pub fn decode_page(page: &[u8]) -> Result<Vec<Change>, Corrupt> {
-    head::decode(FORMAT, page, DAMAGED.0)
+pub fn decode_page(page: &[u8]) -> Result<PackedList, Corrupt> {
+    codec::decode(FORMAT, page, DAMAGED.0)
 }
 
 #[cfg(test)]

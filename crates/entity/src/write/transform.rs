@@ -3,15 +3,19 @@
 use std::cmp::Ordering;
 use std::collections::HashSet;
 
-use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use super::Editor;
 use crate::error::{refuse, require};
 use crate::indexed::levels_of_value;
 use crate::mask::PropertyPath;
-use crate::pb::property_transform::{ServerValue, TransformType};
+use crate::message::wire::{self, Field, take_field};
+use crate::message::{Content, Irregular, Nesting, Value};
+use crate::pb::property_transform::ServerValue;
 use crate::pb::value::ValueType::{self, ArrayValue, DoubleValue, EntityValue, IntegerValue};
+use crate::short_bytes::ShortBytes;
+use crate::validate::is_valid_value;
 use crate::value::{normalize, plain, timestamp};
 use crate::{Corrupt, Invalid, Scope, pb};
 
@@ -19,8 +23,8 @@ use crate::{Corrupt, Invalid, Scope, pb};
 pub struct Transform {
     path: PropertyPath,
     action: Action,
-    /// An encoded `Value`.
-    operand: Bytes,
+    /// A `Value` in normal form.
+    operand: ShortBytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,27 +38,42 @@ enum Action {
 }
 
 impl Transform {
-    pub fn parse(scope: Scope, transform: pb::PropertyTransform) -> Result<Transform, Invalid> {
-        let (action, mut operand) = match transform.transform_type {
-            Some(TransformType::SetToServerValue(what)) if what == ServerValue::RequestTime as i32 => {
-                (Action::SetToNow, null())
+    /// Checks an encoded `PropertyTransform` that is a field of a mutation.
+    pub fn parse(scope: Scope, mut encoded: &[u8]) -> Result<Transform, Invalid> {
+        let nesting = Nesting::OUTERMOST.inner()?;
+        let (mut property, mut given) = ("", None);
+        while let Some(field) = take_field(&mut encoded)? {
+            match field {
+                (1, Field::Bytes(name)) => property = wire::string(name)?,
+                _ if given.is_none() => given = Some(field),
+                _ => return Err(Irregular.into()),
             }
-            Some(TransformType::Increment(by)) => (Action::Increment, by),
-            Some(TransformType::Maximum(other)) => (Action::Maximum, other),
-            Some(TransformType::Minimum(other)) => (Action::Minimum, other),
-            Some(TransformType::AppendMissingElements(items)) => (Action::Append, plain(ArrayValue(items))),
-            Some(TransformType::RemoveAllFromArray(items)) => (Action::Remove, plain(ArrayValue(items))),
+        }
+        let holding = |content| Value { content: Some(content), ..Value::default() };
+        // An array is a field of the transform itself, which so takes the place of a value around the array.
+        let (action, operand, nesting) = match given {
+            Some((2, Field::Number(what))) if what as i32 == ServerValue::RequestTime as i32 => {
+                (Action::SetToNow, holding(Content::Null), nesting)
+            }
+            Some((3, Field::Bytes(by))) => (Action::Increment, Value::parse(by)?, nesting.inner()?),
+            Some((4, Field::Bytes(other))) => (Action::Maximum, Value::parse(other)?, nesting.inner()?),
+            Some((5, Field::Bytes(other))) => (Action::Minimum, Value::parse(other)?, nesting.inner()?),
+            Some((6, Field::Bytes(items))) => (Action::Append, holding(Content::Array(items)), nesting),
+            Some((7, Field::Bytes(items))) => (Action::Remove, holding(Content::Array(items)), nesting),
             _ => refuse!("a property transform does not say what to do"),
         };
         if matches!(action, Action::Increment | Action::Maximum | Action::Minimum) {
-            require!(number(&operand).is_some(), "{action:?} needs an integer or a double");
+            let is_number = matches!(operand.content, Some(Content::Integer(_) | Content::Double(_)));
+            require!(is_number, "{action:?} needs an integer or a double");
         }
-        normalize(scope, &mut operand)?;
-        Ok(Transform {
-            path: PropertyPath::parse(&transform.property)?,
-            action,
-            operand: operand.encode_to_vec().into(),
-        })
+        let mut normal = Vec::with_capacity(32);
+        normalize(scope, operand, nesting, &mut normal)?;
+        Ok(Transform { path: PropertyPath::parse(property)?, action, operand: normal[..].into() })
+    }
+
+    /// Whether a transform that came from the log can be applied, and leaves an entity that can be stored.
+    pub fn is_well_formed(&self) -> bool {
+        self.path.is_well_formed() && is_valid_value(&self.operand)
     }
 
     /// About how many bytes it holds.
@@ -73,18 +92,14 @@ impl Transform {
         matches!(self.action, Action::Append | Action::Remove).then_some(self.operand.len())
     }
 
-    pub fn operand(&self) -> Result<pb::Value, Corrupt> {
-        pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))
-    }
-
-    /// Returns the transform's result.
-    pub fn apply(&self, entity: &mut pb::Entity, now: u64) -> Result<pb::Value, Corrupt> {
-        let operand = self.operand()?;
-        let value = self.path.entry(entity);
+    /// Changes the entity, and returns the transform's result as an encoded `Value`.
+    pub fn apply<'a>(&'a self, entity: &mut Editor<'a>, now: u64) -> Result<ShortBytes, Corrupt> {
+        let operand = pb::Value::decode(&self.operand[..]).map_err(|_| Corrupt("a transform"))?;
+        let value = self.path.entry(entity)?;
         let result = match (self.action, number(value), number(&operand)) {
             (Action::Append | Action::Remove, ..) => {
                 *value = plain(edit_array(self.action, items(std::mem::take(value)), items(operand)));
-                return Ok(null());
+                return Ok(encode(&plain(ValueType::NullValue(0))));
             }
             (Action::SetToNow, ..) => Some(ValueType::TimestampValue(timestamp(now - now % 1000))),
             (Action::Increment, Some(old), Some(by)) => Some(old.add(by).into()),
@@ -95,12 +110,12 @@ impl Transform {
         // A counter that was kept out of the indexes stays out.
         let exclude_from_indexes = value.exclude_from_indexes || operand.exclude_from_indexes;
         *value = pb::Value { value_type: result, exclude_from_indexes, meaning: 0 };
-        Ok(value.clone())
+        Ok(encode(value))
     }
 }
 
-fn null() -> pb::Value {
-    plain(ValueType::NullValue(0))
+fn encode(value: &pb::Value) -> ShortBytes {
+    value.encode_to_vec()[..].into()
 }
 
 fn items(value: pb::Value) -> Vec<pb::Value> {

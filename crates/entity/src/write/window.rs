@@ -217,8 +217,8 @@ fn find_range<R: Rows>(rows: &R, row: &[u8], name: &str) -> Result<Known, Interr
     let entity = rows.get(row).map_err(Interrupt::Failed)?;
     let (meter, mut range) = (Meter::allowing(u64::MAX), None);
     if let Some(entity) = &entity {
-        each_indexed(Stored::parse(entity)?.entity, &[name], &meter, &mut |_, value| {
-            if let Some(value) = value.value_type.as_ref().and_then(ordered::value) {
+        each_indexed(Stored::parse(entity)?.entity, &[name], &meter, &mut |found| {
+            if let Some(value) = ordered::value(found.content) {
                 range = Some(ValueRange::of(&value).with(range));
             }
         })?;

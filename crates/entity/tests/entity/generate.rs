@@ -2,6 +2,8 @@
 
 use fastrand::Rng;
 use quorate_entity::pb::composite_filter::Operator as Junction;
+use quorate_entity::pb::mutation::{ConflictDetectionStrategy as Detection, Operation};
+use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, pb, timestamp};
 
@@ -68,6 +70,43 @@ pub fn entity(rng: &mut Rng) -> pb::Entity {
         vec![("a", stored_value(rng)), ("b", stored_value(rng)), ("c", stored_value(rng)), nested, padding];
     properties.retain(|_| rng.u8(..10) > 0);
     build::entity(&path(rng), &properties)
+}
+
+/// A valid mutation of any sort. Its key may be incomplete, or lack its partition.
+pub fn mutation(rng: &mut Rng) -> pb::Mutation {
+    let mut key = key(&[path(rng), "K/root".into(), "K/root".into(), "K/root/J".into()][rng.usize(..4)]);
+    key.partition_id.take_if(|_| rng.bool());
+    let is_complete = key.path.iter().all(|element| element.id_type.is_some());
+    let entity = pb::Entity { key: Some(key.clone()), ..entity(rng) };
+    let operation = match rng.u8(..8) {
+        0 if is_complete => return build::mutation(Operation::Delete(key)),
+        1 if is_complete => Operation::Update(entity),
+        2 => Operation::Insert(entity),
+        _ => Operation::Upsert(entity),
+    };
+    let transform = |rng: &mut Rng| {
+        let values =
+            pb::ArrayValue { values: vec![scalar(rng), double(2.0), embedded(&[("x", scalar(rng))])] };
+        let transforms = [
+            TransformType::Increment(int(1)),
+            TransformType::Maximum(double(2.0)),
+            TransformType::Minimum(pb::Value { exclude_from_indexes: true, meaning: 7, ..int(-1) }),
+            TransformType::SetToServerValue(1),
+            TransformType::AppendMissingElements(values.clone()),
+            TransformType::RemoveAllFromArray(values),
+        ];
+        let property = pick(rng, &["a", "a.x", "d", "e", "e.x", "e\\.x"]).into();
+        pb::PropertyTransform { property, transform_type: Some(pick(rng, &transforms)) }
+    };
+    let detection = pick(rng, &[Detection::BaseVersion(0), Detection::UpdateTime(timestamp(1_000_001))]);
+    let detection = (rng.u8(..8) == 0).then_some(detection);
+    pb::Mutation {
+        operation: Some(operation),
+        property_mask: mask_paths(rng).filter(|_| rng.bool()),
+        property_transforms: (0..pick(rng, &[0, 0, 1, 3])).map(|_| transform(rng)).collect(),
+        conflict_resolution_strategy: if detection.is_some() { pick(rng, &[0, 1, 3]) } else { 0 },
+        conflict_detection_strategy: detection,
+    }
 }
 
 fn comparison(rng: &mut Rng, names: &[&str]) -> pb::Filter {

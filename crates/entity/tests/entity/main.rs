@@ -1,9 +1,11 @@
 //! The entity crate through its public interface, over rows in memory.
 
+mod agreement;
 mod budgets;
 mod build;
 mod cost;
 mod differential;
+mod encodings;
 mod generate;
 mod histories;
 mod indexes;
@@ -14,5 +16,6 @@ mod once;
 mod queries;
 mod read_budgets;
 mod replica;
+mod scramble;
 mod transactions;
-mod vet;
+mod validate;

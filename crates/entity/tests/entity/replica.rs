@@ -136,7 +136,7 @@ impl Replica {
     /// A row that peers would refuse could never be transferred, so every test looks for one.
     fn store(&mut self, changes: quorate_entity::Changes) {
         for (key, value) in &changes {
-            value.iter().for_each(|value| quorate_entity::vet_row(key, value).unwrap());
+            value.iter().for_each(|value| quorate_entity::validate_row(key, value).unwrap());
         }
         self.rows.write(changes);
     }

@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use prost::Message;
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +15,10 @@ use crate::error::require;
 use crate::head::Head;
 use crate::meter::cost;
 use crate::query::{Order, Probe, Query, Searcher};
+use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window, Work};
-use crate::{Corrupt, Invalid, Rows, describe, layout, pb};
+use crate::{Invalid, Rows, layout};
 
 /// It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
@@ -33,10 +33,10 @@ const CHANGED: u64 = 1;
 /// The read set of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadSet {
-    /// The earliest snapshot that was read.
+    /// The slot of the earliest snapshot that was read. [`ReadSet::check`] relies on this field coming first.
     since: Option<Slot>,
     /// Versions, by row.
-    entities: BTreeMap<Vec<u8>, u64>,
+    entities: BTreeMap<ShortBytes, u64>,
     queries: Vec<(Query, Results)>,
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
@@ -74,20 +74,16 @@ impl Results {
     }
 }
 
-fn key_of(entity: Stored) -> Result<pb::Key, Corrupt> {
-    pb::Key::decode(entity.key()?).map_err(|_| Corrupt("a key"))
-}
-
 impl ReadSet {
     pub(crate) fn at(applied: Slot) -> ReadSet {
         ReadSet { since: Some(applied), ..ReadSet::default() }
     }
 
-    pub(crate) fn saw_entity(&mut self, row: &[u8], entity: Option<Stored>) {
-        self.entities.insert(row.to_vec(), entity.map_or(MISSING, |entity| entity.version));
+    pub(crate) fn add_entity(&mut self, row: &[u8], entity: Option<Stored>) {
+        self.entities.insert(row.into(), entity.map_or(MISSING, |entity| entity.version));
     }
 
-    pub(crate) fn saw_query<R: Rows>(
+    pub(crate) fn add_query<R: Rows>(
         &mut self,
         searcher: &mut Searcher<R>,
         query: Query,
@@ -95,8 +91,8 @@ impl ReadSet {
         let (mut hashes, meter) = (Vec::new(), searcher.meter);
         searcher.each(&query, Order::Any, usize::MAX, &mut |hit| {
             let entity = Stored::parse(hit.row)?;
-            meter.note(cost::FIELD * entity.key()?.len() / 2);
-            hashes.push(layout::row_hash(&layout::entity_row(&key_of(entity)?)));
+            meter.note(cost::FIELD * entity.encoded_key()?.len() / 2);
+            hashes.push(layout::row_hash(&layout::entity_row(&entity.key()?)));
             Ok(if hashes.len() > MAX_LISTED_RESULTS {
                 ControlFlow::Break(())
             } else {
@@ -115,7 +111,7 @@ impl ReadSet {
     }
 
     /// Adds a later read of the same transaction. Fails if it has read too much.
-    pub fn merge(&mut self, later: ReadSet) -> Result<(), Invalid> {
+    pub fn merge(&mut self, mut later: ReadSet) -> Result<(), Invalid> {
         let size = self.size() + later.size();
         require!(
             size <= MAX_BYTES,
@@ -123,6 +119,9 @@ impl ReadSet {
         );
         self.merged = Some(size);
         self.since = self.since.into_iter().chain(later.since).min();
+        if self.entities.is_empty() {
+            std::mem::swap(&mut self.entities, &mut later.entities);
+        }
         for (row, version) in later.entities {
             let seen = self.entities.entry(row).or_insert(version);
             if *seen != version {
@@ -138,15 +137,32 @@ impl ReadSet {
         self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MAX_BYTES)
     }
 
-    /// Refuses the transaction unless all that it read is as it was.
+    /// Refuses the transaction whose read set is `encoded`, unless all that it read is as it was.
     pub(crate) fn check<R: Rows>(
-        &self,
+        encoded: &[u8],
         rows: &R,
         head: &Head,
         window: &mut Window,
         budget: &mut Budget,
     ) -> Result<(), Interrupt<R::Error>> {
-        let Some(since) = self.since.filter(|&since| head.written > since) else { return Ok(()) };
+        let garbled = |_| Interrupt::Refused(Outcome::garbled());
+        // Usually nobody has written the group since, and then the first field is all that need be decoded.
+        let since: Option<Slot> = postcard::from_bytes(encoded).map_err(garbled)?;
+        let Some(since) = since.filter(|&since| head.written > since) else { return Ok(()) };
+        let read_set: ReadSet = postcard::from_bytes(encoded).map_err(garbled)?;
+        read_set.check_changes(since, rows, head, window, budget)
+    }
+
+    /// Refuses the transaction if a change after the slot `since` has touched what it read.
+    #[inline(never)]
+    fn check_changes<R: Rows>(
+        &self,
+        since: Slot,
+        rows: &R,
+        head: &Head,
+        window: &mut Window,
+        budget: &mut Budget,
+    ) -> Result<(), Interrupt<R::Error>> {
         self.check_entities(rows, budget)?;
         if self.queries.is_empty() {
             return Ok(());
@@ -180,7 +196,7 @@ impl ReadSet {
             budget.load_to_check(now.as_ref().map_or(0, |now| now.len()))?;
             match now.as_deref().map(Stored::parse).transpose()? {
                 Some(now) if now.version != version => {
-                    let key = describe(&key_of(now)?);
+                    let key = now.key()?.describe();
                     return abort(format!("another transaction changed {key} after this one read it"));
                 }
                 None if version != MISSING => {

@@ -1,0 +1,35 @@
+//! The encoding of this crate's own records: one byte that names the format, and then postcard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::Corrupt;
+
+/// Encodes `content` after its `format`. The result takes one allocation of exactly its size.
+pub fn encode(format: u8, content: &impl Serialize) -> Bytes {
+    with_encoded(&(format, content), Bytes::copy_from_slice)
+}
+
+/// Decodes what [`encode`] made. `what` names the record in the error.
+pub fn decode<'a, T: Deserialize<'a>>(format: u8, bytes: &'a [u8], what: &'static str) -> Result<T, Corrupt> {
+    let content = bytes.strip_prefix(&[format]).ok_or(Corrupt(what))?;
+    postcard::from_bytes(content).map_err(|_| Corrupt(what))
+}
+
+/// Shows `take` the postcard encoding of `content`, which lies on the stack unless it is long.
+pub fn with_encoded<T>(content: &impl Serialize, take: impl FnOnce(&[u8]) -> T) -> T {
+    match postcard::to_slice(content, &mut [0; 512]) {
+        Ok(encoded) => take(encoded),
+        Err(_) => take(&encode_long(content)),
+    }
+}
+
+#[cold]
+fn encode_long(content: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(content).expect("a vector takes any value")
+}
+
+/// Serializes a byte string with one copy. By default serde would write it byte by byte.
+pub fn as_bytes<S: Serializer>(bytes: &impl AsRef<[u8]>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes.as_ref())
+}
