@@ -1,16 +1,17 @@
 //! A node's client port: Cloud Datastore v1 over gRPC and HTTP, and the operator's endpoints.
 //!
-//! A call passes through `port` (sockets, limits, framing) and `access` (tokens) to `datastore` (what each method means),
-//! which keeps open transactions in `transaction`. Every other path is one of `routes`.
+//! A call passes through `server` (sockets, limits, framing) and `auth` (tokens) to `datastore` (what each method means),
+//! which keeps open transactions in `transaction`. All of that runs on the worker that has the call's
+//! connection. Every other path is one of `routes`, which run on the control plane's thread.
 
-mod access;
 pub mod admin;
+mod auth;
 mod console;
 mod datastore;
 mod metrics;
-mod port;
 mod routes;
+mod server;
 mod transaction;
 
-pub use access::{Access, Grant, Hash, Security};
-pub use port::{PROTOBUF, RpcStatus, explain_wait, serve};
+pub use auth::{Access, Grant, Hash, Security};
+pub use server::{PROTOBUF, RpcStatus, explain_wait, serve};

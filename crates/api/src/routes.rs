@@ -8,12 +8,12 @@ use axum::routing::get;
 use http::StatusCode;
 use quorate_node::Node;
 
-use crate::access::Guard;
+use crate::auth::Guard;
 
 pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
     Router::new()
         .route("/livez", get(async || "alive\n"))
-        .route("/readyz", get(async move |State(node): State<Arc<Node>>| ready(&node, &guard)))
+        .route("/readyz", get(async move |State(node): State<Arc<Node>>| ready(&node, &guard).await))
         .merge(crate::admin::routes(&node))
         .route("/metrics", get(crate::metrics::scrape))
         .merge(crate::console::routes())
@@ -21,8 +21,8 @@ pub fn routes(node: Arc<Node>, guard: Guard) -> Router {
         .with_state(node)
 }
 
-fn ready(node: &Node, guard: &Guard) -> (StatusCode, String) {
-    match guard.readiness(node) {
+async fn ready(node: &Node, guard: &Guard) -> (StatusCode, String) {
+    match guard.readiness(node).await {
         Ok(()) => (StatusCode::OK, "ready\n".into()),
         Err(why) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {why}\n")),
     }

@@ -60,6 +60,7 @@ fn flags(options: &DemoOptions) -> Vec<OsString> {
         ("--readers", options.readers.clone().map(OsString::from)),
         ("--indexes", options.indexes.clone().map(OsString::from)),
         ("--shards", options.shards.map(|count| text(&count))),
+        ("--partitions", options.partitions.map(|count| text(&count))),
         ("--catch-up-budget", options.catch_up_budget.map(|mbit| text(&mbit))),
     ];
     let settings = options.settings.iter().map(|setting| ("--set", Some(setting.into())));

@@ -22,6 +22,7 @@ pub struct Saved {
     pub cluster_id: String,
     pub subnet: Subnet,
     pub shards: u32,
+    pub partitions: u32,
     first_port: u16,
     /// Peer ports stay as they were at creation, because the cluster remembers them.
     first_peer_port: u16,
@@ -150,6 +151,7 @@ impl Saved {
             cluster_id: format!("{:016x}", fastrand::u64(..)),
             subnet: Subnet::random(),
             shards: options.shards.unwrap_or((u32::from(per_region) * 10).max(256)),
+            partitions: options.partitions.unwrap_or_else(|| default_partitions(founders)),
             first_port: DEFAULT_PORT,
             first_peer_port: 0,
             regions: Region::ALL.into_iter().cycle().take(founders).collect(),
@@ -173,6 +175,7 @@ impl Saved {
         for (flag, asked, fixed) in [
             ("--nodes-per-region", options.nodes_per_region.map(u32::from), per_region),
             ("--shards", options.shards, self.shards),
+            ("--partitions", options.partitions, self.partitions),
         ] {
             ensure!(
                 asked.is_none_or(|asked| asked == fixed),
@@ -182,6 +185,12 @@ impl Saved {
         }
         Ok(())
     }
+}
+
+/// All the nodes share this machine, and need a third of its cores for their background work and for the WAN.
+fn default_partitions(nodes: usize) -> u32 {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    (cores / 3 / nodes).clamp(1, 8) as u32
 }
 
 /// A reader sees the old file or the new one, never a part.

@@ -33,6 +33,7 @@ impl Template {
             id = (saved.cluster_id.as_str())
             regions = (Region::ALL.map(Region::name).to_vec())
             shards = (saved.shards)
+            partitions = (saved.partitions)
         };
         let mut set =
             |key: &str, value: Option<Value>| settings.extend(value.map(|value| (key.into(), value)));
@@ -41,13 +42,17 @@ impl Template {
         if saved.founders > Region::ALL.len() {
             // A node's defaults suppose that it has the machine to itself.
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            set("threads", Some((cores.div_ceil(saved.founders).min(4) as u32).into()));
+            set("workers", Some((cores.div_ceil(saved.founders).max(2) as u32).into()));
             set("cache_mib", Some(((SHARED_CACHE_MIB / saved.founders).max(8) as u32).into()));
         }
         for setting in &options.settings {
             let (key, value) =
                 setting.split_once('=').with_context(|| format!("--set {setting} is not KEY=VALUE"))?;
-            set(key.trim(), Some(value.trim().parse().unwrap_or_else(|_| value.trim().into())));
+            // `threads` is the old name of `workers`, and a file may not have both.
+            set(
+                if key.trim() == "threads" { "workers" } else { key.trim() },
+                Some(value.trim().parse().unwrap_or_else(|_| value.trim().into())),
+            );
         }
         let secrets = Secrets::open(&layout.dir, binary, &saved.cluster_id, options.secure)?;
         Ok(Self {

@@ -35,6 +35,10 @@ pub struct DemoOptions {
     /// The number of shards. Fixed when DIR is created [default: 256, or 10 for each node of a region]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=16384))]
     pub shards: Option<u32>,
+    /// The number of partitions, and so the most workers that a node can use. Fixed when DIR is created
+    /// [default: as many as this machine's cores allow, from 1 to 8]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub partitions: Option<u32>,
     /// WAN bandwidth that a node may use to catch up, in Mbit/s
     #[arg(long, value_name = "MBIT")]
     pub catch_up_budget: Option<u32>,

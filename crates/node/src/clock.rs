@@ -1,4 +1,4 @@
-//! The two clocks: one that leases depend on, and one that stamps transactions.
+//! The clock that stamps transactions.
 //!
 //! A stamp from the future does lasting harm, because a group's versions and the floor of its ledger
 //! never go back. So a node stamps transactions only with a time that a majority of the regions has
@@ -6,14 +6,17 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI64, AtomicU64};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use quorate_protocol::{Instant, MAJORITY, REGIONS, RegionId};
-use rustix::time::{ClockId, clock_gettime};
+use quorate_storage::Store;
+use quorate_worker::{Admission, uptime as now};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Node};
+use crate::{Error, disk, stalled};
 
 /// Smaller differences are mostly the network's, and following them would only add jitter.
 const TOLERATED_SKEW_US: i64 = 500_000;
@@ -28,15 +31,8 @@ const WAIT_FOR_MORE_US: u64 = 3_000_000;
 /// The confirmed time is stored this often, as evidence against slow clocks after a restart.
 const STORE_EVERY: Duration = Duration::from_secs(60);
 const STORED_AS: &str = "time";
-/// How long a request waits for a confirmation. A few round trips are enough if a majority is in reach.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
-
-/// Unlike [`std::time::Instant`], this goes on counting while the machine is suspended.
-pub fn now() -> Instant {
-    let time = clock_gettime(ClockId::Boottime);
-    Instant(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
-}
+/// How often a node that has no confirmed time looks whether it has one to store.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// What a node tells its peers about the time, in microseconds since 1970.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -52,6 +48,9 @@ pub struct Reading {
 pub struct WallClock {
     at_boot: u64,
     state: Mutex<State>,
+    /// Copies of those two fields of the state, which requests read without its lock. Zero stands for never.
+    correction: AtomicI64,
+    confirmed_at: AtomicU64,
 }
 
 #[derive(Default)]
@@ -119,7 +118,8 @@ fn system_time() -> u64 {
 impl WallClock {
     /// Reads the system's clock. The result is not confirmed until other regions have been heard.
     pub fn new() -> WallClock {
-        WallClock { at_boot: system_time().saturating_sub(now().0), state: Mutex::default() }
+        let (state, correction, confirmed_at) = Default::default();
+        WallClock { at_boot: system_time().saturating_sub(now().0), state, correction, confirmed_at }
     }
 
     fn offset(&self, time: u64, at: Instant) -> i64 {
@@ -128,7 +128,7 @@ impl WallClock {
 
     /// The best estimate of the time, whether or not it is confirmed.
     pub fn read(&self) -> u64 {
-        (self.at_boot + now().0).saturating_add_signed(self.state.lock().correction)
+        (self.at_boot + now().0).saturating_add_signed(self.correction.load(SeqCst))
     }
 
     /// This node's answer to a peer that asks for the time.
@@ -146,10 +146,10 @@ impl WallClock {
     }
 
     fn confirmed(&self) -> Option<u64> {
-        let (state, now) = (self.state.lock(), now());
+        let confirmed_at = Instant(self.confirmed_at.load(SeqCst));
+        let is_recent = confirmed_at.0 > 0 && is_within(VALID_FOR_US, confirmed_at, now());
         // A cluster of one region is its own majority.
-        let correction = state.confirmed_correction(now).or((MAJORITY == 1).then_some(0))?;
-        Some((self.at_boot + now.0).saturating_add_signed(correction))
+        (is_recent || MAJORITY == 1).then(|| self.read())
     }
 
     /// Whether a majority of the regions has confirmed the time recently.
@@ -182,60 +182,51 @@ impl WallClock {
         state.samples[region.index()] = Some(Sample { taken: received, system, confirmed });
         if let Some(correction) = state.vote(own, received) {
             (state.correction, state.confirmed_at) = (correction, Some(received));
+            // In this order, a reader that finds the time confirmed never applies an older correction.
+            self.correction.store(correction, SeqCst);
+            self.confirmed_at.store(received.0, SeqCst);
         }
     }
 }
 
-impl Node {
+/// A node's [`WallClock`], and the waiting for its confirmation.
+pub struct Clock {
+    pub wall: WallClock,
+    node_name: String,
+    admission: Admission,
+}
+
+impl Clock {
     /// Recalls the time that this node last stored, and from then on stores the confirmed time every minute.
-    pub(crate) async fn remember_time(self: Arc<Self>) {
+    pub fn start(node_name: String, admission: Admission, store: Arc<Store>) -> Arc<Clock> {
+        let clock = Arc::new(Clock { wall: WallClock::new(), node_name, admission });
         // The stored time only improves a guess, so the node does without it if the disk fails.
-        let stored = self.store.local(STORED_AS).ok().flatten();
+        let stored = store.local(STORED_AS).ok().flatten();
         let stored = stored.and_then(|bytes| Some(u64::from_le_bytes(*bytes.first_chunk()?)));
-        self.clock.state.lock().remembered = stored.map(|time| self.clock.offset(time, now()));
+        clock.wall.state.lock().remembered = stored.map(|time| clock.wall.offset(time, now()));
+        tokio::spawn(clock.clone().keep_storing(store));
+        clock
+    }
+
+    async fn keep_storing(self: Arc<Self>, store: Arc<Store>) {
         loop {
-            let Some(time) = self.clock.confirmed() else {
-                tokio::time::sleep(10 * LOOK_EVERY).await;
+            let Some(time) = self.wall.confirmed() else {
+                tokio::time::sleep(LOOK_EVERY).await;
                 continue;
             };
-            let store = self.store.clone();
-            _ = crate::on_control_thread(move || store.set_local(STORED_AS, &time.to_le_bytes())).await;
+            let store = store.clone();
+            _ = disk::on_storing_thread(move || store.set_local(STORED_AS, &time.to_le_bytes())).await;
             tokio::time::sleep(STORE_EVERY).await;
         }
     }
 
-    /// The time to stamp a transaction with, in microseconds since 1970. It fails if no majority of the
-    /// regions has confirmed this node's clock recently, and none does so within two seconds.
+    /// See [`Node::confirmed_stamp`](crate::Node::confirmed_stamp).
     pub async fn confirmed_stamp(&self, deadline: std::time::Instant) -> Result<u64, Error> {
-        let stamp = || self.clock.confirmed();
-        self.wait_briefly_for(stamp, deadline).await.ok_or_else(|| Error::Unavailable {
-            why: format!(
-                "no majority of the regions has confirmed the clock of {} recently",
-                self.config.name
-            ),
+        let stamp = stalled::wait_briefly_for(&self.admission, || self.wall.confirmed(), deadline).await;
+        stamp.ok_or_else(|| Error::Unavailable {
+            why: format!("no majority of the regions has confirmed the clock of {} recently", self.node_name),
             sent: false,
         })
-    }
-
-    /// Waits up to two seconds for something that the next exchange with a majority will bring. Only
-    /// so many requests may wait, so that a node that is cut off keeps room for snapshot reads.
-    pub async fn wait_briefly_for<T>(
-        &self,
-        look: impl Fn() -> Option<T>,
-        deadline: std::time::Instant,
-    ) -> Option<T> {
-        if let Some(found) = look() {
-            return Some(found);
-        }
-        let _room = self.stalled.admit(quorate_protocol::Tenant::default(), 0)?;
-        let give_up = deadline.min(std::time::Instant::now() + LONGEST_WAIT);
-        loop {
-            Box::pin(tokio::time::sleep(LOOK_EVERY)).await;
-            let found = look();
-            if found.is_some() || std::time::Instant::now() >= give_up {
-                return found;
-            }
-        }
     }
 }
 

@@ -4,11 +4,14 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use quorate_protocol::{REGIONS, ReaderPolicy, RegionId, Settings};
+use quorate_protocol::{NodeId, REGIONS, ReaderPolicy, RegionId, Settings};
+use quorate_transport::{Congestion, Copies, Shape, TlsFiles, check_address, check_name};
 use serde::{Deserialize, Serialize};
 
 const MAX_SHARDS: u16 = 16384;
+const MAX_PARTITIONS: u16 = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,11 +44,12 @@ pub struct Config {
     pub max_request_mib: usize,
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
-    pub threads: Option<usize>,
-    #[serde(default = "number::<2000>")]
-    pub longest_beat_us: usize,
-    #[serde(default)]
-    pub shortest_beat_us: usize,
+    #[serde(alias = "threads")]
+    pub workers: Option<usize>,
+    #[serde(default = "number::<2000>", alias = "longest_beat_us")]
+    pub max_batch_window_us: usize,
+    #[serde(default, alias = "shortest_beat_us")]
+    pub min_batch_window_us: usize,
     pub indexes: Option<PathBuf>,
     pub advertise: Option<String>,
     #[serde(default)]
@@ -69,6 +73,8 @@ pub struct ClusterConfig {
     pub regions: [String; REGIONS],
     #[serde(default = "default_shards")]
     pub shards: u16,
+    #[serde(default = "default_partitions")]
+    pub partitions: u16,
     #[serde(default)]
     pub seeds: Vec<String>,
     #[serde(default)]
@@ -85,14 +91,6 @@ pub struct Founder {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct TlsFiles {
-    pub ca: PathBuf,
-    pub cert: PathBuf,
-    pub key: PathBuf,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
 pub struct ClientSecurity {
     pub cert: PathBuf,
     pub key: PathBuf,
@@ -100,25 +98,6 @@ pub struct ClientSecurity {
     pub root_token_hash: String,
     /// An admin token to add to the cluster, for an operator who has lost all others.
     pub recovery_token_hash: Option<String>,
-}
-
-/// TCP's congestion control. journal/links.md compares the two.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Congestion {
-    #[default]
-    Bbr,
-    Cubic,
-}
-
-/// When votes are sent again over spare connections. journal/lossy-links.md has what that buys.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Copies {
-    #[default]
-    OnLoss,
-    Always,
-    Never,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -134,6 +113,11 @@ fn number<const N: usize>() -> usize {
 
 fn default_shards() -> u16 {
     Settings::default().shards
+}
+
+/// The number of partitions of a cluster whose configuration names none.
+pub fn default_partitions() -> u16 {
+    8
 }
 
 fn shared_memory() -> PathBuf {
@@ -170,9 +154,50 @@ impl Config {
         Ok(config)
     }
 
-    /// The most threads that serve requests at once. All but one sleep until they are needed.
-    pub fn runtime_threads(&self) -> usize {
-        self.threads.unwrap_or(std::thread::available_parallelism().map_or(1, usize::from).min(8))
+    /// How many workers the node runs: one for each core unless `workers` says otherwise, and at most one for each
+    /// partition.
+    pub fn worker_count(&self) -> usize {
+        let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+        self.workers.unwrap_or_else(cores).min(self.cluster.partitions.into())
+    }
+
+    pub(crate) fn worker_options(&self, me: NodeId) -> quorate_worker::Options {
+        let protocol = self.settings();
+        let [shortest, longest] = [self.min_batch_window_us, self.max_batch_window_us]
+            .map(|micros| Duration::from_micros(micros as u64));
+        quorate_worker::Options {
+            me,
+            partitions: self.cluster.partitions,
+            admission: quorate_admission::Settings {
+                max_requests: self.max_requests,
+                max_request_bytes: self.max_request_mib << 20,
+                workers: self.worker_count(),
+                catch_up_window: protocol.catch_up_window,
+                demand_window: protocol.demand_window,
+            },
+            protocol,
+            optimistic_reads: self.optimistic_reads,
+            copies: self.stream_copies,
+            batch_window: shortest..=longest,
+        }
+    }
+
+    pub(crate) fn transport_options(&self) -> quorate_transport::Options {
+        let ClusterConfig { id, regions, shards, partitions, .. } = &self.cluster;
+        quorate_transport::Options {
+            name: self.name.clone(),
+            region: self.cluster.seat(&self.region).expect("the region was checked when the file was read"),
+            addresses: self.own_addresses(),
+            shape: Shape {
+                id: id.clone(),
+                regions: regions.to_vec(),
+                shards: *shards,
+                partitions: *partitions,
+            },
+            proxy: self.wan_proxy,
+            stream_congestion: self.stream_congestion,
+            tls: self.tls.clone(),
+        }
     }
 
     /// The peer addresses at which this node expects to be reachable, the likelier first.
@@ -218,9 +243,9 @@ impl Config {
         self.cluster.check()?;
         self.cluster.seat(&self.region)?;
         let sizes = [
-            ("threads", self.threads.unwrap_or(1), 1024),
-            ("longest_beat_us", self.longest_beat_us.max(1), 10_000),
-            ("shortest_beat_us", self.shortest_beat_us.max(1), 10_000),
+            ("workers", self.workers.unwrap_or(1), 1024),
+            ("max_batch_window_us", self.max_batch_window_us.max(1), 10_000),
+            ("min_batch_window_us", self.min_batch_window_us.max(1), 10_000),
             ("pipeline", self.pipeline.unwrap_or(1), 1024),
             ("batch", self.batch.unwrap_or(1), 4096),
             ("cache_mib", self.cache_mib, 1 << 24),
@@ -259,6 +284,9 @@ impl ClusterConfig {
         if !(1..=MAX_SHARDS).contains(&self.shards) {
             return Err(format!("`shards` must be from 1 to {MAX_SHARDS}"));
         }
+        if !(1..=MAX_PARTITIONS).contains(&self.partitions) {
+            return Err(format!("`partitions` must be from 1 to {MAX_PARTITIONS}"));
+        }
         self.seeds.iter().try_for_each(|seed| check_address(seed))?;
         let mut seen = BTreeSet::new();
         for founder in &self.founders {
@@ -276,22 +304,6 @@ impl ClusterConfig {
             Some(region) if !self.founders.is_empty() => Err(format!("{region} has no founder")),
             _ => Ok(()),
         }
-    }
-}
-
-/// Names end up in file names and in certificates, so they are held to the rules of a DNS label.
-pub(crate) fn check_name(what: &str, name: &str) -> Result<(), String> {
-    let plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-');
-    if plain && (1..=63).contains(&name.len()) && !name.starts_with('-') && !name.ends_with('-') {
-        return Ok(());
-    }
-    Err(format!("{what} must be 1 to 63 letters, digits and inner hyphens, which {name:?} is not"))
-}
-
-pub(crate) fn check_address(address: &str) -> Result<(), String> {
-    match address.rsplit_once(':') {
-        Some((host, port)) if (1..=253).contains(&host.len()) && port.parse::<u16>().is_ok() => Ok(()),
-        _ => Err(format!("{address:?} is not an address of the form host:port")),
     }
 }
 

@@ -1,58 +1,36 @@
-//! One node: it drives the protocol with real clocks, disks and sockets, and routes requests.
+//! One node: its configuration, its start, the routing of requests, and its part in the cluster's membership.
 //!
-//! A request is admitted (`admission`), sent to a node that holds its shard (`route`, `questions`),
-//! and served there (`seat`), at a pace that it can keep (`pacer`), by the protocol (`driver`), which
-//! talks to the other regions over links (`net`). `cluster` decides who holds what, and `crew` and
-//! `sideline` which thread does the work. Expensive requests run in `pools`, which projects share fairly.
+//! Clients' requests never leave the workers of [`quorate_worker`]. Each worker has a [`Router`], which finds a replica
+//! that can answer: this node's own, that of another node of the region, or the nearest other region's.
+//!
+//! Everything else is the *control plane*, which has a thread and connections of its own, so that it never waits
+//! behind clients. [`Membership`] keeps the shard map, gossips, and moves shards, and `clock` keeps the time that
+//! transactions are stamped with. [`Node::start`] puts all the parts together.
 
-mod admission;
-mod beat;
 mod clock;
-mod cluster;
 mod config;
-mod control;
-mod crew;
-mod debts;
 mod disk;
-mod driver;
-mod evaluate;
-mod fair_pool;
-mod line;
-mod net;
+mod error;
+mod membership;
 mod node;
 mod notices;
-mod pacer;
-mod pins;
-mod pool;
-mod pools;
-mod porters;
-mod questions;
-mod request;
-mod retries;
-mod route;
-mod seat;
-mod sideline;
-mod spill;
+mod peer_rpc;
+mod reachability;
+mod router;
+mod stalled;
 mod start;
-mod throttle;
-mod turnstile;
-mod uploads;
-mod windows;
 
-pub use admission::Permit;
-pub use clock::now as uptime;
-pub use cluster::{
-    ClusterMap, Command, Created, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
-    await_vacancy, create_cluster,
-};
-pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Congestion, Copies, Founder, TlsFiles};
-pub use control::on_control_thread;
-pub use crew::Crew;
+pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
 pub use disk::{outwait_full_disk, restore_store};
-pub use net::cert::{create_authority, issue_certificate, issue_certificate_for_clients};
-pub use net::tls::check_certificate;
+pub use error::{Error, Refused, StartError, Waiting};
+pub use membership::{Created, Membership, await_vacancy, create_cluster};
 pub use node::Node;
-pub use request::{Consistency, Error, Fare, Pin, Pinning, Service};
-pub use sideline::Sideline;
-pub use start::{Refused, StartError, Waiting, listen};
-pub use turnstile::{Backlog, Caller};
+pub use peer_rpc::Service;
+pub use quorate_cluster::{
+    ClusterMap, Command, Damage, LostShard, Member, Place, Progress, Role, SYSTEM_GROUP, Share,
+};
+pub use quorate_transport::{
+    TlsFiles, check_certificate, create_authority, issue_certificate, issue_certificate_for_clients,
+};
+pub use router::Router;
+pub use start::{control_runtime, listen};

@@ -1,6 +1,5 @@
-//! A node's public face.
+//! A running node, as the client port and the command line see it.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -9,219 +8,135 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use parking_lot::{Mutex, RwLock};
-use quorate_entity::{Outcome, Read, Reply};
-use quorate_protocol::{
-    GroupId, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Report, Shard, Tenant, Txn,
-};
+use parking_lot::RwLock;
+use quorate_admission::Class;
+use quorate_cluster::ClusterMap;
+use quorate_protocol::{GroupId, NodeId, RegionSet, ReplicaStatus, Shard};
 use quorate_storage::Store;
-use tokio::sync::watch;
+use quorate_transport::handshake::{Accepted, Purpose};
+use quorate_transport::rpc::{self, Responder};
+use quorate_worker::{AttemptError, PerWorker, Workers};
+use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout, timeout_at};
 
-use crate::admission::{Gate, Room, WaitingGate};
-use crate::clock::WallClock;
-use crate::cluster::{Directory, Home};
-use crate::driver::Driver;
-use crate::net::calls::Calls;
-use crate::net::handshake::Transport;
-use crate::net::links::Links;
-use crate::net::peers::Peers;
-use crate::pacer::Pacer;
-use crate::pins::Pins;
-use crate::pools::Pools;
-use crate::porters::Porters;
-use crate::questions::Question;
-use crate::request::AttemptError;
-use crate::spill::{Plea, Spillway};
-use crate::{ClusterMap, Config, Consistency, Crew, Error, Fare, Permit, Pin, Pinning, Service, disk};
+use crate::clock::Clock;
+use crate::peer_rpc::{ControlRequest, Service, failure};
+use crate::{Config, Error, Membership, Router, disk, stalled};
 
-/// Long enough for peers to hear that we have resigned, and for short transactions to commit.
+/// Long enough for peers to hear that this node has resigned, and for short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
-const LONGEST_DRAIN: Duration = Duration::from_millis(4500);
-const NO_MAJORITY: &str = "no majority of the regions is in reach";
+const MAX_DRAIN: Duration = Duration::from_millis(4500);
+const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
-/// It lives as long as the process.
+/// The parts of a running node. It lives as long as the process, and any thread may use it.
 pub struct Node {
-    pub(crate) config: Config,
-    pub(crate) id: NodeId,
-    pub(crate) crew: Arc<Crew>,
-    pub(crate) clock: WallClock,
-    pub(crate) store: Arc<Store>,
-    pub(crate) driver: Arc<Driver>,
-    pub(crate) directory: Arc<Directory>,
-    pub(crate) links: Arc<Links>,
-    pub(crate) calls: Arc<Calls>,
-    pub(crate) transport: Arc<Transport>,
-    pub(crate) peers: Arc<Peers>,
-    /// Where this disk was when the node was last ready.
-    pub(crate) home: Mutex<Home>,
-    pub(crate) pins: Pins,
-    pub(crate) pools: Pools,
-    pub(crate) porters: Porters,
-    pub(crate) pacer: Pacer,
-    pub(crate) spillway: Spillway,
-    /// Commits at this node's own seats, each of which may be in all its links' queues.
-    pub(crate) committing: Arc<Gate>,
-    /// Those of more than `large_entry` bytes are counted apart, so that they keep no small one out.
-    pub(crate) committing_large: WaitingGate,
-    /// Those from its own clients, wherever their seats are.
-    pub(crate) routing_large: WaitingGate,
-    pub(crate) large_entry: usize,
-    /// Clients' requests. Those from other nodes are counted apart, so that two busy nodes cannot
-    /// fill up with requests that wait for each other.
-    pub(crate) clients: Arc<Gate>,
-    pub(crate) forwarded: Arc<Gate>,
-    pub(crate) stalled: Arc<Gate>,
-    /// The round trip to each region that answered the latest gossip.
-    pub(crate) distances: Mutex<[Option<Duration>; REGIONS]>,
-    /// Whether a majority of the regions was out of reach then.
-    pub(crate) is_cut_off: watch::Sender<bool>,
-    pub(crate) handlers: RwLock<HashMap<Service, Handler>>,
-    /// Changes from one node take turns, instead of aborting each other.
-    pub(crate) changing_map: tokio::sync::Mutex<()>,
-    /// Its seats take no new work. Then, once it is closed, neither does its client port.
-    pub(crate) stopping: AtomicBool,
-    pub(crate) closed: AtomicBool,
+    config: Arc<Config>,
+    store: Arc<Store>,
+    clock: Arc<Clock>,
+    workers: Workers,
+    routers: PerWorker<Router>,
+    membership: Arc<Membership>,
+    /// The runtime of the control plane.
+    control: Handle,
+    handlers: RwLock<HashMap<Service, Handler>>,
+    /// The client port takes no new calls.
+    is_closed: AtomicBool,
 }
 
 impl Node {
+    pub(crate) fn new(
+        config: Arc<Config>,
+        store: Arc<Store>,
+        clock: Arc<Clock>,
+        workers: Workers,
+        routers: PerWorker<Router>,
+        membership: Arc<Membership>,
+    ) -> Arc<Node> {
+        let (control, (handlers, is_closed)) = (Handle::current(), Default::default());
+        Arc::new(Node { config, store, clock, workers, routers, membership, control, handlers, is_closed })
+    }
+
+    /// The configuration that it was started with.
     pub fn config(&self) -> &Config {
         &self.config
     }
 
+    /// Its number in the cluster's map.
     pub fn id(&self) -> NodeId {
-        self.id
+        self.workers.options().me
     }
 
+    /// Its data.
     pub fn store(&self) -> &Arc<Store> {
         &self.store
     }
 
+    /// Its workers.
+    pub fn workers(&self) -> &Workers {
+        &self.workers
+    }
+
+    /// Each worker's router.
+    pub fn routers(&self) -> &PerWorker<Router> {
+        &self.routers
+    }
+
+    /// Its part in the cluster: the map, the operator's orders, and whether it is ready.
+    pub fn membership(&self) -> &Arc<Membership> {
+        &self.membership
+    }
+
+    /// The runtime for everything that is not a client's read or write.
+    pub fn control(&self) -> &Handle {
+        &self.control
+    }
+
     /// The members and their shards, as this node last heard.
     pub fn map(&self) -> Arc<ClusterMap> {
-        self.directory.map()
+        self.membership.map()
     }
 
+    /// The shard that holds a group.
     pub fn shard_of(&self, group: GroupId) -> Shard {
         group.shard(self.config.cluster.shards)
-    }
-
-    /// Where the tasks that serve clients run.
-    pub fn crew(&self) -> &Arc<Crew> {
-        &self.crew
     }
 
     /// Microseconds since 1970, by the regions' median. A correction may move it backwards.
     /// It may be wrong, so anything that reaches a log uses [`Node::confirmed_stamp`] instead.
     pub fn stamp(&self) -> u64 {
-        self.clock.read()
+        self.clock.wall.read()
     }
 
-    /// Call once for each client request, with its size, and hold the permit until it is answered.
-    pub fn admit(&self, tenant: Tenant, bytes: usize) -> Result<Permit, Error> {
-        if self.closed.load(Relaxed) {
-            return Err(Error::Unavailable { why: format!("{} is stopping", self.config.name), sent: false });
-        }
-        self.pools.neighbours.note(tenant);
-        self.clients.admit(tenant, bytes).ok_or_else(|| self.overloaded(self.id, false))
+    /// The time to stamp a transaction with, in microseconds since 1970. It fails if no majority of the
+    /// regions has confirmed this node's clock recently, and none does so within two seconds.
+    pub async fn confirmed_stamp(&self, deadline: Instant) -> Result<u64, Error> {
+        self.clock.confirmed_stamp(deadline).await
     }
 
-    /// Clients' requests that have been admitted and not answered.
-    pub fn requests_in_progress(&self) -> usize {
-        self.clients.in_progress()
+    /// Waits up to two seconds for something that the next exchange with a majority will bring.
+    pub async fn wait_briefly_for<T>(&self, look: impl Fn() -> Option<T>, deadline: Instant) -> Option<T> {
+        stalled::wait_briefly_for(self.workers.admission(), look, deadline).await
     }
 
-    /// May be dropped at any time.
-    pub async fn read(
-        &self,
-        group: GroupId,
-        how: Consistency,
-        pinning: Pinning,
-        read: Read,
-        deadline: Instant,
-    ) -> Result<(Reply, Option<Pin>), Error> {
-        let read = &read;
-        let attempt = |node, plea, deadline| async move {
-            if node == self.id {
-                return self.read_here(group, how, pinning, read, deadline).await;
-            }
-            let question = Question::Read { group, how, pinning, read: Cow::Borrowed(read), plea };
-            let (reply, pin) = self.ask(node, question, deadline).await?;
-            Ok((self.count_reply(read, reply)?, pin))
-        };
-        let Pinning::Reuse(pin) = pinning else {
-            return self.route(read.tenant(), self.shard_of(group), false, deadline, attempt).await;
-        };
-        match timeout_at(deadline.into(), attempt(pin.node, Plea::Plain, deadline)).await {
-            Ok(Err(AttemptError::Overloaded | AttemptError::Shed)) => Err(self.overloaded(pin.node, false)),
-            Ok(Err(AttemptError::OverShare)) => Err(self.over_share(pin.node, false)),
-            Ok(Err(AttemptError::TooMuchWork)) => Err(Error::too_much_work()),
-            Ok(result) => result.map_err(|_| Error::PinLost),
-            Err(_) => Err(Error::Deadline { sent: false }),
+    /// Fails once the node is about to stop, and takes no new calls.
+    pub fn check_open(&self) -> Result<(), Error> {
+        match self.is_closed.load(Relaxed) {
+            true => Err(Error::Unavailable { why: format!("{} is stopping", self.config.name), sent: false }),
+            false => Ok(()),
         }
     }
 
-    /// May be dropped at any time, after which the transaction may still commit.
-    /// The outcome may lack those of its mutations' results that take more than `results` bytes.
-    pub async fn commit(
-        &self,
-        group: GroupId,
-        txn: Txn,
-        fare: Fare,
-        results: usize,
-        deadline: Instant,
-    ) -> Result<Outcome, Error> {
-        let txn = &txn;
-        let (is_large, mut _room) = (txn.body.len() > self.large_entry, None);
-        if is_large {
-            _room = Some(Box::pin(self.await_room_to_route(txn.tenant, txn.body.len(), deadline)).await?);
-        }
-        let attempt = |node, plea, deadline| async move {
-            if node == self.id {
-                return self.commit_here(group, txn.clone(), fare, results).await;
-            }
-            self.ask(node, Question::Commit { group, txn: txn.clone(), fare, results, plea }, deadline).await
-        };
-        let outcome: Bytes =
-            self.route(txn.tenant, self.shard_of(group), is_large, deadline, attempt).await?;
-        Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
+    /// How many requests of one of the workers' admission classes are in progress, and how many are waiting.
+    pub async fn count_requests(&self, class: Class) -> (usize, usize) {
+        let each =
+            self.workers.each().call_all(move |worker| async move { worker.admission().counts(class) }).await;
+        each.into_iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1))
     }
 
-    async fn await_room_to_route(
-        &self,
-        tenant: Tenant,
-        bytes: usize,
-        deadline: Instant,
-    ) -> Result<Room, Error> {
-        tokio::select! {
-            biased;
-            room = timeout_at(deadline.into(), self.routing_large.admit(tenant, bytes)) => {
-                room.ok().flatten().ok_or_else(|| match self.pools.neighbours.has_others(tenant) {
-                    true => self.over_share(self.id, false),
-                    false => self.overloaded(self.id, false),
-                })
-            }
-            () = self.cut_off() => Err(Error::Unavailable { why: NO_MAJORITY.into(), sent: false }),
-        }
-    }
-
-    /// Ends while no majority is in reach. Large requests then wait for no turn: routing needs
-    /// nearly all of the five seconds within which their clients should hear.
-    pub(crate) async fn cut_off(&self) {
-        _ = self.is_cut_off.subscribe().wait_for(|&is_cut_off| is_cut_off).await;
-    }
-
-    /// Lets a snapshot go before it expires.
-    pub fn unpin(&self, pin: Pin) {
-        if pin.node == self.id {
-            return self.pins.release(pin.id);
-        }
-        self.calls.tell(pin.node, &Question::Unpin(pin.id));
-    }
-
-    /// Asks any node, this one too. Fails within about half a second if that node is dead or paused.
+    /// Asks a service of any node, this one too. It fails within about half a second if that node is dead or paused.
     pub async fn call(
         &self,
         to: NodeId,
@@ -230,20 +145,16 @@ impl Node {
         deadline: Instant,
     ) -> Result<Bytes, Error> {
         let call = async {
-            match self.directory.member(to) {
-                _ if to == self.id => self.call_here(service, request, deadline).await,
-                Some(_) => self.ask(to, Question::Call(service, request), deadline).await,
-                None => Err(AttemptError::Unreachable { sent: false }),
+            match to == self.id() {
+                true => self.call_here(service, request, deadline).await,
+                false => self.membership.ask(to, ControlRequest::Call(service, request), deadline).await,
             }
         };
-        match timeout_at(deadline.into(), call).await.map_err(|_| Error::Deadline { sent: true })? {
-            Ok(answer) => Ok(answer),
-            Err(AttemptError::Overloaded) => Err(self.overloaded(to, false)),
-            Err(miss) => Err(Error::Unavailable {
-                why: format!("{} does not answer", self.directory.name(to)),
-                sent: miss == AttemptError::Unreachable { sent: true },
-            }),
-        }
+        let answer = timeout_at(deadline.into(), call).await.map_err(|_| Error::Deadline { sent: true })?;
+        answer.map_err(|error| Error::Unavailable {
+            why: format!("{} does not answer", self.membership.name_of(to)),
+            sent: error.may_take_effect(),
+        })
     }
 
     /// Registers what answers [`Node::call`]s. The handler is given the caller's deadline.
@@ -256,7 +167,7 @@ impl Node {
             .insert(service, Arc::new(move |request, deadline| handler(request, deadline).boxed()));
     }
 
-    pub(crate) async fn call_here(
+    async fn call_here(
         &self,
         service: Service,
         request: Bytes,
@@ -266,97 +177,121 @@ impl Node {
         Ok(handler(request, deadline).await)
     }
 
-    pub fn report(&self) -> Report {
-        self.driver.act(|host, now| {
-            host.tick(now);
-            host.report(now)
-        })
-    }
-
-    /// `None` if this node has no seat in the shard.
-    pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
-        self.driver.look(|host, _| host.standing(shard))
-    }
-
-    /// Whether any seat is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.
-    pub fn is_in_good_standing_anywhere(&self) -> bool {
-        let mut shards = self.map().shards();
-        self.driver.look(|host, _| shards.any(|shard| host.standing(shard) == Some(ReplicaStatus::Good)))
-    }
-
-    /// An operator's word that this node's disk is intact. Returns how many seats that concerned,
-    /// or the evidence that the operator is mistaken.
-    pub fn vouch(&self) -> Result<usize, String> {
-        self.note_if_doubled();
-        self.home.lock().check_vouch(&self.config)?;
-        tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
-        Ok(self.driver.act(|host, now| host.vouch(now)))
-    }
-
-    /// `Ok` when all its seats are in good standing and a majority is in reach; otherwise why not.
-    pub fn readiness(&self) -> Result<(), String> {
-        self.check_ready().map_err(|why| match self.peers.complaint() {
-            Some(complaint) => format!("{why}; {complaint}"),
-            None => why,
-        })
-    }
-
-    fn check_ready(&self) -> Result<(), String> {
-        if let Some(error) = &*self.driver.failure().borrow() {
-            return Err(error.to_string());
-        }
-        if self.stopping.load(Relaxed) {
-            return Err("the node is stopping".into());
-        }
-        let seats: HashMap<Shard, _> =
-            self.report().seats.into_iter().map(|seat| (seat.shard, seat)).collect();
-        let map = self.map();
-        for shard in
-            map.shards().filter(|&shard| map.place(shard, self.id.region).is_settled_at(self.id.number))
-        {
-            let Some(seat) = seats.get(&shard).filter(|seat| seat.standing == ReplicaStatus::Good) else {
-                let why = seats.get(&shard).and_then(|seat| seat.waiting_for.as_deref());
-                return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));
-            };
-            if seat.good_peers.without(self.id.region).count() + 1 < MAJORITY {
-                return Err(format!("shard {} has no majority in reach", shard.0));
+    /// Hands a connection that has passed the handshake to the thread that serves its purpose.
+    pub(crate) fn accept(self: &Arc<Self>, accepted: Accepted) {
+        // The handshake has checked the number, for every purpose that needs one.
+        let (peer, node) = (accepted.from.membership.map(|membership| membership.id), self.clone());
+        match (&accepted.purpose, peer) {
+            (&Purpose::Stream(partition), Some(peer)) => {
+                self.workers.accept_link(partition, peer, None, accepted.connection)
             }
+            (&Purpose::Bulk { partition, session }, Some(peer)) => {
+                self.workers.accept_link(partition, peer, Some(session), accepted.connection)
+            }
+            (&Purpose::Requests(partition), Some(_)) => {
+                let worker = self.workers.options().owner_of(partition);
+                self.routers.post(worker, |router| router.accept(accepted.connection))
+            }
+            (Purpose::Control, Some(_)) => {
+                let answer =
+                    move |request, responder| drop(tokio::spawn(node.clone().answer(request, responder)));
+                self.control.spawn(rpc::serve(accepted.connection, answer));
+            }
+            _ => drop(self.control.spawn(self.membership.clone().accept(accepted))),
         }
-        if self.reaches_majority() && self.clock.is_settled() { Ok(()) } else { Err(NO_MAJORITY.into()) }
     }
 
-    pub(crate) fn reaches_majority(&self) -> bool {
-        RegionId::ALL.into_iter().filter(|&seat| self.distance(seat) < Duration::MAX).count() >= MAJORITY
+    async fn answer(self: Arc<Self>, request: ControlRequest, responder: Responder) {
+        let deadline = responder.deadline;
+        match request {
+            _ if Instant::now() >= deadline => responder.send(failure(AttemptError::Elsewhere)),
+            ControlRequest::Call(service, request) => {
+                responder.send(self.call_here(service, request, deadline).await)
+            }
+            request => self.membership.answer(request, responder).await,
+        }
     }
 
-    /// The round trip to a region, or the longest duration if it is out of reach.
-    pub(crate) fn distance(&self, region: RegionId) -> Duration {
-        if region == self.id.region {
-            return Duration::ZERO;
+    /// The status of this node's replica of a shard, if it has one.
+    pub async fn replica_status(&self, shard: Shard) -> Option<ReplicaStatus> {
+        self.workers.on_shard(shard, move |driver| driver.look(|host, _| host.standing(shard))).await
+    }
+
+    /// Whether any replica is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.
+    pub async fn is_in_good_standing_anywhere(&self) -> bool {
+        let shards = self.config.cluster.shards;
+        let has_good_replica = move |driver: &quorate_worker::Driver| {
+            driver.look(|host, _| {
+                (0..shards).any(|shard| host.standing(Shard(shard)) == Some(ReplicaStatus::Good))
+            })
+        };
+        self.workers.on_all(has_good_replica).await.contains(&true)
+    }
+
+    /// With catch-up turned off, nothing fetches a stale group until it is used. This uses all of a
+    /// shard's, and returns when they are current, or when this node has stopped getting anywhere.
+    pub async fn use_stale_groups(&self, shard: Shard) {
+        let (mut stale, mut moved) = (0, Instant::now());
+        let step = move |driver: &quorate_worker::Driver| {
+            driver.act(|host, _| host.catch_up(shard).then(|| host.stale_groups()))
+        };
+        // Shards take turns at the window, so this one may have to wait while others move.
+        while self.config.settings().catch_up_window == 0
+            && moved.elapsed() < CATCH_UP_STALLED
+            && let Some(left) = self.workers.on_shard(shard, step).await
+        {
+            if left != stale {
+                (stale, moved) = (left, Instant::now());
+            }
+            sleep(LOOK_EVERY).await;
         }
-        let linked = self.driver.look(|host, now| host.round_trip(now, region));
-        linked.or_else(|| self.distances.lock()[region.index()]).unwrap_or(Duration::MAX)
+    }
+
+    /// Has the group's replicas compare their histories, and repair whichever copy a majority contradicts.
+    pub async fn compare_replicas(&self, group: GroupId) {
+        let shard = self.shard_of(group);
+        self.workers.on_shard(shard, move |driver| driver.act(|host, now| host.compare(now, group))).await
+    }
+
+    /// See [`Host::overrule`](quorate_protocol::Host::overrule).
+    pub async fn overrule(&self, group: GroupId) -> Option<RegionSet> {
+        let shard = self.shard_of(group);
+        self.workers.on_shard(shard, move |driver| driver.act(|host, now| host.overrule(now, group))).await
+    }
+
+    /// Runs `work`, which may wait for the disk, after all the work that was given before it. The work is done even
+    /// if the caller stops waiting. The thread does nothing but store the map, the tokens and the time.
+    pub async fn on_storing_thread<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        disk::on_storing_thread(work).await
+    }
+
+    /// Stores something that this node must never forget without knowing it, such as a revocation. The
+    /// freshness counter covers it when this returns, which [`Store::set_local`] alone does not ensure.
+    /// It blocks, so it is for [`Node::on_storing_thread`].
+    pub fn remember(&self, name: &str, value: &[u8]) -> quorate_storage::Result<()> {
+        self.store.set_local(name, value)?;
+        self.control.block_on(self.workers.advance_counter())
     }
 
     /// Gives up leases, passes requests to other regions for a moment, then refuses new ones, and
     /// returns once those in progress are answered.
     pub async fn stop(&self) {
-        self.stopping.store(true, Relaxed);
-        self.driver.act(|host, now| host.resign(now));
+        self.workers.resign().await;
         sleep(FAREWELL).await;
-        self.closed.store(true, Relaxed);
+        self.is_closed.store(true, Relaxed);
         let drained = async {
-            while self.clients.in_progress() + self.forwarded.in_progress() > 0 {
+            while self.count_requests(Class::Call).await.0 + self.count_requests(Class::Forwarded).await.0 > 0
+            {
                 sleep(Duration::from_millis(1)).await;
             }
         };
-        let _ = timeout(LONGEST_DRAIN, drained).await;
+        let _ = timeout(MAX_DRAIN, drained).await;
     }
 
     /// Returns when the disk has failed and looks usable again. Only a new process can use it:
     /// after a failed sync, nothing that this one believes about the files can be trusted.
     pub async fn needs_restart(&self) {
-        let _ = self.driver.failure().wait_for(Option::is_some).await;
+        self.workers.failure().wait().await;
         disk::wait_for_room(&self.config.data).await;
     }
 }

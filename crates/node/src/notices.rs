@@ -1,46 +1,69 @@
 //! The protocol's notices in the log: one line for each thing that happened, not for each shard.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use quorate_cluster::Directory;
 use quorate_protocol::{Notice, ReplicaStatus, Shard};
+use quorate_worker::Workers;
 
-use crate::Node;
+const LOG_EVERY: Duration = Duration::from_secs(1);
 
-impl Node {
-    pub(crate) fn log_notices(&self) {
-        let mut standings: Vec<(ReplicaStatus, Vec<Shard>)> = Vec::new();
-        for notice in self.driver.act(|host, _| std::mem::take(&mut host.output().notices)) {
-            match notice {
-                Notice::ReplicaStatus { shard, standing } => {
-                    match standings.iter_mut().find(|(seen, _)| *seen == standing) {
-                        Some((_, shards)) => shards.push(shard),
-                        None => standings.push((standing, vec![shard])),
-                    }
-                }
-                Notice::Stop { group, stop: Some(why) } => {
-                    tracing::error!(%group, ?why, "the replicas of a group differ, so this node has stopped serving it");
-                }
-                Notice::Stop { group, stop: None } => {
-                    tracing::warn!(%group, "this node serves a stopped group again")
-                }
-                Notice::Health { peer, healthy } => {
-                    tracing::info!(peer = self.directory.name(peer), healthy, "a peer's health changed");
-                }
-                Notice::Shunned { peer, millis } => {
-                    tracing::warn!(
-                        peer = self.directory.name(peer),
-                        millis,
-                        "a write had to wait a peer out, so it gets no lease for a time"
-                    );
+/// Collects the partitions' notices, and logs them. It never returns.
+pub async fn keep_logging(workers: Workers, directory: Arc<Directory>) {
+    loop {
+        tokio::time::sleep(LOG_EVERY).await;
+        let each =
+            workers.on_all(|driver| driver.act(|host, _| std::mem::take(&mut host.output().notices))).await;
+        // Every partition notices the same about a peer.
+        let mut notices: Vec<Notice> = Vec::new();
+        for own in each {
+            let earlier = notices.len();
+            for notice in own {
+                if matches!(notice, Notice::ReplicaStatus { .. }) || !notices[..earlier].contains(&notice) {
+                    notices.push(notice);
                 }
             }
         }
-        for (standing, shards) in standings {
-            tracing::info!(
-                ?standing,
-                count = shards.len(),
-                shards = ranges(shards),
-                "seats changed their standing"
-            );
+        log(notices, &directory);
+    }
+}
+
+fn log(notices: Vec<Notice>, directory: &Directory) {
+    let mut standings: Vec<(ReplicaStatus, Vec<Shard>)> = Vec::new();
+    for notice in notices {
+        match notice {
+            Notice::ReplicaStatus { shard, standing } => {
+                match standings.iter_mut().find(|(seen, _)| *seen == standing) {
+                    Some((_, shards)) => shards.push(shard),
+                    None => standings.push((standing, vec![shard])),
+                }
+            }
+            Notice::Stop { group, stop: Some(why) } => {
+                tracing::error!(%group, ?why, "the replicas of a group differ, so this node has stopped serving it");
+            }
+            Notice::Stop { group, stop: None } => {
+                tracing::warn!(%group, "this node serves a stopped group again")
+            }
+            Notice::Health { peer, healthy } => {
+                tracing::info!(peer = directory.name(peer), healthy, "a peer's health changed");
+            }
+            Notice::Shunned { peer, millis } => {
+                tracing::warn!(
+                    peer = directory.name(peer),
+                    millis,
+                    "a write had to wait a peer out, so it gets no lease for a time"
+                );
+            }
         }
+    }
+    for (standing, shards) in standings {
+        tracing::info!(
+            ?standing,
+            count = shards.len(),
+            shards = ranges(shards),
+            "seats changed their standing"
+        );
     }
 }
 

@@ -32,6 +32,40 @@ pub struct Report {
     pub events: BTreeMap<String, u64>,
 }
 
+impl Report {
+    /// How many hot groups, and how many stopped ones, a report lists at most.
+    const MAX_LISTED: usize = 10;
+
+    /// The report of a whole node, from those of its partitions. A peer is up and healthy only if it is so for all.
+    pub fn merge(parts: impl IntoIterator<Item = Report>) -> Report {
+        let (mut all, mut links) = (Report::default(), BTreeMap::<NodeId, LinkReport>::new());
+        for part in parts {
+            for link in part.links {
+                let merged = links.entry(link.peer).or_insert_with(|| link.clone());
+                merged.up &= link.up;
+                merged.healthy &= link.healthy;
+                merged.shunned |= link.shunned;
+                merged.round_trip = merged.round_trip.into_iter().chain(link.round_trip).min();
+            }
+            all.seats.extend(part.seats);
+            all.hot.extend(part.hot);
+            all.stopped.extend(part.stopped);
+            all.groups_in_memory += part.groups_in_memory;
+            all.busy_groups += part.busy_groups;
+            all.fetched_bytes += part.fetched_bytes;
+            all.stopped_groups += part.stopped_groups;
+            part.events.into_iter().for_each(|(name, count)| *all.events.entry(name).or_default() += count);
+        }
+        all.links = links.into_values().collect();
+        all.seats.sort_by_key(|replica| replica.shard);
+        all.hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
+        all.hot.truncate(Report::MAX_LISTED);
+        all.stopped.sort_by_key(|&(group, _)| group);
+        all.stopped.truncate(Report::MAX_LISTED);
+        all
+    }
+}
+
 /// The state of the link to one peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkReport {

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
-use quorate_node::{Config, Crew, Node, Refused, Waiting};
+use quorate_node::{Config, Node, Refused, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
 
@@ -56,8 +56,8 @@ pub fn run(args: &Args) -> Result<()> {
     }));
     // A file that reaches its size limit is a full disk to wait out, not a reason to die.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-    let (runtime, crew) = Crew::hire(&config).context("cannot start threads")?;
-    runtime.block_on(serve(config, crew, security))?;
+    let runtime = quorate_node::control_runtime().context("cannot start threads")?;
+    runtime.block_on(serve(config, security))?;
     // All that was acknowledged is on disk, so there is no reason to wait for a compaction to end.
     signal_hook::low_level::exit(0)
 }
@@ -71,7 +71,7 @@ fn start_logging(json: bool) {
     if json { logger.json().init() } else { logger.init() }
 }
 
-async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()> {
+async fn serve(config: Config, security: Security) -> Result<()> {
     let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
     if let Ok(why) = std::env::var(REFUSED) {
         // Exiting would make a supervisor start the node again, and a copy must not keep trying.
@@ -87,7 +87,7 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
         let data = config.data.clone();
         let displaced = std::env::var(DISPLACED).ok();
         let error = match &displaced {
-            None => match Node::start(config, crew, &waiting).await {
+            None => match Node::start(config, &waiting).await {
                 Ok(node) => return Ok(node),
                 Err(error) => error,
             },
@@ -126,7 +126,7 @@ async fn serve(config: Config, crew: Arc<Crew>, security: Security) -> Result<()
     };
     let refused = tokio::select! {
         served = quorate_api::serve(node.clone(), listener, security, stopped) => return Ok(served?),
-        refused = node.refused() => Some(refused),
+        refused = node.membership().refused() => Some(refused),
         () = node.needs_restart() => None,
     };
     is_restarting.store(true, SeqCst);

@@ -13,19 +13,19 @@ use super::Refusal;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
-    Json(node.progress())
+    Json(node.membership().progress())
 }
 
 pub async fn order(
     State(node): State<Arc<Node>>,
     Json(command): Json<Command>,
 ) -> Result<Json<Progress>, Refusal> {
-    node.manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(refusal)
+    node.membership().manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(refusal)
 }
 
 /// Says which shards need a salvage, and changes nothing.
 pub async fn damage(State(node): State<Arc<Node>>) -> Json<Damage> {
-    Json(node.damage().await)
+    Json(node.membership().damage().await)
 }
 
 /// The body lists the shards in which the operator accepts a loss of writes.
@@ -33,7 +33,7 @@ pub async fn salvage(
     State(node): State<Arc<Node>>,
     Json(shards): Json<Vec<u16>>,
 ) -> Result<Json<Vec<LostShard>>, Refusal> {
-    node.salvage(&shards).await.map(Json).map_err(refusal)
+    node.membership().salvage(&shards).await.map(Json).map_err(refusal)
 }
 
 fn refusal(error: Error) -> Refusal {

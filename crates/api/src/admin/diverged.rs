@@ -73,7 +73,7 @@ pub async fn keep(
     }
 }
 
-pub fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
-    let told = node.overrule(group).ok_or("it is not in good standing for that group's shard")?;
+pub async fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
+    let told = node.overrule(group).await.ok_or("it is not in good standing for that group's shard")?;
     Ok(told.iter().map(|seat| region_of(node, seat)).collect())
 }

@@ -30,7 +30,7 @@ pub enum IndexChange {
 }
 
 pub async fn list(State(node): State<Arc<Node>>) -> Result<Json<Indexes>, Refusal> {
-    let catalog = node.catalog(Instant::now() + QUICK).await;
+    let catalog = node.membership().catalog(Instant::now() + QUICK).await;
     let catalog = catalog.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     Ok(Json(Indexes {
         names: catalog.indexes.iter().map(ToString::to_string).collect(),
@@ -50,7 +50,7 @@ pub async fn change(
         catalog.indexes.extend(added.indexes.iter().cloned());
         catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
     };
-    node.change_catalog(edit, Instant::now() + 2 * QUICK).await.map_err(|error| {
+    node.membership().change_catalog(edit, Instant::now() + 2 * QUICK).await.map_err(|error| {
         (
             StatusCode::SERVICE_UNAVAILABLE,
             format!("{error}. The change may have been made. It is safe to repeat"),

@@ -82,10 +82,10 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         Question::Status => encode(Ok(status::of_node(node).await)),
         Question::Log { group, limit } => encode(group::of_replica(node, group, limit).await),
         Question::Compare { group } => {
-            node.compare_replicas(group);
+            node.compare_replicas(group).await;
             encode(Ok(()))
         }
-        Question::Overrule { group } => encode(diverged::overrule(node, group)),
+        Question::Overrule { group } => encode(diverged::overrule(node, group).await),
         Question::Survey { first, last } => {
             // What is still stale after that is reported as behind.
             let _ = timeout(LONGEST_CATCH_UP, node.use_stale_groups(node.shard_of(first))).await;
@@ -104,7 +104,7 @@ async fn from_store<T: Send + 'static>(
     group: GroupId,
     read: impl FnOnce(&Store) -> quorate_storage::Result<T> + Send + 'static,
 ) -> Answer<T> {
-    match node.standing(node.shard_of(group)) {
+    match node.replica_status(node.shard_of(group)).await {
         Some(ReplicaStatus::Good) => {}
         Some(ReplicaStatus::Recovering { .. }) => return Err("it is recovering".into()),
         Some(ReplicaStatus::Superseded) | None => return Err("it no longer holds the shard".into()),

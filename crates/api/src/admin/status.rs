@@ -14,7 +14,7 @@ use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::{QUICK, Question, Refusal, ask, bad_request, region_of};
-use crate::access::Pass;
+use crate::auth::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
 /// How long a node that has stale groups watches them, to tell how fast they go.
@@ -138,11 +138,11 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
 }
 
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
-    let mut report = node.report();
+    let mut report = node.workers().report().await;
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
     if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != ReplicaStatus::Good) {
         tokio::time::sleep(SAMPLE).await;
-        let earlier = std::mem::replace(&mut report, node.report());
+        let earlier = std::mem::replace(&mut report, node.workers().report().await);
         catch_up = CatchUp::between(&earlier, &report);
     }
     let seats = |of: fn(ReplicaStatus) -> bool| report.seats.iter().filter(|seat| of(seat.standing)).count();
@@ -156,7 +156,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let catalog = store.catalog();
     let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
-        not_ready: node.readiness().err(),
+        not_ready: node.membership().readiness().await.err(),
         good_seats: seats(|standing| standing == ReplicaStatus::Good),
         recovering_seats: seats(|standing| matches!(standing, ReplicaStatus::Recovering { .. })),
         superseded_seats: seats(|standing| standing == ReplicaStatus::Superseded),
@@ -235,7 +235,7 @@ pub async fn vouch(
             format!("this is {}, not {name}. Nothing changed. Ask that node itself", node.config().name);
         return Err(bad_request(why));
     }
-    if tokio::task::block_in_place(|| node.is_restored()) {
+    if tokio::task::block_in_place(|| node.membership().is_restored()) {
         return Err(bad_request(format!(
             "{name} runs on a damaged store that was put back, so its disk is known to be incomplete. \
              Nothing changed. Bring its peers back, and it will recover from them"
@@ -248,5 +248,5 @@ pub async fn vouch(
         );
         return Err((StatusCode::PRECONDITION_REQUIRED, why));
     }
-    node.vouch().map(Json).map_err(|why| (StatusCode::CONFLICT, why))
+    node.membership().vouch().await.map(Json).map_err(|why| (StatusCode::CONFLICT, why))
 }

@@ -8,7 +8,7 @@ use http::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::{Refusal, bad_request};
-use crate::access::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
+use crate::auth::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
 
 /// The path at which a token is revoked. It is the only change that needs no majority.
 pub const REVOKE: &str = "/admin/tokens/revoke";
@@ -93,7 +93,7 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
     }
     // A new token outlives its maker, so the lease is not enough: a majority is asked now.
     if !pass.keeper.compare().await {
-        return Err((StatusCode::SERVICE_UNAVAILABLE, access::unconfirmed().message().into()));
+        return Err((StatusCode::SERVICE_UNAVAILABLE, auth::unconfirmed().message().into()));
     }
     let (secret, hash) = Hash::draw();
     let token = Token::new(hash, &name, grant, Some(pass.hash));
@@ -149,7 +149,7 @@ async fn publish(
 ) -> Result<Spread, Refusal> {
     let author = pass.hash;
     let checked = pass.keeper.change(move |book| {
-        let revoked = || (StatusCode::UNAUTHORIZED, access::unauthenticated().message().into());
+        let revoked = || (StatusCode::UNAUTHORIZED, auth::unauthenticated().message().into());
         let token = book.grant(author).ok_or_else(revoked).and_then(|_| change(book)).map_err(Unchanged)?;
         tracing::info!(id = token.hash.id(), by = author.id(), revoked = token.revoked, "changing a token");
         Ok(vec![token])

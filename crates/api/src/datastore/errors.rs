@@ -51,19 +51,21 @@ pub fn explain() -> Status {
 pub fn failed(error: Error, advice: &str) -> Status {
     let code = match error {
         Error::Invalid(why) => return invalid(why),
-        Error::PinLost => return aborted(error),
+        Error::SnapshotLost => return aborted(error),
         Error::Overloaded { .. } | Error::Unavailable { .. } => Code::Unavailable,
         Error::Deadline { .. } => Code::DeadlineExceeded,
     };
     Status::new(code, format!("{error}. {advice}"))
 }
 
-pub fn overloaded() -> Status {
-    Status::unavailable("this node is overloaded. This call did nothing. Try again.")
-}
-
 pub fn failed_harmlessly(error: Error) -> Status {
-    failed(error, "This call did nothing. Try again.")
+    let advice = match &error {
+        Error::Overloaded { rejected, .. } => {
+            format!("Try again in {} ms.", rejected.retry_after.as_millis())
+        }
+        _ => "Try again.".into(),
+    };
+    failed(error, &format!("This call did nothing. {advice}"))
 }
 
 /// What the log decided.

@@ -10,10 +10,11 @@
 use std::time::{Duration, Instant};
 
 use quorate_entity::{Commit, Outcome, ReadSet};
-use quorate_node::{Error, Fare};
+use quorate_node::Error;
 use quorate_protocol::GroupId;
 use tonic::Status;
 
+use super::commit::Admitted;
 use super::{Call, errors};
 use crate::transaction::Handle;
 
@@ -40,7 +41,7 @@ impl Call<'_> {
     /// The home's side. After any outcome but `Committed`, the home must not send the transaction's mutations.
     pub(super) async fn pass_fence(&self, handle: Handle, now: u64) -> Result<Outcome, Error> {
         let nothing = Commit::new(handle.id, handle.begun, now, ReadSet::default(), Vec::new());
-        self.send(self.fence_group(handle), nothing, 0, Fare::Paid).await
+        self.send(self.fence_group(handle), nothing, 0, Admitted::Already).await
     }
 
     /// Any other node's side. When it succeeds, the home takes no commit of the transaction from now on.

@@ -1,18 +1,18 @@
 //! Passes a call to its transaction's home, when a load balancer or a failover brought it elsewhere.
 
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use quorate_node::{Caller, Service};
-use quorate_protocol::{NodeId, TxnId};
+use futures_util::{FutureExt, StreamExt};
+use quorate_admission::Priority;
+use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use super::{Call, Datastore, Method};
-use crate::port::Message;
+use crate::server::Message;
 use crate::transaction::TxnStatus;
 
 /// How long other regions are given to reach a transaction's home.
@@ -23,7 +23,7 @@ enum Question {
     /// A client's call, for the home to answer.
     V1(Method, Bytes),
     /// Ends the transaction if it is open, and asks for its [`TxnStatus`]. Any node passes this on to the home.
-    End { home: NodeId, id: TxnId },
+    End { home: NodeId, partition: Partition, id: TxnId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,40 +36,43 @@ fn encode(message: &impl Serialize) -> Bytes {
     postcard::to_stdvec(message).expect("a vector grows").into()
 }
 
-/// Answers the calls that other nodes pass to this one.
-pub fn listen(datastore: &Arc<Datastore>) {
-    let weak = Arc::downgrade(datastore);
-    datastore.node.handle(Service::Transactions, move |question, deadline| {
-        let datastore = weak.upgrade();
-        // An empty answer says that we could not take the call, and so the asker does without us.
-        async move { answer(datastore, &question, deadline).await.unwrap_or_default() }
-    });
-}
+impl Datastore {
+    /// From now on, answers the calls that other nodes pass to this worker.
+    pub fn answer_other_nodes(self: &Rc<Self>) {
+        let datastore = self.clone();
+        self.router.answer_about_transactions(move |question, deadline| {
+            let datastore = datastore.clone();
+            // An empty answer says that this node could not take the call, and so the asker does without it.
+            async move { datastore.answer(question, deadline).await.unwrap_or_default() }.boxed_local()
+        });
+    }
 
-async fn answer(datastore: Option<Arc<Datastore>>, question: &[u8], deadline: Instant) -> Option<Bytes> {
-    let datastore = datastore?;
-    let (method, request) = match postcard::from_bytes(question).ok()? {
-        Question::V1(method, request) => (method, request),
-        Question::End { home, id } if home == datastore.node.id() => return end(&datastore, id),
-        Question::End { home, .. } => {
-            let question = Bytes::copy_from_slice(question);
-            return datastore.node.call(home, Service::Transactions, question, deadline).await.ok();
-        }
-    };
-    // The node that the client reached has checked its token.
-    Some(match datastore.call(method, request, None, Caller::Light, deadline).await {
-        Ok(reply) => encode(&Answer::Reply(reply.bytes())),
-        Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
-    })
-}
+    async fn answer(&self, question: Bytes, deadline: Instant) -> Option<Bytes> {
+        let (method, request) = match postcard::from_bytes(&question).ok()? {
+            Question::V1(method, request) => (method, request),
+            Question::End { home, partition, id } if home == self.node.id() => {
+                let keeper = self.router.worker().options().owner_of(partition);
+                return self.workers.call(keeper, move |datastore| async move { datastore.end(id) }).await;
+            }
+            Question::End { home, .. } => {
+                return self.router.ask_about_transaction(home, question, deadline).await;
+            }
+        };
+        // The node that the client reached has checked its token.
+        let answer = self.call(method, request, None, Priority::Normal, deadline).await;
+        crate::metrics::flush();
+        Some(match answer {
+            Ok(reply) => encode(&Answer::Reply(reply.bytes())),
+            Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
+        })
+    }
 
-fn end(datastore: &Datastore, id: TxnId) -> Option<Bytes> {
-    let (open, fate) = {
-        let mut transactions = datastore.transactions.lock();
-        (transactions.close(id, TxnStatus::Abandoned), transactions.fate(id))
-    };
-    open.and_then(|open| open.pin).into_iter().for_each(|pin| datastore.node.unpin(pin));
-    fate.map(|fate| encode(&fate))
+    fn end(&self, id: TxnId) -> Option<Bytes> {
+        let mut transactions = self.transactions.borrow_mut();
+        let snapshot = transactions.close(id, TxnStatus::Abandoned).and_then(|open| open.snapshot);
+        snapshot.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+        transactions.fate(id).map(|status| encode(&status))
+    }
 }
 
 impl Call<'_> {
@@ -89,7 +92,7 @@ impl Call<'_> {
         request: Bytes,
     ) -> Option<Result<Message, Status>> {
         let question = encode(&Question::V1(method, request));
-        let Ok(answer) = self.node.call(home, Service::Transactions, question, self.deadline).await else {
+        let Some(answer) = self.router.ask_about_transaction(home, question, self.deadline).await else {
             self.end_by_detour(home).await;
             return None;
         };
@@ -106,16 +109,16 @@ impl Call<'_> {
         else {
             return;
         };
-        let question = encode(&Question::End { home, id: handle.id });
+        let question = encode(&Question::End { home, partition: handle.partition, id: handle.id });
         let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
         let helpers = self.node.map().holders(self.node.shard_of(self.fence_group(handle)));
         let helpers =
             helpers.into_iter().filter(|node| node.region != home.region && *node != self.node.id());
-        let ask = |node| self.node.call(node, Service::Transactions, question.clone(), deadline);
+        let ask = |node| self.router.ask_about_transaction(node, question.clone(), deadline);
         let mut detours: FuturesUnordered<_> = helpers.map(ask).collect();
         while let Some(answer) = detours.next().await {
-            if let Some(fate) = answer.ok().and_then(|answer| postcard::from_bytes(&answer).ok()) {
-                return self.transactions.lock().record(handle.id, fate);
+            if let Some(fate) = answer.and_then(|answer| postcard::from_bytes(&answer).ok()) {
+                return self.transactions.borrow_mut().record(handle.id, fate);
             }
         }
     }

@@ -15,6 +15,7 @@ use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
 use super::{Call, invalid};
+use crate::server::Message;
 use crate::transaction::unguessable;
 
 /// Random ids are from here to twice this, like Datastore's.
@@ -44,20 +45,23 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 }
 
 impl Call<'_> {
-    pub(super) async fn allocate_ids(
-        &self,
-        mut keys: Vec<pb::Key>,
-    ) -> Result<pb::AllocateIdsResponse, Status> {
+    pub(super) async fn allocate_ids(&self, mut keys: Vec<pb::Key>, size: usize) -> Result<Message, Status> {
         let stock = tokio::time::timeout(PATIENCE, self.ids.lock()).await;
         let mut stock =
             stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
         if stock.end - stock.start < keys.len() as i64 {
             *stock = self.take_block().await?;
         }
-        for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(&mut *stock) {
-            last.id_type = Some(IdType::Id(id));
-        }
-        Ok(pb::AllocateIdsResponse { keys })
+        let ids = stock.start..stock.end.min(stock.start + keys.len() as i64);
+        stock.start = ids.end;
+        drop(stock);
+        let reply = move || {
+            for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(ids) {
+                last.id_type = Some(IdType::Id(id));
+            }
+            Message::of(&pb::AllocateIdsResponse { keys })
+        };
+        Ok(self.in_proportion(size, reply).await)
     }
 
     async fn take_block(&self) -> Result<Range<i64>, Status> {

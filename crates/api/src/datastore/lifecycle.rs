@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use quorate_entity::pb::transaction_options::Mode;
 use quorate_entity::{Commit, Outcome, pb};
-use quorate_node::{Error, Fare, uptime};
+use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn};
+use quorate_worker::{CommitRequest, uptime};
 use tonic::Status;
 
 use super::{Call, errors};
-use crate::access::Access;
+use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus};
 
 /// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
@@ -32,25 +33,26 @@ impl Call<'_> {
         let read_only =
             is_read_only(options)? || self.pass.is_some_and(|pass| pass.grant.access < Access::Write);
         let begun = if read_only { self.node.stamp() } else { self.stamp().await? };
-        let (handle, bytes) = Handle::issue(self.database, self.node.id(), begun, read_only);
-        self.transactions.lock().begin(handle.id, self.tenant, uptime())?;
+        let partition = self.router.worker().first_partition();
+        let (handle, bytes) = Handle::issue(self.database, self.node.id(), partition, begun, read_only);
+        self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime())?;
         Ok((handle, bytes))
     }
 
     /// Ends a transaction, if it is open here.
     pub(super) fn close(&self, handle: Handle, fate: TxnStatus) -> bool {
-        let open = self.transactions.lock().close(handle.id, fate);
+        let open = self.transactions.borrow_mut().close(handle.id, fate);
         open.inspect(|open| self.release(open)).is_some()
     }
 
     pub(super) fn release(&self, open: &Open) {
-        if let Some(pin) = open.pin {
-            self.node.unpin(pin);
+        if let Some(snapshot) = open.snapshot {
+            self.router.drop_snapshot(snapshot);
         }
     }
 
     pub(super) fn fate(&self, handle: Handle) -> Option<TxnStatus> {
-        self.transactions.lock().fate(handle.id)
+        self.transactions.borrow_mut().fate(handle.id)
     }
 
     /// Clients run a transaction again if this succeeds, so it does only for one that never commits.
@@ -85,8 +87,9 @@ impl Call<'_> {
             let why = "by this node's clock, the transaction has not begun yet".into();
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }
-        let cancellation = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
-        self.node.commit(group, cancellation, Fare::Due, results, self.deadline).await.map_err(unknown)
+        let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
+        let request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
+        self.router.commit(request, self.deadline).await.map_err(unknown)
     }
 
     /// Decides for good a transaction that is not open here, and whose commit is for `group`.
@@ -110,7 +113,7 @@ impl Call<'_> {
             Outcome::Committed(_) | Outcome::Forgotten => TxnStatus::Sent(group),
             _ => TxnStatus::Refused(group),
         };
-        self.transactions.lock().record(handle.id, fate);
+        self.transactions.borrow_mut().record(handle.id, fate);
     }
 
     /// Why a read cannot be made in a transaction that is not open here.

@@ -5,16 +5,16 @@
 //! A group's answer is taken whole or not at all, so it shows one state of the group.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use futures_util::StreamExt;
+use quorate_admission::{Class, Request};
 use quorate_entity::{Meter, Read};
-use quorate_node::Consistency;
 use quorate_protocol::GroupId;
+use quorate_worker::Consistency;
 use tonic::Status;
 
-use super::{Call, errors, in_slices};
-use crate::port::Message;
+use super::{Call, in_slices};
+use crate::server::Message;
 
 /// The Python client refuses 4 MiB, so a lookup defers the groups that would take it beyond this.
 const MAX_REPLY_BYTES: usize = 7 << 19;
@@ -23,7 +23,7 @@ const GROUPS_AT_ONCE: usize = 128;
 const FIRST_GUESS: usize = 2 << 10;
 /// A lookup of more groups than this is charged to its project, at this much for each.
 const FREE_GROUPS: usize = 16;
-const COST_PER_GROUP: Duration = Duration::from_micros(20);
+const MICROS_PER_GROUP: u64 = 20;
 
 /// A group that has not answered yet.
 struct Pending {
@@ -40,7 +40,7 @@ impl Call<'_> {
         reads: Vec<(GroupId, Read)>,
         how: Consistency,
     ) -> Result<Message, Status> {
-        let at_once = self.permit.lock().widen(reads.len().min(GROUPS_AT_ONCE));
+        let at_once = self.widen(reads.len().min(GROUPS_AT_ONCE));
         let mut pending: VecDeque<_> =
             reads.into_iter().map(|(group, read)| Pending { group, read, needs: FIRST_GUESS }).collect();
         let (mut bodies, mut size, mut work) = (Vec::new(), 0, 0);
@@ -51,8 +51,10 @@ impl Call<'_> {
             }
             let (count, spare) = next_wave(&pending, at_once, room);
             if count > FREE_GROUPS {
-                let paid = self.node.pay(self.tenant, COST_PER_GROUP * count as u32, self.deadline).await;
-                paid.map_err(errors::failed_harmlessly)?;
+                let request =
+                    Request::new(Class::HeavyRead, self.tenant).costing(MICROS_PER_GROUP * count as u64);
+                let admitted = self.router.worker().admission().admit(request.by(self.deadline)).await;
+                admitted.map_err(|why| self.refusal(why))?;
             }
             // A lookup always returns something, or its client would ask for ever.
             let is_unbounded = bodies.is_empty() && (count == 1 || work >= Meter::BATCH_WORK);

@@ -12,23 +12,26 @@ mod read;
 mod request;
 mod survey;
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
-use parking_lot::Mutex;
+use quorate_admission::{Class, Priority, Rejected};
 use quorate_entity::{pb, tenant_of};
-use quorate_node::{Caller, Node, Permit, uptime};
+use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
+use quorate_worker::{PerWorker, Permit, uptime};
 use tonic::Status;
 
-use crate::access::{Access, Pass};
+use crate::auth::{Access, Pass};
 use crate::metrics::Stopwatch;
-use crate::port::Message;
+use crate::server::Message;
 use crate::transaction::{Handle, Table};
-pub use errors::invalid;
+pub use errors::{failed_harmlessly, invalid};
 use prepare::{Action, Prepared, prepare};
 pub use request::{Method, PROJECT_FIELD};
 use survey::{Envelope, Part};
@@ -40,16 +43,24 @@ const ORDINARY_BYTES: usize = 16 << 10;
 /// A call that has many groups starts this many, and then lets other calls have the thread.
 const GROUPS_PER_SLICE: usize = 8;
 
+/// Time for a refusal to reach a client before it gives up by itself.
+const DELIVERY: Duration = Duration::from_millis(30);
+const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+
+/// One worker's part of the Datastore service.
 pub struct Datastore {
     node: Arc<Node>,
-    transactions: Mutex<Table>,
-    ids: ids::Stock,
+    router: Rc<Router>,
+    workers: PerWorker<Datastore>,
+    transactions: RefCell<Table>,
+    ids: Arc<ids::Stock>,
 }
 
 /// One call, and what all methods need to know of it.
 struct Call<'a> {
     node: &'a Node,
-    transactions: &'a Mutex<Table>,
+    router: &'a Router,
+    transactions: &'a RefCell<Table>,
     ids: &'a ids::Stock,
     /// The project and the database.
     database: [&'a str; 2],
@@ -59,114 +70,143 @@ struct Call<'a> {
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
     began: Instant,
-    /// Its place among the requests in progress.
-    permit: Mutex<Permit>,
+    /// Its place among the calls in progress, unless that is with the worker that has its connection.
+    permit: Option<RefCell<Permit>>,
+    deadline: Instant,
+}
+
+/// A call as it came from its client.
+struct Incoming {
+    method: Method,
+    bytes: Bytes,
+    tenant: Tenant,
     deadline: Instant,
 }
 
 impl Datastore {
-    pub fn start(node: Arc<Node>) -> Arc<Datastore> {
-        let datastore =
-            Arc::new(Datastore { node, transactions: Mutex::default(), ids: ids::Stock::default() });
-        forward::listen(&datastore);
-        datastore
+    /// Gives each of the node's workers its part.
+    pub fn start_all(node: &Arc<Node>) -> PerWorker<Datastore> {
+        let (shared, ids) = (node.clone(), Arc::<ids::Stock>::default());
+        node.routers().derive(move |router, workers| {
+            let (node, ids, transactions) = (shared.clone(), ids.clone(), RefCell::default());
+            let datastore = Rc::new(Datastore { node, router, workers, transactions, ids });
+            tokio::task::spawn_local(datastore.clone().keep_expiring());
+            datastore
+        })
     }
 
-    /// Call it every second.
-    pub fn expire_transactions(&self) {
-        let pins = self.transactions.lock().expire(uptime());
-        pins.into_iter().for_each(|pin| self.node.unpin(pin));
+    pub fn router(&self) -> &Router {
+        &self.router
     }
 
-    /// With no `pass`, the caller may do anything.
+    async fn keep_expiring(self: Rc<Self>) {
+        loop {
+            tokio::time::sleep(EXPIRE_EVERY).await;
+            let snapshots = self.transactions.borrow_mut().expire(uptime());
+            snapshots.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+        }
+    }
+
+    /// Admits a call, and answers it. With no `pass`, the caller may do anything.
     pub async fn call(
         &self,
         method: Method,
         bytes: Bytes,
         pass: Option<&Pass>,
-        caller: Caller,
+        priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
         let watch = Stopwatch::start(method);
-        watch.stop(self.take_turn(method, bytes, pass, caller, deadline).await)
-    }
-
-    async fn take_turn(
-        &self,
-        method: Method,
-        bytes: Bytes,
-        pass: Option<&Pass>,
-        caller: Caller,
-        deadline: Instant,
-    ) -> Result<Message, Status> {
-        let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
-        // Nobody may use the share of a project that is not theirs.
-        pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
-        let tenant = tenant_of(project.as_bytes());
-        // Under overload most calls only wait and are refused, so they are not even decoded before their turn.
-        let answer = match self.node.await_turn(tenant, &bytes, method.reads(), caller, deadline).await {
-            true => Box::pin(self.admit(tenant, method, bytes.clone(), pass, deadline)).await,
-            false => Err(errors::overloaded()),
+        let answer = async {
+            let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
+            // Nobody may use the share of a project that is not theirs.
+            pass.map_or(Ok(()), |pass| pass.grant.check(Access::Read, Some(project)))?;
+            let (tenant, admission) = (tenant_of(project.as_bytes()), self.router.worker().admission());
+            admission.note_project(tenant);
+            // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
+            let request =
+                quorate_admission::Request::new(Class::Call, tenant).holding(bytes.len()).costing(1);
+            let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
+            let permit =
+                admission.admit(request.by(deadline - DELIVERY)).await.map_err(|why| self.refusal(why))?;
+            self.node.check_open().map_err(failed_harmlessly)?;
+            Box::pin(self.serve(Incoming { method, bytes, tenant, deadline }, pass, permit)).await
         };
-        let is_refused = answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unavailable);
-        if is_refused && !ends_a_transaction {
-            self.node.note_refusal(&bytes, deadline);
-        }
-        answer
+        watch.stop(answer.await)
     }
 
-    async fn admit(
+    /// Decodes an admitted call, and has it answered on the right worker.
+    async fn serve(
         &self,
-        tenant: Tenant,
-        method: Method,
-        bytes: Bytes,
+        call: Incoming,
         pass: Option<&Pass>,
-        deadline: Instant,
+        mut permit: Permit,
     ) -> Result<Message, Status> {
-        let mut permit = self.node.admit(tenant, bytes.len()).map_err(errors::failed_harmlessly)?;
-        let prepared = if Part::Request(method).outweighs(&bytes, MAX_INLINE_WEIGHT) {
-            let (request, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
-            let step = move || prepare(method, &request, grant.as_deref());
-            Box::pin(self.node.prepare(tenant, bytes.len(), deadline, step))
-                .await
-                .map_err(errors::failed_harmlessly)?
+        let (&Incoming { method, ref bytes, tenant, deadline }, worker) = (&call, self.router.worker());
+        let prepared = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
+            let request = quorate_admission::Request::new(Class::Prepare, tenant).holding(bytes.len());
+            let (bytes, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
+            let step = worker
+                .run_in_background(request.by(deadline), move |_| prepare(method, &bytes, grant.as_deref()));
+            Box::pin(step).await.map_err(|why| self.refusal(why))??
         } else {
-            prepare(method, &bytes, pass.map(|pass| &*pass.grant))
+            prepare(method, bytes, pass.map(|pass| &*pass.grant))?
         };
-        let Prepared { database, handle, action, size, is_snapshot_read } = prepared?;
-        if size > ORDINARY_BYTES && !permit.grow(size) {
-            return Err(errors::overloaded());
+        if prepared.size > ORDINARY_BYTES {
+            permit.grow(prepared.size).map_err(|why| self.refusal(why))?;
         }
-        let database = database.each_ref().map(String::as_str);
-        // The body may have taken minutes to arrive, and the call may have waited for its turn since.
+        // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
         match pass {
-            Some(pass) if is_snapshot_read => pass.confirm_if_possible(deadline).await?,
+            Some(pass) if prepared.is_snapshot_read => pass.confirm_if_possible(deadline).await?,
             Some(pass) => pass.confirm(deadline).await?,
             None => {}
         }
-        let call = Call {
-            node: &self.node,
-            transactions: &self.transactions,
-            ids: &self.ids,
-            database,
-            tenant,
-            handle,
-            pass,
-            began: Instant::now(),
-            permit: Mutex::new(permit),
-            deadline,
-        };
-        let forwarded = match call.distant_home() {
-            Some(home) => Box::pin(call.forward(home, method, bytes)).await,
-            None => None,
-        };
-        let reply = match forwarded {
-            Some(answer) => answer?,
-            None => call.answer(action).await?,
+        let reply = match prepared.handle.map(|handle| worker.options().owner_of(handle.partition)) {
+            Some(keeper) if keeper != worker.index() => {
+                let pass = pass.cloned();
+                let execute = move |datastore: Rc<Datastore>| async move {
+                    datastore.execute(call, prepared, pass.as_ref(), None).await
+                };
+                self.workers.call(keeper, execute).await?
+            }
+            _ => self.execute(call, prepared, pass, Some(permit)).await?,
         };
         // A read may have waited for seconds, and what it found may be newer than a revocation.
         pass.filter(|_| method.reads()).map_or(Ok(()), Pass::recheck)?;
         Ok(reply)
+    }
+
+    /// Answers a call, or passes it to the node that holds its transaction.
+    async fn execute(
+        &self,
+        Incoming { method, bytes, tenant, deadline }: Incoming,
+        Prepared { database, handle, action, size, .. }: Prepared,
+        pass: Option<&Pass>,
+        permit: Option<Permit>,
+    ) -> Result<Message, Status> {
+        let call = Call {
+            node: &self.node,
+            router: &self.router,
+            transactions: &self.transactions,
+            ids: &self.ids,
+            database: database.each_ref().map(String::as_str),
+            tenant,
+            handle,
+            pass,
+            began: Instant::now(),
+            permit: permit.map(RefCell::new),
+            deadline,
+        };
+        if let Some(home) = call.distant_home()
+            && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
+        {
+            return answer;
+        }
+        call.answer(action, size).await
+    }
+
+    fn refusal(&self, rejected: Rejected) -> Status {
+        failed_harmlessly(self.router.refusal(rejected))
     }
 }
 
@@ -174,14 +214,37 @@ impl Call<'_> {
     /// The time to stamp a transaction with. It is the last step before anything is sent to a log, so it
     /// also checks the caller's token again.
     async fn stamp(&self) -> Result<u64, Status> {
-        let stamp = self.node.confirmed_stamp(self.deadline).await.map_err(errors::failed_harmlessly)?;
+        let stamp = self.node.confirmed_stamp(self.deadline).await.map_err(failed_harmlessly)?;
         if let Some(pass) = self.pass {
             pass.confirm(self.deadline).await?;
         }
         Ok(stamp)
     }
 
-    async fn answer(&self, action: Action) -> Result<Message, Status> {
+    /// The error of a call that this node has refused before it did anything.
+    fn refusal(&self, rejected: Rejected) -> Status {
+        failed_harmlessly(self.router.refusal(rejected))
+    }
+
+    /// For a call that has so many parts, such as groups. Returns how many of them it may do at once.
+    fn widen(&self, parts: usize) -> usize {
+        self.permit.as_ref().map_or(1, |permit| permit.borrow_mut().widen(parts))
+    }
+
+    /// Does a step whose work grows with the request's `size`: on the spot, unless that would hold up the worker.
+    async fn in_proportion<T: Send + 'static>(
+        &self,
+        size: usize,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if size <= MAX_INLINE_WEIGHT {
+            step()
+        } else {
+            self.router.worker().continue_in_background(step).await
+        }
+    }
+
+    async fn answer(&self, action: Action, size: usize) -> Result<Message, Status> {
         match action {
             Action::Read(reads, options) => self.read(reads, options).await,
             Action::Begin(options) => {
@@ -189,9 +252,9 @@ impl Call<'_> {
                 Ok(Message::of(&pb::BeginTransactionResponse { transaction }))
             }
             // Boxed, so that a read's task is no larger than it needs to be.
-            Action::Commit(writes) => Ok(Message::of(&Box::pin(self.commit(writes)).await?)),
+            Action::Commit(writes) => Box::pin(self.commit(writes, size)).await,
             Action::Rollback => Ok(Message::of(&Box::pin(self.rollback()).await?)),
-            Action::AllocateIds(keys) => Ok(Message::of(&Box::pin(self.allocate_ids(keys)).await?)),
+            Action::AllocateIds(keys) => Box::pin(self.allocate_ids(keys, size)).await,
             Action::ReserveIds => Ok(Message::of(&pb::ReserveIdsResponse {})),
         }
     }

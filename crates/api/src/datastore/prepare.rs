@@ -16,7 +16,7 @@ use super::commit::{Writes, check_mode};
 use super::request::{Method, Request};
 use super::survey::{Part, next_field};
 use super::{errors, ids, invalid};
-use crate::access::{Access, Grant};
+use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};
 
 /// The most memory that decoding one mutation, or any other request, may take.

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use quorate_entity::{Read, Reply, pb};
-use quorate_node::{Consistency, Error, Pinning, uptime};
+use quorate_node::Error;
 use quorate_protocol::GroupId;
+use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
 use super::{Call, errors};
-use crate::port::Message;
+use crate::server::Message;
 use crate::transaction::{Handle, TxnStatus};
 
 /// The number of `transaction`, in all three responses.
@@ -58,43 +59,47 @@ impl Call<'_> {
         how: Consistency,
         read: Read,
     ) -> Result<Reply, Status> {
-        let answer = self.node.read(group, how, Pinning::None, read, self.deadline).await;
+        let request = ReadRequest { group, consistency: how, snapshot: SnapshotUse::None, read };
+        let answer = self.router.read(request, self.deadline).await;
         Ok(answer.map_err(errors::failed_harmlessly)?.0)
     }
 
     /// The first read of a transaction is current, and the others see the state that it saw.
     async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
         let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
-        let open = self.transactions.lock().touch(handle.id, uptime()).map(|open| {
-            (reads.is_empty() && *open.group.get_or_insert(group) == group).then(|| open.pinning.clone())
+        let open = self.transactions.borrow_mut().touch(handle.id, uptime()).map(|open| {
+            (reads.is_empty() && *open.group.get_or_insert(group) == group).then(|| open.first_read.clone())
         });
-        let Some(pinning) = open else { return Err(self.refuse_read(handle, group).await) };
-        let turn = pinning.ok_or_else(errors::several_groups)?.lock_owned().await;
-        let pin = self.transactions.lock().touch(handle.id, uptime()).and_then(|open| open.pin);
-        let _turn = pin.is_none().then_some(turn);
+        let Some(first_read) = open else { return Err(self.refuse_read(handle, group).await) };
+        let first_read = first_read.ok_or_else(errors::several_groups)?;
+        let turn = first_read.lock().await;
+        let snapshot =
+            self.transactions.borrow_mut().touch(handle.id, uptime()).and_then(|open| open.snapshot);
+        let _turn = snapshot.is_none().then_some(turn);
 
         let (how, read) = if handle.read_only {
             (Consistency::Current, read)
         } else {
             (Consistency::ForUpdate, read.observing())
         };
-        let pinning = pin.map_or(Pinning::Take(self.tenant), Pinning::Reuse);
-        let (reply, taken) = match self.node.read(group, how, pinning, read, self.deadline).await {
-            Ok((reply, taken)) => (reply, taken.filter(|_| pin.is_none())),
-            Err(Error::PinLost) if !self.close(handle, TxnStatus::Abandoned) => {
+        let snapshot_use = snapshot.map_or(SnapshotUse::Keep, SnapshotUse::Reuse);
+        let request = ReadRequest { group, consistency: how, snapshot: snapshot_use, read };
+        let (reply, taken) = match self.router.read(request, self.deadline).await {
+            Ok((reply, taken)) => (reply, taken.filter(|_| snapshot.is_none())),
+            Err(Error::SnapshotLost) if !self.close(handle, TxnStatus::Abandoned) => {
                 return Err(self.refuse_read(handle, group).await);
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),
         };
         {
-            let mut transactions = self.transactions.lock();
+            let mut transactions = self.transactions.borrow_mut();
             if let Some(open) = transactions.touch(handle.id, uptime()) {
-                open.pin = open.pin.or(taken);
+                open.snapshot = open.snapshot.or(taken);
                 return transactions.observe(handle.id, reply.observed).map(|()| reply.body);
             }
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
-        taken.into_iter().for_each(|pin| self.node.unpin(pin));
+        taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
         Err(self.refuse_read(handle, group).await)
     }
 }

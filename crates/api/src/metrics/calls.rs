@@ -1,10 +1,11 @@
 //! How long clients' calls take, and how they fail. This is the only measuring on a request's path:
-//! two readings of the clock and a few atomic additions.
+//! two readings of the clock, and a count that the worker keeps to itself until the end of its connection's round.
 
 use std::sync::LazyLock;
 use std::time::Instant;
 
 use prometheus::core::Metric;
+use prometheus::local::LocalHistogram;
 use prometheus::{Histogram, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
@@ -40,6 +41,16 @@ static METERS: LazyLock<Meters> = LazyLock::new(|| {
     Meters { reads, commits, failures }
 });
 
+thread_local! {
+    /// This worker's reads and commits since the last [`flush`].
+    static UNFLUSHED: [LocalHistogram; 2] = [METERS.reads.local(), METERS.commits.local()];
+}
+
+/// Adds what this worker has measured to the node's histograms.
+pub fn flush() {
+    UNFLUSHED.with(|histograms| histograms.iter().for_each(LocalHistogram::flush));
+}
+
 /// Records one call when it is dropped, so also one whose client has hung up.
 pub struct Stopwatch {
     method: Method,
@@ -62,8 +73,10 @@ impl Drop for Stopwatch {
     fn drop(&mut self) {
         let seconds = self.began.elapsed().as_secs_f64();
         match self.method {
-            Method::Lookup | Method::RunQuery | Method::RunAggregationQuery => METERS.reads.observe(seconds),
-            Method::Commit => METERS.commits.observe(seconds),
+            Method::Lookup | Method::RunQuery | Method::RunAggregationQuery => {
+                UNFLUSHED.with(|[reads, _]| reads.observe(seconds))
+            }
+            Method::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(seconds)),
             _ => {}
         }
         if self.code != Code::Ok {

@@ -11,18 +11,20 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
-pub use calls::{BUCKETS_MS, Calls, Stopwatch};
+pub use calls::{BUCKETS_MS, Calls, Stopwatch, flush};
 use http::header::CONTENT_TYPE;
+use quorate_admission::Class;
 use quorate_node::Node;
 use quorate_protocol::{LinkReport, MAJORITY, RegionId, ReplicaReport, ReplicaStatus, Report};
 
 pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     calls::register();
     let mut page = Page(String::new());
-    let report = node.report();
-    page.node(&node);
+    let report = node.workers().report().await;
+    page.node(&node).await;
     let asked = node.clone();
-    let kept = tokio::task::spawn_blocking(move || asked.kept_stores()).await.unwrap_or_default();
+    let kept =
+        tokio::task::spawn_blocking(move || asked.membership().kept_stores()).await.unwrap_or_default();
     page.one("kept_stores", "Damaged stores that are kept until this node has recovered.", kept.len());
     page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
     page.seats(&report);
@@ -36,16 +38,18 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
 struct Page(String);
 
 impl Page {
-    fn node(&mut self, node: &Node) {
+    async fn node(&mut self, node: &Node) {
         let version = [(env!("CARGO_PKG_VERSION"), 1)];
         self.by("info", "Always 1.", "version", version);
-        self.one("ready", "1 if /readyz succeeds.", u8::from(node.readiness().is_ok()));
-        self.one("requests_in_progress", "Admitted and not yet answered.", node.requests_in_progress());
+        self.one("ready", "1 if /readyz succeeds.", u8::from(node.membership().readiness().await.is_ok()));
+        let (in_progress, waiting) = node.count_requests(Class::Call).await;
         self.one(
-            "held_retries_total",
-            "Calls that came back after a refusal, and waited.",
-            node.retries_held(),
+            "requests_in_progress",
+            "Clients' calls that are admitted and not yet answered.",
+            in_progress,
         );
+        self.one("requests_waiting", "Clients' calls that wait to be admitted.", waiting);
+        self.one("workers", "The threads that serve requests.", node.workers().each().workers());
         let sizes = node.store().sizes();
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);

@@ -1,11 +1,11 @@
 //! The bytes by which a client names its transaction.
 
 use bytes::Bytes;
-use quorate_protocol::{NodeId, TxnId};
+use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const CHECK_BYTES: usize = 8;
 
 /// What the bytes say: all that another node needs to find the home, or to do without it.
@@ -13,6 +13,7 @@ const CHECK_BYTES: usize = 8;
 struct Contents {
     version: u8,
     home: NodeId,
+    partition: Partition,
     begun: u64,
     read_only: bool,
     secret: [u8; 16],
@@ -24,6 +25,8 @@ pub struct Handle {
     /// transaction, so forging the check gains nothing.
     pub id: TxnId,
     pub home: NodeId,
+    /// On every node, the worker that owns this partition keeps all that the node knows of the transaction.
+    pub partition: Partition,
     /// The home's stamp when it began.
     pub begun: u64,
     pub read_only: bool,
@@ -34,19 +37,33 @@ pub fn unguessable() -> [u8; 16] {
 }
 
 impl Handle {
-    pub fn issue(database: [&str; 2], home: NodeId, begun: u64, read_only: bool) -> (Handle, Bytes) {
-        let contents = Contents { version: VERSION, home, begun, read_only, secret: unguessable() };
+    pub fn issue(
+        database: [&str; 2],
+        home: NodeId,
+        partition: Partition,
+        begun: u64,
+        read_only: bool,
+    ) -> (Handle, Bytes) {
+        let contents =
+            Contents { version: VERSION, home, partition, begun, read_only, secret: unguessable() };
         let mut bytes = postcard::to_extend(&contents, Vec::with_capacity(48)).expect("a vector grows");
         let (id, check) = digest(database, &bytes);
         bytes.extend(check);
-        (Handle { id, home, begun, read_only }, bytes.into())
+        (Handle { id, home, partition, begun, read_only }, bytes.into())
     }
 
     pub fn parse(database: [&str; 2], bytes: &[u8]) -> Result<Handle, Status> {
         let parsed = bytes.split_last_chunk().and_then(|(encoded, given)| {
-            let Contents { version, home, begun, read_only, .. } = postcard::from_bytes(encoded).ok()?;
+            let Contents { version, home, partition, begun, read_only, .. } =
+                postcard::from_bytes(encoded).ok()?;
             let (id, check) = digest(database, encoded);
-            (version == VERSION && check == *given).then_some(Handle { id, home, begun, read_only })
+            (version == VERSION && check == *given).then_some(Handle {
+                id,
+                home,
+                partition,
+                begun,
+                read_only,
+            })
         });
         parsed.ok_or_else(|| {
             Status::invalid_argument(
@@ -77,8 +94,13 @@ mod tests {
 
     #[test]
     fn a_handle_is_good_only_whole_and_in_its_own_database() {
-        let (handle, bytes) =
-            Handle::issue(["mail", ""], NodeId { region: RegionId::ALL[3], number: 7 }, 99, true);
+        let (handle, bytes) = Handle::issue(
+            ["mail", ""],
+            NodeId { region: RegionId::ALL[3], number: 7 },
+            Partition(2),
+            99,
+            true,
+        );
         assert_eq!(Handle::parse(["mail", ""], &bytes).unwrap(), handle);
         for other in [["chat", ""], ["mail", "archive"], ["mai", "l"]] {
             assert!(Handle::parse(other, &bytes).is_err());

@@ -4,12 +4,12 @@
 //! and for any other project's call some of its transactions are abandoned.
 
 use std::mem;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::time::Duration;
 
 use quorate_entity::ReadSet;
-use quorate_node::Pin;
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
+use quorate_worker::SnapshotId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tonic::Status;
@@ -18,8 +18,9 @@ use tonic::Status;
 const LIFETIME: u64 = 270_000_000;
 const IDLE: u64 = 60_000_000;
 
-const MAX_OPEN: usize = 200_000;
-const MAX_OBSERVED_BYTES: usize = 256 << 20;
+/// For each worker.
+const MAX_OPEN: usize = 100_000;
+const MAX_OBSERVED_BYTES: usize = 96 << 20;
 /// At least this many fates are kept, and at most twice as many. Without its fate, a resent commit
 /// still learns the truth from the log; only a late Rollback has to say that it cannot tell.
 const FATES: usize = 100_000;
@@ -31,9 +32,9 @@ pub struct Open {
     used: Instant,
     /// Fixed by its first read.
     pub group: Option<GroupId>,
-    pub pin: Option<Pin>,
-    /// Held by the read that takes the pin, so that reads made at the same time see one state.
-    pub pinning: Arc<tokio::sync::Mutex<()>>,
+    pub snapshot: Option<SnapshotId>,
+    /// Held by the read that takes the snapshot, so that reads made at the same time see one state.
+    pub first_read: Rc<tokio::sync::Mutex<()>>,
     pub observed: ReadSet,
 }
 
@@ -79,8 +80,8 @@ pub struct Table {
     observed_bytes: usize,
     /// How much of each [`Resource`] each project holds.
     shares: FxHashMap<Tenant, [usize; 2]>,
-    /// The pins of transactions that had to give way, until [`Table::expire`] hands them over.
-    loose_pins: Vec<Pin>,
+    /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
+    loose_snapshots: Vec<SnapshotId>,
     newer_fates: FxHashMap<TxnId, TxnStatus>,
     older_fates: FxHashMap<TxnId, TxnStatus>,
 }
@@ -90,8 +91,8 @@ impl Table {
         while self.open.len() >= MAX_OPEN {
             self.make_room(Resource::Places, tenant, 1)?;
         }
-        let (pinning, observed) = Default::default();
-        let open = Open { tenant, begun: now, used: now, group: None, pin: None, pinning, observed };
+        let (first_read, observed) = Default::default();
+        let open = Open { tenant, begun: now, used: now, group: None, snapshot: None, first_read, observed };
         self.observed_bytes += open.observed.size();
         let share = self.shares.entry(tenant).or_default();
         *share = [share[0] + 1, share[1] + open.observed.size()];
@@ -112,7 +113,7 @@ impl Table {
         let mut freed = 0;
         for (_, id) in theirs {
             let open = self.close(id, TxnStatus::Abandoned).expect("it was just seen to be open");
-            self.loose_pins.extend(open.pin);
+            self.loose_snapshots.extend(open.snapshot);
             freed += resource.held_by(&open);
             if freed > held / 8 {
                 break;
@@ -144,7 +145,7 @@ impl Table {
         merged.map_err(crate::datastore::invalid)
     }
 
-    /// Ends a transaction, if it is open. The caller lets go of its pin.
+    /// Ends a transaction, if it is open. The caller lets go of its snapshot.
     pub fn close(&mut self, id: TxnId, fate: TxnStatus) -> Option<Open> {
         let open = self.open.remove(&id)?;
         self.observed_bytes -= open.observed.size();
@@ -169,14 +170,14 @@ impl Table {
         self.newer_fates.get(&id).or_else(|| self.older_fates.get(&id)).copied()
     }
 
-    /// Abandons what is too old or too idle, and returns the pins to let go of.
-    pub fn expire(&mut self, now: Instant) -> Vec<Pin> {
+    /// Abandons what is too old or too idle, and returns the snapshots to let go of.
+    pub fn expire(&mut self, now: Instant) -> Vec<SnapshotId> {
         let is_over = |open: &Open| now.0 > (open.begun.0 + LIFETIME).min(open.used.0 + IDLE);
         let over: Vec<TxnId> =
             self.open.iter().filter(|(_, open)| is_over(open)).map(|(&id, _)| id).collect();
-        let mut pins = mem::take(&mut self.loose_pins);
-        pins.extend(over.into_iter().filter_map(|id| self.close(id, TxnStatus::Abandoned)?.pin));
-        pins
+        let mut snapshots = mem::take(&mut self.loose_snapshots);
+        snapshots.extend(over.into_iter().filter_map(|id| self.close(id, TxnStatus::Abandoned)?.snapshot));
+        snapshots
     }
 }
 

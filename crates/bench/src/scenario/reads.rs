@@ -115,7 +115,12 @@ impl Options {
     async fn start_demo(&self, others: &Cores, generator: &Cores) -> Result<Site> {
         let server = self.site.server.clone().map_or_else(std::env::current_exe, Ok)?;
         self.node_cores.confine_this_thread()?;
-        let site = Site::open(&SiteOptions { server: Some(server), ..self.site.clone() }).await?;
+        let mut options = SiteOptions { server: Some(server), ..self.site.clone() };
+        // Another version may not know the flag.
+        if self.site.server.is_none() {
+            options.demo.partitions.get_or_insert(self.node_cores.count().min(64) as u32);
+        }
+        let site = Site::open(&options).await?;
         Self::confine_others(&site, &others.and(generator)).await?;
         generator.confine_process(std::process::id())?;
         Ok(site)

@@ -26,6 +26,9 @@ pub struct Args {
     /// Fixed for ever. Allow 10 or more for each node that a region may ever have
     #[arg(long, default_value_t = 256)]
     shards: u16,
+    /// Fixed for ever. A node runs at most one worker for each, so choose the number of its cores
+    #[arg(long, default_value_t = quorate_node::default_partitions())]
+    partitions: u16,
     /// Composite indexes, in Datastore's index.yaml format
     #[arg(long, value_name = "FILE")]
     indexes: Option<PathBuf>,
@@ -84,6 +87,7 @@ pub fn run(args: &Args) -> Result<()> {
         id = (id.as_str())
         regions = regions
         shards = (args.shards)
+        partitions = (args.partitions)
         founders = (toml::Value::try_from(&founders)?)
     };
     let exposed = args.machines.iter().any(|machine| !machine.listen_ip().is_loopback());

@@ -12,7 +12,7 @@ use crate::machines::{
 const WAITING: &str = "quorate cluster create";
 
 fn foundings(machine: &Machine) -> usize {
-    machine.log().matches("founded this node's seats").count()
+    machine.log().matches("founded this node's replicas").count()
 }
 
 async fn shards_held(desk: &Machine, name: &str) -> usize {

@@ -37,7 +37,11 @@ async fn mark_once(rig: Rig) -> Rig {
 async fn plant(rig: &Rig, region: Region, count: u8) {
     rig.inject(Fault::Kill { node: rig.name(region) }).await;
     let config = quorate_node::Config::load(&rig.node(region).config).unwrap();
-    let options = Options { shards: config.cluster.shards, partitions: 1, cache_bytes: 16 << 20 };
+    let options = Options {
+        shards: config.cluster.shards,
+        partitions: config.cluster.partitions,
+        cache_bytes: 16 << 20,
+    };
     let (store, _) = Store::open(&config.data, &options).unwrap();
     let mut page = store.export(group(), None).unwrap().unwrap();
     // A page is a version and a length, and then its rows, compressed.

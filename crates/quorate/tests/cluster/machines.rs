@@ -81,9 +81,9 @@ impl Machine {
             format!("{{ name = {name:?}, region = {:?}, address = {address:?} }}", region(name))
         };
         let text = format!(
-            "name = {:?}\nregion = {:?}\ndata = 'data'\ncounter_dir = 'memory'\nthreads = 1\ncache_mib = 16\n\
+            "name = {:?}\nregion = {:?}\ndata = 'data'\ncounter_dir = 'memory'\nworkers = 2\ncache_mib = 16\n\
              client_listen = {:?}\npeer_listen = {:?}\n{}\n\
-             [cluster]\nid = {CLUSTER:?}\nshards = {SHARDS}\nregions = {:?}\nseeds = {:?}\nfounders = [{}]\n",
+             [cluster]\nid = {CLUSTER:?}\nshards = {SHARDS}\npartitions = 3\nregions = {:?}\nseeds = {:?}\nfounders = [{}]\n",
             self.name,
             region(&self.name),
             self.endpoint(),

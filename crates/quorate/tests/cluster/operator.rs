@@ -61,9 +61,11 @@ impl Rig {
     /// so every checksum on the disk stays valid.
     fn spoil_motto(&self, region: Region, group: &str, byte: u8) {
         let group = GroupId(u128::from_str_radix(group, 16).unwrap().to_be_bytes());
-        let (store, _) =
-            Store::open(&self.node(region).data, &Options { shards: SHARDS, partitions: 1, cache_bytes: 0 })
-                .unwrap();
+        let (store, _) = Store::open(
+            &self.node(region).data,
+            &Options { shards: SHARDS, partitions: crate::rig::PARTITIONS, cache_bytes: 0 },
+        )
+        .unwrap();
         let mut page = store.export(group, None).unwrap().unwrap();
         let mut rows = page.rows.to_vec();
         let motto = rows.windows(8).position(|bytes| bytes == b"original").unwrap();

@@ -32,7 +32,7 @@ async fn commits_that_their_seat_refuses_are_applied_once_by_way_of_another_regi
         acknowledged.extend(answers.iter().flatten().copied());
         let mut spilt = 0;
         for node in &nodes {
-            spilt += metric(node, "quorate_spilt_total").await;
+            spilt += metric(node, "quorate_overflowed_total").await;
         }
         spilt > 0 && answers.iter().all(Result::is_ok)
     })

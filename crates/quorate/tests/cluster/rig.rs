@@ -18,6 +18,8 @@ pub struct Rig {
     dir: TempDir,
 }
 
+pub const PARTITIONS: u16 = 3;
+
 impl Rig {
     pub async fn start() -> Rig {
         Self::start_with(|_| {}).await
@@ -27,7 +29,8 @@ impl Rig {
         let dir = TempDir::new().unwrap();
         let mut options = DemoOptions::new(dir.path());
         options.binary = Some(BINARY.into());
-        options.settings = vec!["threads=2".into()];
+        // Three partitions on two workers also give the workers unequal parts.
+        (options.partitions, options.settings) = (Some(PARTITIONS.into()), vec!["workers=2".into()]);
         adjust(&mut options);
         let demo = Demo::start(options).await.unwrap();
         Rig { nodes: demo.nodes().await.unwrap(), demo, dir }

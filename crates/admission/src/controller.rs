@@ -1,0 +1,371 @@
+//! The state of all classes, and the decisions.
+
+use std::time::{Duration, Instant};
+
+use quorate_protocol::Tenant;
+
+use crate::adaptive::{Adaptive, Level};
+use crate::budget::{Amount, Budget, HELD_PER_FREE};
+use crate::load::{CROWDED, STRAINED};
+use crate::queue::{Part, Queue, Waiter};
+use crate::quota::{Accounts, Neighbours, project_mark};
+use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings};
+
+/// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
+/// overload would build up in the sockets, where every call would be late and none could be refused.
+const CALLS_WHILE_READING: i64 = 8;
+/// Held calls start only after a turn that was this short, and only this part of the usual number of them.
+const SHORT_TURN: Duration = Duration::from_millis(3);
+const HELD_CALLS: i64 = 4;
+/// A class that holds requests refuses this many in a second, and one more for so many that it admits.
+const REFUSALS_PER_SECOND: f64 = 500.0;
+const ADMITTED_PER_REFUSAL: f64 = 32.0;
+/// A project is behind in a class while this many of its requests wait, and the first has waited this long.
+const BEHIND_REQUESTS: usize = 16;
+const BEHIND_AFTER: Duration = Duration::from_secs(1);
+
+/// Admission control for one worker, or for the classes that the whole node shares.
+///
+/// `W` is whatever the caller needs in order to answer a request that has had to wait. After every call that
+/// takes `&mut self`, the caller must answer those in [`Controller::take_decided`].
+pub struct Controller<W> {
+    classes: Vec<ClassState<W>>,
+    neighbours: Neighbours,
+    decided: Vec<(W, Result<Grant, Rejected>)>,
+    catch_up: Level,
+    demand: Level,
+    ticked: Instant,
+    adjusted: Instant,
+}
+
+/// How many stale groups a node should fetch at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CatchUpWindows {
+    /// In the background.
+    pub catch_up: usize,
+    /// For clients.
+    pub demand: usize,
+}
+
+struct ClassState<W> {
+    class: Class,
+    rules: Rules,
+    budget: Budget,
+    accounts: Option<Accounts>,
+    queue: Queue<W>,
+    /// What may still start in this turn, and how many of the requests that are held.
+    left_in_turn: i64,
+    held_left_in_turn: i64,
+    /// How many of the requests that are held may be refused now.
+    refusals_left: f64,
+}
+
+impl<W> Controller<W> {
+    /// A controller with nothing in progress.
+    pub fn new(settings: &Settings, now: Instant) -> Controller<W> {
+        let window = |min: usize, calm: usize, max: usize, gives_way_at| {
+            let [min, calm, max] = [min.min(max), calm.min(max), max].map(|groups| groups as f64);
+            Level::new(Adaptive { min, calm, max, gives_way_at, cut: 3.0 })
+        };
+        Controller {
+            classes: Class::ALL.iter().map(|&class| ClassState::new(class, class.rules(settings))).collect(),
+            neighbours: Neighbours::default(),
+            decided: Vec::new(),
+            catch_up: window(256, 256, settings.catch_up_window, STRAINED),
+            demand: window(16, usize::MAX, settings.demand_window, CROWDED),
+            ticked: now,
+            adjusted: now,
+        }
+    }
+
+    /// Decides whether some work may start. `waiter` is called if it has to wait.
+    pub fn admit(&mut self, now: Instant, request: Request, waiter: impl FnOnce() -> W) -> Decision {
+        let (state, neighbours) = (&mut self.classes[request.class as usize], &self.neighbours);
+        let limit = match state.check(now, &request, neighbours) {
+            Ok(()) if !state.queue.has_ahead_of(&request) => {
+                return Decision::Admitted(state.start(now, &request, neighbours));
+            }
+            Ok(()) => Limit::Queue,
+            Err(limit) => limit,
+        };
+        let longest = now + state.rules.max_hold.unwrap_or(state.rules.max_wait);
+        let until = request.deadline.map_or(longest, |deadline| deadline.min(longest));
+        if until <= now || !state.may_wait_for(limit) {
+            return Decision::Rejected(state.refusal(now, &request, limit, neighbours));
+        }
+        state.queue.push(Waiter { request, since: now, until, token: waiter() });
+        while let Some(excess) = state.queue.pop_excess(state.rules.max_waiting) {
+            self.decided.push((excess.token, Err(Rejected::new(request.class, Limit::Queue))));
+        }
+        Decision::Queued
+    }
+
+    /// Ends some work, which makes room for the next.
+    pub fn release(&mut self, now: Instant, grant: Grant) {
+        let state = &mut self.classes[grant.class as usize];
+        state.budget.give_back(grant.tenant, grant.amount);
+        if state.rules.waits_for_room {
+            state.serve(now, &self.neighbours, &mut self.decided);
+        }
+    }
+
+    /// Counts more bytes that some work has come to hold, if they fit.
+    pub fn grow(&mut self, grant: &mut Grant, bytes: usize) -> Result<(), Rejected> {
+        self.extend(grant, Amount { requests: 0, bytes }, HELD_PER_FREE)
+    }
+
+    /// For work that has `parts`, such as one for each group. Returns how many it may do at once, and counts
+    /// each of those as a request. They leave room for the project's ordinary requests.
+    pub fn widen(&mut self, grant: &mut Grant, parts: usize) -> usize {
+        let max = self.classes[grant.class as usize].budget.max.requests;
+        let mut more = parts.min(max / 4).saturating_sub(1);
+        while more > 0 && self.extend(grant, Amount { requests: more, bytes: 0 }, 1).is_err() {
+            more /= 4;
+        }
+        1 + more
+    }
+
+    fn extend(&mut self, grant: &mut Grant, more: Amount, per_free: usize) -> Result<(), Rejected> {
+        let budget = &mut self.classes[grant.class as usize].budget;
+        budget
+            .check(grant.tenant, grant.amount, more, per_free)
+            .map_err(|it| Rejected::new(grant.class, it))?;
+        budget.take(grant.tenant, more);
+        grant.amount += more;
+        Ok(())
+    }
+
+    /// Counts a cost that was not known when the work was admitted.
+    pub fn charge(&mut self, now: Instant, class: Class, tenant: Tenant, cost: u64) {
+        self.classes[class as usize].charge(now, tenant, cost, &self.neighbours);
+    }
+
+    /// Takes a cost off a project's account.
+    pub fn refund(&mut self, class: Class, tenant: Tenant, cost: u64) {
+        self.classes[class as usize].accounts.iter_mut().for_each(|accounts| accounts.refund(tenant, cost));
+    }
+
+    /// How long a project's next request in that class would wait for its quota, if at all.
+    pub fn debt(&self, now: Instant, class: Class, tenant: Tenant) -> Option<Duration> {
+        self.classes[class as usize].accounts.as_ref()?.debt(now, tenant, &self.neighbours)
+    }
+
+    /// Whether a project has a backlog in that class. Where work cannot be refused, this is the
+    /// reason to refuse what causes it.
+    pub fn is_behind(&self, now: Instant, class: Class, tenant: Tenant) -> bool {
+        self.behind(now, class).any(|behind| behind == tenant)
+    }
+
+    fn behind(&self, now: Instant, class: Class) -> impl Iterator<Item = Tenant> {
+        let moment = now.checked_sub(BEHIND_AFTER).unwrap_or(now);
+        self.classes[class as usize].queue.backlogged(BEHIND_REQUESTS, moment)
+    }
+
+    /// The [marks](project_mark) of all projects that may have a debt in that class, or be behind. A caller that
+    /// shares the controller publishes them, so that the ordinary requests of other projects need not lock it.
+    pub fn marks(&self, now: Instant, class: Class) -> u64 {
+        let of_accounts = self.classes[class as usize].accounts.as_ref().map_or(0, Accounts::marks);
+        self.behind(now, class).fold(of_accounts, |marks, tenant| marks | project_mark(tenant))
+    }
+
+    /// Takes note that a project uses the node, unless that was known within `recently`. Returns whether it was news.
+    pub fn note_project(&mut self, now: Instant, tenant: Tenant, recently: Duration) -> bool {
+        self.neighbours.note(now, tenant, recently)
+    }
+
+    /// The requests that have stopped waiting, with their answers.
+    pub fn take_decided(&mut self) -> Vec<(W, Result<Grant, Rejected>)> {
+        std::mem::take(&mut self.decided)
+    }
+
+    /// Whether that class needs the worker to look at its sockets, and then to call [`Controller::next_turn`].
+    pub fn wants_turn(&self, class: Class) -> bool {
+        let state = &self.classes[class as usize];
+        state.rules.per_turn.is_some_and(|full| state.left_in_turn < full as i64 / 2 || state.queue.len() > 0)
+    }
+
+    /// Begins a turn. The one before it `took` so long.
+    pub fn next_turn(&mut self, now: Instant, took: Duration) {
+        let is_reading = self.waiting(Class::Connection) > 0;
+        for state in &mut self.classes {
+            let Some(full) = state.rules.per_turn.map(|full| full as i64) else { continue };
+            let must_give_way = is_reading && state.class == Class::Call;
+            state.left_in_turn = if must_give_way { full / CALLS_WHILE_READING } else { full };
+            state.held_left_in_turn = if took <= SHORT_TURN && !is_reading { full / HELD_CALLS } else { 0 };
+            state.serve(now, &self.neighbours, &mut self.decided);
+        }
+    }
+
+    /// Starts and refuses what is due. While any request waits, it should be called every few milliseconds.
+    pub fn tick(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.ticked, now));
+        for state in self.classes.iter_mut().filter(|state| state.queue.len() > 0) {
+            state.refusals_left += REFUSALS_PER_SECOND * elapsed.as_secs_f64();
+            state.queue.age(now, state.rules.late_after);
+            state.serve(now, &self.neighbours, &mut self.decided);
+            state.expire(now, &self.neighbours, &mut self.decided);
+        }
+    }
+
+    /// Moves the adaptive limits. On a busy node it should be called about twenty times a second.
+    pub fn adjust(&mut self, now: Instant, load: &Load) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted, now));
+        let (elapsed, pressure) = (elapsed.max(Duration::from_millis(1)), load.pressure());
+        self.neighbours.cpu = load.cpu;
+        for ClassState { accounts, queue, .. } in &mut self.classes {
+            accounts.iter_mut().for_each(|accounts| accounts.adjust(now, pressure, queue.len() > 0, elapsed));
+        }
+        let may_widen = load.is_catching_up && !self.is_overloaded();
+        self.catch_up.adjust(pressure, self.catch_up.value(), may_widen, elapsed);
+        self.demand.adjust(pressure, self.demand.value(), false, elapsed);
+    }
+
+    /// As the node's queues begin to stand, work gives way in this order: catching up in the background, then
+    /// fetching for clients, whom other regions can serve, and only then the clients' commits.
+    pub fn catch_up_windows(&self) -> CatchUpWindows {
+        let [catch_up, demand] = [&self.catch_up, &self.demand].map(|level| level.value() as usize);
+        let is_crowded = self.demand.is_cut();
+        CatchUpWindows { catch_up: if is_crowded { catch_up.min(demand) } else { catch_up }, demand }
+    }
+
+    /// Whether clients' calls are waiting for longer than a turn, or commits are being held back.
+    pub fn is_overloaded(&self) -> bool {
+        let [calls, commits] = [Class::Call, Class::Commit].map(|class| &self.classes[class as usize]);
+        calls.queue.has_late()
+            || commits.accounts.as_ref().is_some_and(|accounts| accounts.rate().is_finite())
+    }
+
+    /// How many requests of that class have been admitted and have not ended.
+    pub fn in_progress(&self, class: Class) -> usize {
+        self.classes[class as usize].budget.held.requests
+    }
+
+    /// How many requests of that class are waiting.
+    pub fn waiting(&self, class: Class) -> usize {
+        self.classes[class as usize].queue.len()
+    }
+
+    /// Whether any request is waiting.
+    pub fn has_waiters(&self) -> bool {
+        self.classes.iter().any(|state| state.queue.len() > 0)
+    }
+}
+
+impl<W> ClassState<W> {
+    fn new(class: Class, rules: Rules) -> ClassState<W> {
+        ClassState {
+            class,
+            budget: Budget::new(rules.max_in_progress),
+            accounts: rules.quota.map(Accounts::new),
+            queue: Queue::new(),
+            left_in_turn: rules.per_turn.map_or(i64::MAX, |full| full as i64),
+            held_left_in_turn: 0,
+            refusals_left: 0.0,
+            rules,
+        }
+    }
+
+    /// The first limit that keeps a request from starting now.
+    fn check(&self, now: Instant, request: &Request, neighbours: &Neighbours) -> Result<(), Limit> {
+        check(&self.budget, self.accounts.as_ref(), self.left_in_turn, now, request, neighbours)
+    }
+
+    fn may_wait_for(&self, limit: Limit) -> bool {
+        self.rules.waits_for_room || !matches!(limit, Limit::Requests | Limit::Bytes)
+    }
+
+    fn start(&mut self, now: Instant, request: &Request, neighbours: &Neighbours) -> Grant {
+        let amount = self.budget.amount_of(request.bytes);
+        self.budget.take(request.tenant, amount);
+        self.charge(now, request.tenant, request.cost, neighbours);
+        self.refusals_left = (self.refusals_left + 1.0 / ADMITTED_PER_REFUSAL).min(REFUSALS_PER_SECOND);
+        Grant { class: self.class, tenant: request.tenant, amount }
+    }
+
+    fn charge(&mut self, now: Instant, tenant: Tenant, cost: u64, neighbours: &Neighbours) {
+        if self.rules.per_turn.is_some() {
+            self.left_in_turn -= cost as i64;
+        }
+        self.accounts.iter_mut().for_each(|accounts| accounts.charge(now, tenant, cost, neighbours));
+    }
+
+    fn refusal(&self, now: Instant, request: &Request, limit: Limit, neighbours: &Neighbours) -> Rejected {
+        let usual = Rejected::new(self.class, limit);
+        let debt = self.accounts.as_ref().and_then(|accounts| accounts.debt(now, request.tenant, neighbours));
+        Rejected { retry_after: debt.unwrap_or_default().max(usual.retry_after), ..usual }
+    }
+
+    /// Decides the waiting requests that no longer have anything to wait for.
+    fn serve(
+        &mut self,
+        now: Instant,
+        neighbours: &Neighbours,
+        decided: &mut Vec<(W, Result<Grant, Rejected>)>,
+    ) {
+        for part in [Part::Timely, Part::Late] {
+            let is_held = part == Part::Late && self.rules.max_hold.is_some();
+            while self.queue.len() > 0 && (!is_held || self.held_left_in_turn > 0) {
+                let ClassState { budget, accounts, left_in_turn, rules, .. } = self;
+                let may_go = |waiter: &Waiter<W>| match check(
+                    budget,
+                    accounts.as_ref(),
+                    *left_in_turn,
+                    now,
+                    &waiter.request,
+                    neighbours,
+                ) {
+                    Ok(()) => true,
+                    Err(limit) => !rules.waits_for_room && matches!(limit, Limit::Requests | Limit::Bytes),
+                };
+                let Some(Waiter { request, until, token, .. }) = self.queue.pop(part, may_go) else { break };
+                self.held_left_in_turn -= i64::from(is_held);
+                let answer = match self.check(now, &request, neighbours) {
+                    Ok(()) if now < until => Ok(self.start(now, &request, neighbours)),
+                    verdict => {
+                        Err(self.refusal(now, &request, verdict.err().unwrap_or(Limit::Queue), neighbours))
+                    }
+                };
+                decided.push((token, answer));
+            }
+        }
+    }
+
+    /// Refuses the requests that have waited for too long.
+    fn expire(
+        &mut self,
+        now: Instant,
+        neighbours: &Neighbours,
+        decided: &mut Vec<(W, Result<Grant, Rejected>)>,
+    ) {
+        loop {
+            let (may_refuse, max_wait) = (self.refusals_left >= 1.0, self.rules.max_wait);
+            let is_due =
+                |waiter: &Waiter<W>| now >= waiter.until || (may_refuse && now >= waiter.since + max_wait);
+            let Some(Waiter { request, token, .. }) = self.queue.pop_hopeless(is_due) else { return };
+            self.refusals_left = (self.refusals_left - 1.0).clamp(0.0, REFUSALS_PER_SECOND);
+            let otherwise = if self.rules.per_turn.is_some() { Limit::Turn } else { Limit::Queue };
+            let limit = self.check(now, &request, neighbours).err().unwrap_or(otherwise);
+            decided.push((token, Err(self.refusal(now, &request, limit, neighbours))));
+        }
+    }
+}
+
+/// [`ClassState::check`], for a caller that has borrowed the class's queue.
+fn check(
+    budget: &Budget,
+    accounts: Option<&Accounts>,
+    left_in_turn: i64,
+    now: Instant,
+    request: &Request,
+    neighbours: &Neighbours,
+) -> Result<(), Limit> {
+    if request.priority != Priority::Prepaid {
+        if left_in_turn <= 0 {
+            return Err(Limit::Turn);
+        }
+        if accounts.is_some_and(|accounts| accounts.debt(now, request.tenant, neighbours).is_some()) {
+            return Err(Limit::Quota);
+        }
+    }
+    budget.check(request.tenant, Amount::default(), budget.amount_of(request.bytes), HELD_PER_FREE)
+}

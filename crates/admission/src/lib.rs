@@ -1,0 +1,45 @@
+//! Admission control: decides which work starts now, which waits, and which is refused.
+//!
+//! Every kind of work that clients can cause is a [`Class`], and [`Class::rules`] is the one table of their limits.
+//! Work asks once, with [`Controller::admit`], and holds a [`Grant`] until it has ended. A class can be limited in
+//! three ways:
+//!
+//! - by what is **in progress**, in requests and in bytes, of which no project may take all (`budget`);
+//! - by what starts in one **turn** of a worker's event loop, so that votes and pings never wait for long;
+//! - by a **quota** for each project in each second (`quota`), which for some classes follows the load (`adaptive`).
+//!
+//! What cannot start waits in the class's `queue`, or gets a [`Rejected`] that names the limit.
+//!
+//! This crate does no I/O and reads no clock. It is told the time, so its tests simulate minutes of overload in
+//! milliseconds. `docs/overload.md` describes the same table for operators.
+//!
+//! ```
+//! use std::time::Instant;
+//! use quorate_admission::{Class, Controller, Decision, Limit, Request, Settings};
+//! use quorate_protocol::Tenant;
+//!
+//! let now = Instant::now();
+//! let mut controller = Controller::new(&Settings { max_requests: 1, ..Settings::default() }, now);
+//! let call = Request::new(Class::Call, Tenant(7));
+//! let Decision::Admitted(first) = controller.admit(now, call, || "first") else { panic!() };
+//! let Decision::Rejected(second) = controller.admit(now, call, || "second") else { panic!() };
+//! assert_eq!(second.limit, Limit::Requests);
+//! controller.release(now, first);
+//! ```
+
+#![warn(missing_docs)]
+
+mod adaptive;
+mod budget;
+mod class;
+mod controller;
+mod load;
+mod queue;
+mod quota;
+mod request;
+
+pub use class::{Class, Rules, Scope, Settings};
+pub use controller::{CatchUpWindows, Controller};
+pub use load::{Load, StandingDelay};
+pub use quota::project_mark;
+pub use request::{Decision, Grant, Limit, Priority, Rejected, Request};

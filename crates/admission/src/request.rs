@@ -1,0 +1,160 @@
+//! What work asks of admission control, and the answers that it can get.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::Tenant;
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+use crate::budget::Amount;
+
+/// A piece of work that asks to start.
+#[derive(Clone, Copy, Debug)]
+pub struct Request {
+    /// The kind of work.
+    pub class: Class,
+    /// The project that it is for. The default stands for the cluster itself.
+    pub tenant: Tenant,
+    /// The memory that it holds, both while it waits and while it is in progress.
+    pub bytes: usize,
+    /// What starting it takes from the turn and from its project's quota, in the unit of its class.
+    pub cost: u64,
+    /// How it queues.
+    pub priority: Priority,
+    /// It is refused if it has not started by then. The class has a limit on waiting too.
+    pub deadline: Option<Instant>,
+}
+
+/// How a request queues. Each project has a queue for each priority, and those queues take turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// The usual case.
+    Normal,
+    /// It comes from a connection with many calls in progress, so it must not push other connections' calls out.
+    Bulk,
+    /// It finishes something that has waited already, such as a transaction. It is charged, but waits only for room.
+    Prepaid,
+}
+
+impl Request {
+    /// A request of normal priority that holds no memory, costs nothing yet, and has no deadline of its own.
+    pub fn new(class: Class, tenant: Tenant) -> Request {
+        Request { class, tenant, bytes: 0, cost: 0, priority: Priority::Normal, deadline: None }
+    }
+
+    /// The same request, holding so much memory.
+    #[must_use]
+    pub fn holding(self, bytes: usize) -> Request {
+        Request { bytes, ..self }
+    }
+
+    /// The same request, with this cost.
+    #[must_use]
+    pub fn costing(self, cost: u64) -> Request {
+        Request { cost, ..self }
+    }
+
+    /// The same request, with this priority.
+    #[must_use]
+    pub fn with(self, priority: Priority) -> Request {
+        Request { priority, ..self }
+    }
+
+    /// The same request, with this deadline.
+    #[must_use]
+    pub fn by(self, deadline: Instant) -> Request {
+        Request { deadline: Some(deadline), ..self }
+    }
+}
+
+/// The first answer to a [`Request`].
+#[derive(Debug)]
+#[must_use]
+pub enum Decision {
+    /// The work may start.
+    Admitted(Grant),
+    /// It waits. The answer will be among [`Controller::take_decided`](crate::Controller::take_decided).
+    Queued,
+    /// It must not start.
+    Rejected(Rejected),
+}
+
+/// What admitted work holds. It must be given back to [`Controller::release`](crate::Controller::release).
+#[derive(Debug)]
+#[must_use]
+pub struct Grant {
+    pub(crate) class: Class,
+    pub(crate) tenant: Tenant,
+    pub(crate) amount: Amount,
+}
+
+/// Which of a class's limits has refused a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Limit {
+    /// The number of requests in progress, or the project's part of that.
+    Requests,
+    /// The bytes that those hold, or the project's part of that.
+    Bytes,
+    /// The worker was too busy to give it a turn in time.
+    Turn,
+    /// The project has used up its quota.
+    Quota,
+    /// The queue was full.
+    Queue,
+    /// Too many transactions wait for one entity group. The protocol enforces this one.
+    GroupQueue,
+}
+
+impl Limit {
+    /// The limit's name in metrics and in error messages.
+    pub fn name(self) -> &'static str {
+        match self {
+            Limit::Requests => "requests",
+            Limit::Bytes => "bytes",
+            Limit::Turn => "turn",
+            Limit::Quota => "quota",
+            Limit::Queue => "queue",
+            Limit::GroupQueue => "group_queue",
+        }
+    }
+}
+
+/// A refusal. It is displayed as the end of a sentence that begins "the node refused this call because".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejected {
+    /// The class whose limit it was.
+    pub class: Class,
+    /// The limit.
+    pub limit: Limit,
+    /// How long the caller should wait before it tries again.
+    pub retry_after: Duration,
+}
+
+impl Rejected {
+    /// A refusal with the usual advice on when to try again.
+    pub fn new(class: Class, limit: Limit) -> Rejected {
+        Rejected { class, limit, retry_after: Duration::from_millis(200) }
+    }
+
+    /// Whether another region might serve the request. Limits on hot groups and on expensive work hold anywhere.
+    pub fn is_local(&self) -> bool {
+        matches!(self.class, Class::Call | Class::Handoff | Class::Forwarded | Class::Commit)
+            && self.limit != Limit::GroupQueue
+    }
+}
+
+impl fmt::Display for Rejected {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = self.class.description();
+        match self.limit {
+            Limit::Requests => write!(f, "it has too many requests in progress among its {what}"),
+            Limit::Bytes => write!(f, "it has too many requests in progress for the memory of its {what}"),
+            Limit::Turn => write!(f, "it is overloaded, and had no time for more {what}"),
+            Limit::Quota => write!(f, "this project has reached the limit of its share for {what}"),
+            Limit::Queue => write!(f, "its queue of {what} is full"),
+            Limit::GroupQueue => write!(f, "this entity group has too many requests in progress"),
+        }?;
+        write!(f, " (limit: {}/{})", self.class.name(), self.limit.name())
+    }
+}

@@ -1,0 +1,304 @@
+//! Admission control with simulated time: single limits first, and then a whole worker under overload.
+
+use std::time::{Duration, Instant};
+
+use quorate_admission::*;
+use quorate_protocol::Tenant;
+
+const GREEDY: Tenant = Tenant(1);
+const MODEST: Tenant = Tenant(2);
+const MIB: usize = 1 << 20;
+
+fn millis(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// A controller and its clock. A waiter is known by the time at which it arrived.
+struct Rig {
+    controller: Controller<Instant>,
+    now: Instant,
+}
+
+impl Rig {
+    fn new(settings: Settings) -> Rig {
+        let now = Instant::now();
+        Rig { controller: Controller::new(&settings, now), now }
+    }
+
+    fn admit(&mut self, request: Request) -> Decision {
+        let now = self.now;
+        self.controller.admit(now, request, || now)
+    }
+
+    /// Admits copies of the request until one is not admitted.
+    fn fill(&mut self, request: Request) -> Vec<Grant> {
+        std::iter::from_fn(|| {
+            if let Decision::Admitted(grant) = self.admit(request) { Some(grant) } else { None }
+        })
+        .collect()
+    }
+
+    /// Lets time pass under a steady load, and returns what is decided meanwhile.
+    fn pass(&mut self, span: Duration, load: Load) -> Vec<Result<Grant, Rejected>> {
+        for step in 1..=span.as_millis() / 10 {
+            self.now += millis(10);
+            self.controller.tick(self.now);
+            if step % 5 == 0 {
+                self.controller.adjust(self.now, &load);
+            }
+        }
+        self.controller.take_decided().into_iter().map(|(_, answer)| answer).collect()
+    }
+
+    fn note(&mut self, tenant: Tenant) {
+        self.controller.note_project(self.now, tenant, Duration::ZERO);
+    }
+}
+
+fn with_max_requests(max_requests: usize) -> Rig {
+    Rig::new(Settings { max_requests, ..Settings::default() })
+}
+
+#[test]
+fn one_project_gets_all_the_requests_that_are_configured_and_another_still_gets_in() {
+    for max in [1, 4, 100, 8192] {
+        let mut rig = with_max_requests(max);
+        assert_eq!(rig.fill(Request::new(Class::Call, GREEDY)).len(), max);
+        assert!(matches!(rig.admit(Request::new(Class::Call, MODEST)), Decision::Admitted(_)), "{max}");
+    }
+}
+
+#[test]
+fn one_project_cannot_fill_a_limit_on_bytes_and_a_refusal_names_it() {
+    let mut rig = Rig::new(Settings { max_request_bytes: 1000, ..Settings::default() });
+    let call = |tenant| Request::new(Class::Call, tenant).holding(50);
+    let held = [GREEDY, MODEST].map(|tenant| rig.fill(call(tenant)));
+    assert_eq!(held.each_ref().map(Vec::len), [15, 4]);
+    let Decision::Rejected(refusal) = rig.admit(call(GREEDY)) else { panic!("it was not refused") };
+    assert!(refusal.to_string().ends_with("(limit: call/bytes)"), "{refusal}");
+
+    held.into_iter().flatten().for_each(|grant| rig.controller.release(rig.now, grant));
+    assert_eq!(rig.controller.in_progress(Class::Call), 0);
+    assert!(matches!(rig.admit(call(GREEDY).holding(5000)), Decision::Admitted(_)), "alone, any size fits");
+}
+
+#[test]
+fn wide_requests_narrow_before_ordinary_ones_are_refused() {
+    let (mut rig, call) = (with_max_requests(750), Request::new(Class::Call, GREEDY));
+    let admit =
+        |_| if let Decision::Admitted(grant) = rig.admit(call) { grant } else { panic!("it is full") };
+    let mut grants: Vec<_> = (0..100).map(admit).collect();
+    let widths: Vec<_> = grants.iter_mut().map(|grant| rig.controller.widen(grant, 100)).collect();
+    assert_eq!((widths[0], widths[99]), (100, 1));
+    assert!(matches!(rig.admit(call), Decision::Admitted(_)));
+}
+
+#[test]
+fn a_large_commit_waits_for_room_and_lets_other_projects_by() {
+    let mut rig = Rig::new(Settings::default());
+    let commit = |tenant, mib| Request::new(Class::LargeRoute, tenant).holding(mib * MIB);
+    let first = rig.fill(commit(GREEDY, 9));
+    assert!(matches!(rig.admit(commit(GREEDY, 100)), Decision::Queued));
+    assert!(matches!(rig.admit(commit(MODEST, 3)), Decision::Admitted(_)));
+    first.into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
+    let answers = rig.pass(millis(4000), Load::default());
+    assert!(matches!(answers[..], [Ok(_), Err(Rejected { limit: Limit::Bytes, .. })]), "{answers:?}");
+}
+
+#[test]
+fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connection() {
+    let flood = Request::new(Class::Call, GREEDY).costing(1).with(Priority::Bulk);
+    for modest in [Request { tenant: MODEST, ..flood }, flood.with(Priority::Normal)] {
+        let mut rig = with_max_requests(1000);
+        rig.fill(flood).into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
+        (0..30_000).for_each(|_| _ = rig.admit(flood));
+        rig.now += millis(1);
+        let arrived = rig.now;
+        (0..50).for_each(|_| _ = rig.admit(modest));
+        rig.now += millis(1);
+        (0..30_000).for_each(|_| _ = rig.admit(flood));
+        rig.controller.next_turn(rig.now, millis(1));
+        let decided = rig.controller.take_decided();
+        assert_eq!(decided.iter().filter(|(since, answer)| *since == arrived && answer.is_ok()).count(), 50);
+        assert!(rig.controller.waiting(Class::Call) <= 24_000);
+    }
+}
+
+#[test]
+fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
+    let (mut rig, hour) = (Rig::new(Settings::default()), 3_600_000_000);
+    let debt = |rig: &Rig, tenant| rig.controller.debt(rig.now, Class::MediumRead, tenant);
+    [GREEDY, Tenant::default()].into_iter().for_each(|tenant| rig.note(tenant));
+    rig.controller.charge(rig.now, Class::MediumRead, GREEDY, hour);
+    rig.note(MODEST);
+    assert_eq!(debt(&rig, GREEDY), None, "what it took while it was alone does not count");
+
+    rig.controller.charge(rig.now, Class::MediumRead, GREEDY, hour);
+    rig.controller.charge(rig.now, Class::MediumRead, MODEST, 100_000);
+    assert!(debt(&rig, GREEDY).is_some() && debt(&rig, MODEST).is_none());
+    assert_ne!(rig.controller.marks(rig.now, Class::MediumRead) & project_mark(GREEDY), 0);
+
+    assert!(matches!(rig.admit(Request::new(Class::MediumRead, GREEDY)), Decision::Queued));
+    for _ in 0..10 {
+        rig.note(MODEST);
+        assert!(rig.pass(millis(1000), Load::default()).is_empty(), "it waits although it sends nothing new");
+    }
+    assert!(matches!(rig.pass(millis(3000), Load::default())[..], [Ok(_)]), "the other project has left");
+}
+
+#[test]
+fn a_project_with_a_backlog_of_long_applies_leaves_a_thread_to_the_others_and_is_behind_alone() {
+    let mut rig = Rig::new(Settings::default());
+    let apply = |tenant| Request::new(Class::LongApply, tenant);
+    let _running = rig.fill(apply(GREEDY));
+    (0..100).for_each(|_| _ = rig.admit(apply(GREEDY)));
+    assert!(matches!(rig.admit(apply(MODEST)), Decision::Admitted(_)));
+    let is_behind = |rig: &Rig, tenant| rig.controller.is_behind(rig.now, Class::LongApply, tenant);
+    assert!(!is_behind(&rig, GREEDY));
+    assert!(rig.pass(millis(600_000), Load::default()).is_empty(), "a chosen entry is never refused");
+    assert!(is_behind(&rig, GREEDY) && !is_behind(&rig, MODEST));
+}
+
+#[test]
+fn uploads_take_all_the_room_that_there_is_and_a_trickle_when_there_is_none() {
+    let upload = |tenant| Request::new(Class::Upload, tenant).costing(1_000_000);
+    let passed_in_last_second = |load| {
+        let (mut rig, mut passed) = (Rig::new(Settings::default()), 0);
+        for step in 0..100 {
+            let at_once =
+                (0..5).filter(|_| matches!(rig.admit(upload(GREEDY)), Decision::Admitted(_))).count();
+            let later = rig.pass(millis(50), load).iter().flatten().count();
+            passed += if step >= 80 { at_once + later } else { 0 };
+        }
+        assert!(matches!(rig.admit(upload(MODEST)), Decision::Admitted(_)), "it owes nothing itself");
+        passed
+    };
+    let full_cores = Load { cpu: 1.0, has_readers: true, ..Load::default() };
+    assert!(passed_in_last_second(Load::default()) >= 100);
+    assert!(passed_in_last_second(Load { has_readers: false, ..full_cores }) >= 100);
+    assert!((2..=4).contains(&passed_in_last_second(full_cores)));
+}
+
+#[test]
+fn catching_up_gives_way_first_and_neither_window_closes() {
+    let mut rig = Rig::new(Settings::default());
+    let mut after = |jobs| {
+        rig.pass(millis(5000), Load { jobs: millis(jobs), is_catching_up: true, ..Load::default() });
+        let CatchUpWindows { catch_up, demand } = rig.controller.catch_up_windows();
+        (catch_up, demand, rig.controller.is_overloaded())
+    };
+    let expected =
+        [(8192, 512, false), (256, 512, false), (16, 16, false), (16, 16, true), (8192, 512, false)];
+    assert_eq!([0, 8, 20, 100, 0].map(&mut after), expected);
+}
+
+#[test]
+fn one_long_delay_is_no_overload() {
+    let mut rig = Rig::new(Settings::default());
+    for sync in [500, 0, 500] {
+        rig.pass(millis(50), Load { sync: millis(sync), ..Load::default() });
+        assert!(!rig.controller.is_overloaded());
+    }
+}
+
+/// Commits reach a disk that applies 2,000 in a second one round trip after they were admitted.
+#[test]
+fn commits_settle_at_what_the_disk_can_take_and_the_limit_goes_with_the_overload() {
+    let mut rig = Rig::new(Settings::default());
+    let (mut in_flight, mut backlog) = (std::collections::VecDeque::from([0, 0]), 0usize);
+    let mut run = |offered_in_50_ms: usize, seconds: usize| {
+        let (mut applied, mut longest) = (0, Duration::ZERO);
+        for step in 0..20 * seconds {
+            let jobs = Duration::from_micros(500 * backlog as u64);
+            let commit = Request::new(Class::Commit, GREEDY).costing(9 << 10);
+            let admitted =
+                |_| if let Decision::Admitted(grant) = rig.admit(commit) { Some(grant) } else { None };
+            let mut grants: Vec<_> = (0..offered_in_50_ms).filter_map(admitted).collect();
+            grants.extend(rig.pass(millis(50), Load { jobs, ..Load::default() }).into_iter().flatten());
+            in_flight.push_back(grants.len());
+            grants.into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
+            backlog += in_flight.pop_front().unwrap();
+            let done = backlog.min(100);
+            backlog -= done;
+            if step >= 40 {
+                (applied, longest) = (applied + done, longest.max(jobs));
+            }
+        }
+        (applied / (seconds - 2), longest, rig.controller.is_overloaded())
+    };
+    let (goodput, longest, is_overloaded) = run(200, 60);
+    assert!(goodput > 1800 && longest < millis(350) && is_overloaded, "{goodput} {longest:?}");
+    let (goodput, longest, is_overloaded) = run(50, 10);
+    assert!(goodput >= 1000 && longest < millis(50) && !is_overloaded, "{goodput} {longest:?}");
+}
+
+/// One worker, on which reading a call takes 2 µs, refusing it 2 µs more, and serving it 38. So it can serve 25,000
+/// in a second. Clients send every refused call again, for ten seconds.
+#[test]
+fn at_twice_saturation_goodput_holds_and_new_calls_are_quick_as_soon_as_it_ends() {
+    let (mut rig, micros) = (Rig::new(Settings::default()), Duration::from_micros);
+    let (call, mut retries) = (Request::new(Class::Call, GREEDY).costing(1), 0);
+    let mut run = |per_second: f64, seconds| {
+        let (end, mut last, mut due) = (rig.now + Duration::from_secs(seconds), rig.now, 0.0);
+        let (began, mut ticked, mut served, mut slowest_new) = (rig.now, rig.now, 0, Duration::ZERO);
+        while rig.now < end {
+            let took = rig.now - std::mem::replace(&mut last, rig.now);
+            due += per_second * took.as_secs_f64();
+            rig.controller.next_turn(rig.now, took);
+            if rig.now >= ticked + millis(10) {
+                ticked = rig.now;
+                rig.controller.tick(rig.now);
+            }
+            let mut answers = Vec::new();
+            for _ in 0..due as usize + std::mem::take(&mut retries) {
+                rig.now += micros(2);
+                if let Decision::Admitted(grant) = rig.admit(call) {
+                    answers.push((rig.now, Ok(grant)));
+                }
+            }
+            due = due.fract();
+            for (since, answer) in answers.into_iter().chain(rig.controller.take_decided()) {
+                let Ok(grant) = answer else {
+                    rig.now += micros(2);
+                    retries += usize::from(rig.now - since < millis(10_000));
+                    continue;
+                };
+                (rig.now, served) = (rig.now + micros(38), served + 1);
+                rig.controller.release(rig.now, grant);
+                if since > began + millis(1000) {
+                    slowest_new = slowest_new.max(rig.now - since);
+                }
+            }
+            rig.now += micros(20);
+        }
+        (served / seconds, slowest_new, rig.controller.waiting(Class::Call))
+    };
+    let (goodput, _, waiting) = run(50_000.0, 6);
+    assert!(goodput > 22_500 && waiting <= 24 * 8192, "{goodput} {waiting}");
+    let (goodput, slowest_new, _) = run(12_500.0, 5);
+    assert!(goodput > 12_500 && slowest_new < millis(15), "{goodput} {slowest_new:?}");
+}
+
+#[test]
+fn a_slight_overload_refuses_quickly_and_a_held_call_hears_before_its_deadline() {
+    let call = Request::new(Class::Call, GREEDY).costing(1);
+    for (excess, held) in [(100, 0), (10_000, 9000)] {
+        let mut rig = Rig::new(Settings::default());
+        let deadline = rig.now + millis(2000);
+        let _started = rig.fill(call.by(deadline));
+        (0..excess).for_each(|_| _ = rig.admit(call.by(deadline)));
+        let refusals = rig.pass(millis(600), Load::default());
+        assert!(refusals.iter().all(|answer| answer.as_ref().is_err_and(|why| why.limit == Limit::Turn)));
+        assert!(refusals.len() >= 100 && rig.controller.waiting(Class::Call) >= held);
+        rig.pass(millis(1400), Load::default());
+        assert_eq!(rig.controller.waiting(Class::Call), 0);
+    }
+}
+
+#[test]
+fn the_documents_name_every_class() {
+    let page = include_str!("../../../docs/overload.md");
+    for class in Class::ALL {
+        assert!(page.contains(&format!("| `{}` |", class.name())), "{}", class.name());
+    }
+}

@@ -1,0 +1,161 @@
+//! Decides, from its head alone, whether a request may go any further.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use http::header::{AUTHORIZATION, HOST, ORIGIN};
+use http::request::Parts;
+use http::uri::Authority;
+use http::{HeaderMap, Uri};
+use quorate_node::Node;
+use tonic::Status;
+
+use super::{Access, Keeper, Pass, unauthenticated};
+
+#[derive(Clone)]
+pub enum Guard {
+    Tokens(Arc<Keeper>),
+    /// A connection without TLS to a node that takes tokens. It may only ask about health.
+    Unencrypted,
+    /// No tokens, so only the name that it uses gives a web page away. These names are ours.
+    Open(Arc<[String]>),
+}
+
+impl Guard {
+    /// The guard of connections that do not use TLS.
+    pub fn in_the_clear(&self) -> &Guard {
+        if matches!(self, Guard::Tokens(_)) { &Guard::Unencrypted } else { self }
+    }
+
+    pub fn keeper(&self) -> Option<Arc<Keeper>> {
+        if let Guard::Tokens(keeper) = self { Some(keeper.clone()) } else { None }
+    }
+
+    /// Whether the node is ready and can judge tokens; otherwise why not.
+    pub async fn readiness(&self, node: &Node) -> Result<(), String> {
+        node.membership().readiness().await?;
+        match self {
+            Guard::Tokens(keeper) if !keeper.is_confirmed() => {
+                Err("no majority of the regions has confirmed this node's list of tokens".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The token of a gRPC call. `None` may do anything: there are no tokens.
+    pub async fn for_grpc(&self, headers: &HeaderMap) -> Result<Option<Pass>, Status> {
+        self.identify(headers, false).await
+    }
+
+    /// The token of a Datastore call over plain HTTP.
+    pub async fn for_rest(&self, head: &Parts) -> Result<Option<Pass>, Status> {
+        // A browser's POST always has both headers, so a call with neither is a program's.
+        if head.headers.contains_key(HOST) || head.headers.contains_key(ORIGIN) {
+            self.refuse_other_sites(head)?;
+        }
+        self.identify(&head.headers, false).await
+    }
+
+    /// Any other request. A path needs the most unless it is named here, so a new one is never open by mistake.
+    pub async fn for_route(&self, head: &Parts) -> Result<Option<Pass>, Status> {
+        let access = if head.uri.path() == "/metrics" { Access::Read } else { Access::Admin };
+        self.refuse_other_sites(head)?;
+        let pass = self.identify(&head.headers, true).await?;
+        pass.iter().try_for_each(|pass| pass.grant.check(access, None))?;
+        Ok(pass)
+    }
+
+    async fn identify(&self, headers: &HeaderMap, from_browser: bool) -> Result<Option<Pass>, Status> {
+        let keeper = match self {
+            Guard::Tokens(keeper) => keeper,
+            Guard::Unencrypted => {
+                return Err(Status::unauthenticated("this node needs TLS and a token. Nothing was done."));
+            }
+            Guard::Open(_) => return Ok(None),
+        };
+        let offered = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+        let pair;
+        let secret = match offered {
+            Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => secret.as_bytes(),
+            // A browser asks for a password, and sends it with all of the console's requests.
+            Some((scheme, encoded)) if from_browser && scheme.eq_ignore_ascii_case("basic") => {
+                pair = BASE64_STANDARD.decode(encoded).unwrap_or_default();
+                pair.rsplit(|&byte| byte == b':').next().unwrap_or_default()
+            }
+            _ => return Err(unauthenticated()),
+        };
+        Pass::of(keeper, secret).await.map(Some)
+    }
+
+    /// A browser says which site's page a request comes from. It takes a page whose name was made to
+    /// resolve to this machine for one of ours, and then the name gives it away. With tokens, TLS does.
+    fn refuse_other_sites(&self, head: &Parts) -> Result<(), Status> {
+        let named = || head.headers.get(HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+        let host = head.uri.authority().cloned().or_else(named);
+        let is_ours = |origin: Uri| {
+            let is_downgraded = matches!(self, Guard::Tokens(_)) && origin.scheme_str() != Some("https");
+            origin.authority().is_some() && origin.authority() == host.as_ref() && !is_downgraded
+        };
+        if head.headers.get(ORIGIN).is_some_and(|origin| !Uri::try_from(origin.as_bytes()).is_ok_and(is_ours))
+        {
+            return Err(Status::permission_denied(
+                "requests from other sites are refused. Nothing was done. Use this node's own address.",
+            ));
+        }
+        match self {
+            Guard::Open(names) if !host.is_some_and(|host| is_our_name(&host, names)) => {
+                Err(Status::permission_denied(
+                    "the request's Host is missing, or is not a name of this node. Nothing was done. Use the \
+                     node's address, or add the name to `client_hosts` in its configuration.",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Whether the name is one of the configured `names`, or one that nobody on the internet can own.
+fn is_our_name(authority: &Authority, names: &[String]) -> bool {
+    let host = authority.host().to_ascii_lowercase();
+    let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    let is_single_label =
+        !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let is_listed = names.iter().any(|name| name.eq_ignore_ascii_case(&host));
+    !authority.as_str().contains('@')
+        && (is_address || is_single_label || is_listed || host.ends_with(".localhost"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_our_own_pages_get_through() {
+        let guard = Guard::Open(["quorate.example.com".to_owned()].into());
+        for (host, origin, allowed) in [
+            ("127.0.0.1:8081", None, true),
+            ("[::1]:8081", Some("http://[::1]:8081"), true),
+            ("localhost:8081", Some("http://localhost:8081"), true),
+            ("localhost:8081", Some("http://localhost:3000"), false),
+            ("127.0.0.1:8081", Some("https://example.com"), false),
+            ("127.0.0.1:8081", Some("null"), false),
+            ("example.com:8081", Some("http://example.com:8081"), false),
+            ("example.com:8081", None, false),
+            ("Quorate.Example.com:8081", None, true),
+            ("quorate.example.com.attacker.example", None, false),
+            ("a`b.attacker.example:8081", None, false),
+            ("attacker.example@127.0.0.1", None, false),
+            ("attacker.", None, false),
+            ("", None, false),
+        ] {
+            let request = http::Request::post("/admin/vouch").header(HOST, host);
+            let request = origin.into_iter().fold(request, |request, origin| request.header(ORIGIN, origin));
+            let (head, ()) = request.body(()).unwrap().into_parts();
+            assert_eq!(guard.refuse_other_sites(&head).is_ok(), allowed, "{host} {origin:?}");
+        }
+        let (nameless, ()) = http::Request::get("/admin/status").body(()).unwrap().into_parts();
+        assert!(guard.refuse_other_sites(&nameless).is_err());
+    }
+}

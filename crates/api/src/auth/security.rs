@@ -1,0 +1,60 @@
+//! How a node's client port is protected, and the rule that an exposed one must be.
+
+use std::io;
+use std::sync::Arc;
+
+use quorate_node::{Config, Node};
+use tokio_rustls::TlsAcceptor;
+
+use super::keeper::Configured;
+use super::{Guard, Hash, Keeper};
+use crate::server::tls;
+
+/// The certificate and the configured tokens, if the node takes tokens.
+pub struct Security(Option<(TlsAcceptor, Configured)>);
+
+impl Security {
+    /// Call it before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
+    pub fn of(config: &Config, insecure: bool) -> io::Result<Security> {
+        let exposed =
+            [config.client_listen, config.peer_listen].into_iter().find(|at| !at.ip().is_loopback());
+        let missing = [
+            config.clients.is_none().then_some("a [clients] table (TLS and tokens for clients)"),
+            config.tls.is_none().then_some("a [tls] table (its certificate for other nodes)"),
+        ];
+        let missing = missing.into_iter().flatten().collect::<Vec<_>>().join(" and ");
+        if let Some(address) = exposed.filter(|_| !missing.is_empty()) {
+            let problem = format!("listening on {address}, beyond loopback, needs {missing}");
+            if !insecure {
+                return Err(io::Error::other(format!(
+                    "{problem}. See docs/security.md. If all who can reach this machine may read and change \
+                     all data, pass --insecure"
+                )));
+            }
+            tracing::warn!("{problem}, but --insecure was given");
+        }
+        let Some(clients) = &config.clients else { return Ok(Security(None)) };
+        let parse = |field: &str, hex: &str| {
+            let problem = format!("`{field}` must be the 64 hex digits that `quorate token root` prints");
+            Hash::from_hex(hex).ok_or_else(|| io::Error::other(problem))
+        };
+        let root = parse("root_token_hash", &clients.root_token_hash)?;
+        let recovery = clients.recovery_token_hash.as_ref().map(|hex| parse("recovery_token_hash", hex));
+        Ok(Security(Some((tls::load(clients)?, Configured { root, recovery: recovery.transpose()? }))))
+    }
+
+    /// What accepts clients' TLS connections, if TLS is on.
+    pub(crate) fn acceptor(&self) -> Option<TlsAcceptor> {
+        self.0.as_ref().map(|(tls, _)| tls.clone())
+    }
+
+    pub(crate) async fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
+        let (tls, configured) = self.0.unzip();
+        let keeper = Keeper::start(node.clone(), configured).await?;
+        let guard = match tls {
+            Some(_) => Guard::Tokens(keeper),
+            None => Guard::Open(node.config().client_hosts.as_slice().into()),
+        };
+        Ok((guard, tls))
+    }
+}

@@ -1,0 +1,134 @@
+//! A socket that takes requests a few at a time, and none while it cannot get rid of its answers.
+//!
+//! Without this a client that only ever writes would keep a thread to itself, and make us hold a
+//! refusal for each of its requests.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// Bytes after which a connection deals with what it has read before it reads on.
+const RATION: usize = 8 << 10;
+/// A connection that cannot catch up reads one ration more in each round, up to this many. Otherwise its
+/// backlog would stay in the socket, where it grows to seconds while the node sees no queue.
+const MAX_RATIONS: usize = 8;
+
+/// What a connection has read in this round. Its task starts each round afresh.
+#[derive(Default)]
+pub struct Ration {
+    read: AtomicUsize,
+    /// How many rounds in a row have ended with more to read.
+    behind: AtomicUsize,
+}
+
+impl Ration {
+    pub fn begin(&self, may_grow: bool) {
+        let behind = if may_grow && self.is_over() { self.behind.load(Relaxed) + 1 } else { 0 };
+        self.behind.store(behind.min(MAX_RATIONS - 1), Relaxed);
+        self.read.store(0, Relaxed);
+    }
+
+    /// The ration is used up, so more requests are probably waiting.
+    pub fn is_over(&self) -> bool {
+        self.read.load(Relaxed) >= RATION * (1 + self.behind.load(Relaxed))
+    }
+}
+
+pub struct Backpressure<'a, S> {
+    socket: S,
+    ration: &'a Ration,
+    clogged: bool,
+}
+
+impl<'a, S> Backpressure<'a, S> {
+    pub fn new(socket: S, ration: &'a Ration) -> Self {
+        Backpressure { socket, ration, clogged: false }
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.clogged {
+            // One task both reads and writes, and the write that is stuck will wake it.
+            return Poll::Pending;
+        }
+        if self.ration.is_over() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = into.filled().len();
+        let read = Pin::new(&mut self.socket).poll_read(cx, into);
+        self.ration.read.fetch_add(into.filled().len() - before, Relaxed);
+        read
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Backpressure<'_, S> {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, pieces);
+        if std::mem::replace(&mut self.clogged, written.is_pending()) && written.is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        written
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn requests_wait_until_the_client_takes_its_answers() {
+        let (ours, mut client) = duplex(1);
+        let ration = Ration::default();
+        let mut ours = Backpressure::new(ours, &ration);
+        client.write_u8(7).await.unwrap();
+        assert!(ours.write_all(&[1, 2]).now_or_never().is_none());
+        assert!(ours.read_u8().now_or_never().is_none());
+        client.read_u8().await.unwrap();
+        ours.write_u8(2).await.unwrap();
+        assert_eq!(ours.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_flood_is_read_a_turn_at_a_time_and_the_turns_grow_only_so_far() {
+        let ration = Ration::default();
+        let mut flood = Backpressure::new(tokio::io::repeat(0), &ration);
+        for rations in (1..=MAX_RATIONS).chain([MAX_RATIONS]) {
+            ration.begin(true);
+            flood.read_exact(&mut vec![0; rations * RATION]).await.unwrap();
+            assert!(flood.read_u8().now_or_never().is_none());
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Bodies, charged to their connection from their first byte in until their last byte out.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body::Body;
+use http_body_util::BodyExt;
+use quorate_admission::{Class, Limit, Rejected, Request};
+use quorate_node::Router;
+use quorate_protocol::Tenant;
+use quorate_worker::count_refusal;
+use tonic::Status;
+
+use super::connections::{Charge, Full};
+use crate::datastore::failed_harmlessly;
+
+/// Datastore's limit, and room for gRPC's frame header.
+pub const MAX_BYTES: usize = (10 << 20) + super::grpc::HEADER;
+/// A larger request is read only when the node can take it. It is also as much as gRPC sends unasked.
+pub const LARGE: usize = 256 << 10;
+/// The longest pause within a body.
+const SILENCE: Duration = Duration::from_secs(10);
+
+/// A request's body, over either version of HTTP.
+pub trait Source: Body<Data = Bytes> + Unpin {}
+
+impl<B: Body<Data = Bytes> + Unpin> Source for B {}
+
+impl From<Full> for Status {
+    fn from(Full: Full) -> Status {
+        let Rejected { class, limit, .. } = count_refusal(Rejected::new(Class::Connection, Limit::Bytes));
+        Status::unavailable(format!(
+            "too many requests and replies are in flight on this connection (limit: {}/{}). This call did \
+             nothing. Wait for some to finish, and try again.",
+            class.name(),
+            limit.name()
+        ))
+    }
+}
+
+/// Reads a whole body. One that came in one piece, as nearly all do, is not copied.
+pub async fn collect(
+    mut body: impl Source,
+    most: usize,
+    tenant: Tenant,
+    charge: &mut Charge,
+    router: &Router,
+) -> Result<Bytes, Status> {
+    let too_large = || {
+        Status::invalid_argument(
+            "the request is too large: Datastore takes 10 MiB. Nothing was written. Split it up.",
+        )
+    };
+    if body.size_hint().lower() > most as u64 {
+        return Err(too_large());
+    }
+    let (mut whole, mut is_admitted) = (BytesMut::new(), false);
+    while let Some(piece) = next_piece(&mut body).await? {
+        charge.add(piece.len())?;
+        let expected = (whole.len() + piece.len()).saturating_add(body.size_hint().lower() as usize);
+        if expected > most {
+            return Err(too_large());
+        }
+        if expected > LARGE && !std::mem::replace(&mut is_admitted, true) {
+            Box::pin(await_admission(tenant, expected, charge, router)).await?;
+        }
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(piece);
+        }
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole.freeze())
+}
+
+/// Flow control holds the rest back meanwhile, and lets the connection's other calls by.
+async fn await_admission(
+    tenant: Tenant,
+    bytes: usize,
+    charge: &Charge,
+    router: &Router,
+) -> Result<(), Status> {
+    if charge.is_a_strangers() {
+        // Its class paces it, and it must not use up the clients' quota with bytes that it never sends.
+        return Ok(());
+    }
+    let _unread = charge.beside(LARGE)?;
+    // Without a majority it is read at once, since it may be a snapshot read, which needs none.
+    let admitted =
+        router.admit_unless_cut_off(Request::new(Class::Upload, tenant).costing(bytes as u64)).await;
+    admitted.map(drop).map_err(failed_harmlessly)
+}
+
+async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
+    let broken = || Status::cancelled("the request stopped arriving. Nothing was written. Send it again.");
+    match tokio::time::timeout(SILENCE, body.frame()).await.map_err(|_| broken())? {
+        Some(frame) => Ok(frame.map_err(|_| broken())?.into_data().ok()),
+        None => Ok(None),
+    }
+}
+
+/// Keeps the charge until the socket has taken the reply, so that a client that never reads pays for it.
+pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
+    struct Charged {
+        reply: Vec<u8>,
+        _charge: Charge,
+    }
+
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.reply
+        }
+    }
+
+    Bytes::from_owner(Charged { reply, _charge: charge.for_reply() })
+}

@@ -1,0 +1,371 @@
+//! Who is connected and what each holds, so that no client can use up what the others need.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+/// Bytes of requests and replies that all connections may hold together, beyond their reserves.
+const SHARED_BYTES: usize = 256 << 20;
+/// Clients' small calls may take this many. After an overload, those that are not held come back again and again.
+const SMALL_CALLS_BYTES: usize = 1 << 30;
+const SMALL_CALL_BYTES: usize = 64 << 10;
+/// Bytes that a connection may hold whatever the others do. They do not count as shared, so no
+/// number of connections that stay within their reserves takes anything from the others.
+const RESERVED_BYTES: usize = 128 << 10;
+/// What lies beyond a reserve is counted in steps of this size, because all workers share that count.
+const STEP_BYTES: usize = 16 << 10;
+/// What a connection that has never had a call succeed may hold for calls that show no good token.
+const ANONYMOUS_BYTES: usize = 16 << 10;
+/// What a call is reckoned to hold before its body: headers, task and stream.
+const CALL_BYTES: usize = 2 << 10;
+/// How long a connection may hold memory without finishing a call.
+const STALL: Duration = Duration::from_secs(120);
+/// The same, while memory is short.
+const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
+const MAX_NONSENSE: usize = 100;
+/// Several turns of a busy connection.
+const MAX_UNDELIVERED: usize = 4096;
+
+pub struct Connections {
+    most: usize,
+    open: Mutex<Open>,
+    /// What all connections hold beyond their reserves. It is signed because two threads that
+    /// change one connection's holding may report here in the other order.
+    held: AtomicIsize,
+    started: Instant,
+    /// Seconds since `started`, as of the last sweep: precise enough, and calls need not read a clock.
+    now: AtomicU64,
+}
+
+struct Open {
+    next: u64,
+    /// Removing a connection drops its sender, which closes it.
+    by_age: FxHashMap<u64, (Arc<Connection>, oneshot::Sender<()>)>,
+    /// How many connections each worker has.
+    counts: Vec<usize>,
+}
+
+/// A connection's place among those that are open, which it gives up when dropped.
+pub struct Registration {
+    pub connection: Arc<Connection>,
+    /// The worker that is to serve it.
+    pub worker: usize,
+    age: u64,
+    closed: oneshot::Receiver<()>,
+}
+
+impl Registration {
+    /// Ends when the connection must be closed.
+    pub async fn closed(&mut self) {
+        _ = (&mut self.closed).await;
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        let mut open = self.connection.all.open.lock();
+        open.by_age.remove(&self.age);
+        open.counts[self.worker] -= 1;
+    }
+}
+
+pub struct Connection {
+    all: Arc<Connections>,
+    held: AtomicUsize,
+    /// When it last finished a call, or was seen to hold nothing.
+    moved: AtomicU64,
+    /// Whether it has ever made a call that was answered with success.
+    proven: AtomicBool,
+    /// Calls since its last success that were not even ours to answer.
+    nonsense: AtomicUsize,
+    failures: AtomicUsize,
+    /// Replies that its client has left no room for.
+    undelivered: AtomicUsize,
+}
+
+/// One call's share of the memory, given back when it is dropped.
+pub struct Charge {
+    connection: Arc<Connection>,
+    bytes: usize,
+    is_for_a_reply: bool,
+}
+
+/// The connection holds more than the node can spare.
+#[derive(Debug)]
+pub struct Full;
+
+impl Connections {
+    pub fn new(most: usize, workers: usize) -> Arc<Connections> {
+        Arc::new(Connections {
+            most,
+            open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
+            held: AtomicIsize::new(0),
+            started: Instant::now(),
+            now: AtomicU64::new(0),
+        })
+    }
+
+    /// Takes in a new connection, for the worker that has fewest. Refusing newcomers at the limit would let idle sockets lock everybody
+    /// out, so the least useful one makes room: the oldest that has done nothing, if there is one.
+    pub fn open(self: &Arc<Self>) -> Registration {
+        let connection = Arc::new(Connection {
+            all: self.clone(),
+            held: AtomicUsize::new(0),
+            moved: AtomicU64::new(self.now.load(Relaxed)),
+            proven: AtomicBool::new(false),
+            nonsense: AtomicUsize::new(0),
+            failures: AtomicUsize::new(0),
+            undelivered: AtomicUsize::new(0),
+        });
+        let mut open = self.open.lock();
+        if open.by_age.len() >= self.most {
+            open.close_least_useful();
+        }
+        let (age, workers, (close, closed)) = (open.next, open.counts.len(), oneshot::channel());
+        let in_rotation = (0..workers).map(|offset| (age as usize + offset) % workers);
+        let worker = in_rotation.min_by_key(|&worker| open.counts[worker]).unwrap_or(0);
+        open.next += 1;
+        open.counts[worker] += 1;
+        open.by_age.insert(age, (connection.clone(), close));
+        Registration { connection, worker, age, closed }
+    }
+
+    /// Closes the connections that sit on memory. Call it every second.
+    pub fn sweep(&self) {
+        self.sweep_at(self.started.elapsed().as_secs());
+    }
+
+    fn sweep_at(&self, now: u64) {
+        self.now.store(now, Relaxed);
+        let short = self.held.load(Relaxed) > SHARED_BYTES as isize / 4;
+        self.open.lock().by_age.retain(|_, (connection, _)| {
+            let held = connection.held.load(Relaxed);
+            if held == 0 {
+                connection.moved.store(now, Relaxed);
+            }
+            let patience = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
+            now <= connection.moved.load(Relaxed) + patience.as_secs()
+        });
+    }
+
+    /// Changes what all connections hold, and returns the result.
+    fn count(&self, change: isize) -> isize {
+        if change == 0 { self.held.load(Relaxed) } else { self.held.fetch_add(change, Relaxed) + change }
+    }
+
+    pub fn close_all(&self) {
+        self.open.lock().by_age.clear();
+    }
+}
+
+impl Open {
+    fn close_least_useful(&mut self) {
+        let worth = |(&age, (connection, _)): (&u64, &(Arc<Connection>, oneshot::Sender<()>))| {
+            let proven = connection.proven.load(Relaxed);
+            (proven, proven && connection.held.load(Relaxed) > 0, age)
+        };
+        let least = self.by_age.iter().map(worth).min();
+        least.and_then(|(_, _, age)| self.by_age.remove(&age));
+    }
+}
+
+impl Connection {
+    /// Counts a call with no good token, or of no method.
+    pub fn made_nonsense(&self) {
+        self.nonsense.fetch_add(1, Relaxed);
+    }
+
+    /// Refusing its calls one by one costs us more than sending them costs it, so it should be closed.
+    pub fn is_hopeless(&self) -> bool {
+        self.nonsense.load(Relaxed) > MAX_NONSENSE
+    }
+
+    pub fn failed(&self) {
+        self.failures.fetch_add(1, Relaxed);
+    }
+
+    /// Whether many of its calls have ended, and not one of them well.
+    pub fn has_only_failed(&self) -> bool {
+        !self.is_proven() && self.failures.load(Relaxed) > MAX_NONSENSE
+    }
+
+    pub fn is_light(&self) -> bool {
+        self.held.load(Relaxed) <= RESERVED_BYTES
+    }
+
+    /// Whether it goes on calling, and does not take the answers.
+    pub fn is_deaf(&self) -> bool {
+        self.undelivered.load(Relaxed) > MAX_UNDELIVERED
+    }
+
+    fn is_proven(&self) -> bool {
+        self.proven.load(Relaxed)
+    }
+
+    pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {
+        self.charge(CALL_BYTES)
+    }
+
+    /// Admits a call that anybody may make, such as a health check.
+    pub fn admit_anonymous_call(self: Arc<Self>) -> Result<Charge, Full> {
+        if !self.is_proven() && self.held.load(Relaxed) >= ANONYMOUS_BYTES {
+            return Err(Full);
+        }
+        self.admit_call()
+    }
+
+    fn charge(self: Arc<Self>, bytes: usize) -> Result<Charge, Full> {
+        let mut charge = Charge { connection: self, bytes: 0, is_for_a_reply: false };
+        charge.add(bytes).map(|()| charge)
+    }
+}
+
+impl Charge {
+    /// The bytes are charged even if it says that they are too many: they are already in memory.
+    pub fn add(&mut self, bytes: usize) -> Result<(), Full> {
+        self.bytes += bytes;
+        let own = self.connection.held.fetch_add(bytes, Relaxed) + bytes;
+        if own <= RESERVED_BYTES {
+            return Ok(());
+        }
+        let all = self.connection.all.count(beyond_reserve(own, bytes));
+        let most = match self.is_a_strangers() {
+            // They leave half for the clients' large commits.
+            true => SHARED_BYTES / 2,
+            false if self.bytes <= SMALL_CALL_BYTES => SMALL_CALLS_BYTES,
+            false => SHARED_BYTES,
+        };
+        let fits = own <= SHARED_BYTES / 2 && all <= most as isize;
+        if fits { Ok(()) } else { Err(Full) }
+    }
+
+    /// More on the same connection, which can be given back sooner.
+    pub fn beside(&self, bytes: usize) -> Result<Charge, Full> {
+        self.connection.clone().charge(bytes)
+    }
+
+    /// From now on it is for a reply that waits for the socket.
+    pub fn for_reply(mut self) -> Charge {
+        self.is_for_a_reply = true;
+        self.connection.undelivered.fetch_add(1, Relaxed);
+        self
+    }
+
+    pub fn is_a_strangers(&self) -> bool {
+        !self.connection.is_proven()
+    }
+
+    pub fn succeeded(&self) {
+        let connection = &self.connection;
+        connection.proven.store(true, Relaxed);
+        connection.nonsense.store(0, Relaxed);
+        connection.moved.store(connection.all.now.load(Relaxed), Relaxed);
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.connection.undelivered.fetch_sub(self.is_for_a_reply.into(), Relaxed);
+        let own = self.connection.held.fetch_sub(self.bytes, Relaxed);
+        self.connection.all.count(-beyond_reserve(own, self.bytes));
+    }
+}
+
+/// How many of the last `bytes`, of the `own` that a connection holds, lie beyond its reserve.
+fn beyond_reserve(own: usize, bytes: usize) -> isize {
+    let counted = |held: usize| held.saturating_sub(RESERVED_BYTES) / STEP_BYTES * STEP_BYTES;
+    (counted(own) - counted(own - bytes)) as isize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn connect(all: &Arc<Connections>) -> Arc<Connection> {
+        std::mem::ManuallyDrop::new(all.open()).connection.clone()
+    }
+
+    fn is_open(all: &Connections, connection: &Arc<Connection>) -> bool {
+        all.open.lock().by_age.values().any(|(open, _)| Arc::ptr_eq(open, connection))
+    }
+
+    #[test]
+    fn a_flood_of_idle_connections_displaces_only_itself() {
+        let all = Connections::new(4, 1);
+        let useful = connect(&all);
+        useful.clone().admit_call().unwrap().succeeded();
+        let flood: Vec<_> = (0..100).map(|_| connect(&all)).collect();
+        assert!(is_open(&all, &useful));
+        assert_eq!(flood.iter().filter(|idle| is_open(&all, idle)).count(), 3);
+        assert!(is_open(&all, &flood[99]));
+    }
+
+    #[test]
+    fn strangers_leave_a_client_room_for_large_commits() {
+        let all = Connections::new(8, 1);
+        let [mut hoard, mut stranger, mut client] = [(); 3].map(|()| connect(&all).admit_call().unwrap());
+        client.succeeded();
+        assert!(hoard.add(SHARED_BYTES / 2 - (1 << 20)).is_ok());
+        assert!(stranger.add(10 << 20).is_err() && client.add(10 << 20).is_ok());
+    }
+
+    /// A charge is only a count, so this needs no memory. No one connection may hold enough to reach the limit.
+    #[test]
+    fn small_calls_go_on_when_large_ones_are_refused_but_only_up_to_a_gibibyte() {
+        let all = Connections::new(32, 1);
+        let client = || {
+            let client = connect(&all);
+            client.clone().admit_call().unwrap().succeeded();
+            client
+        };
+        let clients = [(); 16].map(|()| client());
+        let small = |client: &Arc<Connection>| client.clone().charge(64 << 10).ok();
+        let mut calls: Vec<_> = clients.iter().cycle().map_while(small).collect();
+        assert_eq!(calls.len() * (64 << 10), (1 << 30) + clients.len() * RESERVED_BYTES);
+        assert!(small(&client()).is_some(), "a newcomer has its reserve");
+
+        calls.truncate(calls.len() / 2);
+        assert!(small(&clients[0]).is_some() && clients[0].clone().charge((64 << 10) + 1).is_err());
+    }
+
+    #[test]
+    fn hoarders_leave_others_their_reserve_and_are_closed() {
+        let all = Connections::new(8, 1);
+        let hoarders = [connect(&all), connect(&all)];
+        let hoard = hoarders.clone().map(|hoarder| {
+            let mut charge = hoarder.admit_call().unwrap();
+            assert!(charge.add(SHARED_BYTES / 2).is_err());
+            charge
+        });
+        let modest = connect(&all);
+        let mut call = modest.clone().admit_call().unwrap();
+        assert!(call.add(RESERVED_BYTES / 2).is_ok());
+
+        all.sweep_at(STALL_WHEN_SHORT.as_secs() + 1);
+        assert!(is_open(&all, &modest));
+        assert!(!hoarders.iter().any(|hoarder| is_open(&all, hoarder)));
+        drop(hoard);
+        assert!(call.add(10 << 20).is_ok());
+    }
+
+    #[test]
+    fn no_number_of_unfinished_small_calls_denies_a_large_one() {
+        let all = Connections::new(8192, 1);
+        let fill = |_| {
+            let stranger = connect(&all);
+            let anonymous: Vec<_> =
+                std::iter::from_fn(|| stranger.clone().admit_anonymous_call().ok()).collect();
+            assert_eq!(anonymous.len() * CALL_BYTES, ANONYMOUS_BYTES);
+            (anonymous, stranger.charge(RESERVED_BYTES - ANONYMOUS_BYTES).unwrap())
+        };
+        let flood: Vec<_> = (0..8000).map(fill).collect();
+        assert!(connect(&all).admit_call().unwrap().add(10 << 20).is_ok());
+        drop(flood);
+        assert_eq!(all.held.load(Relaxed), 0);
+    }
+}

@@ -1,0 +1,106 @@
+//! A connection gets as much of its worker's time as other clients only while it pays for that with good calls.
+//!
+//! There are too many ways to waste a server's time to know them all: handshakes, pings, resets, headers and bodies
+//! without end. So only the time since the last good call is measured, and a connection that has taken too much goes
+//! on in an admission class with a small quota until its next. `journal/hostile-connections.md` has the measurements.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use quorate_admission::Class;
+
+/// More than a handshake takes, or a busy connection's round.
+const MAX_DEBT: Duration = Duration::from_millis(4);
+/// One part in so many of a connection's life is free, which pays for health checks and keep-alives.
+const FREE: u32 = 1000;
+
+/// What one connection has taken, and how its calls have gone.
+#[derive(Default)]
+pub struct Credit {
+    debt: Cell<Duration>,
+    /// It has made a good call.
+    is_client: Cell<bool>,
+    /// Its last call was a good one, so its next are taken to be.
+    is_trusted: Cell<bool>,
+    has_just_paid: Cell<bool>,
+}
+
+impl Credit {
+    /// The admission class of its next round. The slow classes are apart, so that an attack of one kind does not
+    /// starve the honest connections that resemble another.
+    pub fn class(&self) -> Class {
+        match self.is_client.get() {
+            true if self.is_good() => Class::Connection,
+            true => Class::Debtor,
+            false if self.is_in_debt() => Class::Stranger,
+            false => Class::NewConnection,
+        }
+    }
+
+    /// Whether it is in none of the slow classes.
+    pub fn is_good(&self) -> bool {
+        self.is_trusted.get() && !self.is_in_debt()
+    }
+
+    /// A whole request has arrived. It pays now if it can, since an overloaded node answers late.
+    pub fn note_call(&self) {
+        if self.is_trusted.get() {
+            self.has_just_paid.set(true);
+        }
+    }
+
+    pub fn note_success(&self) {
+        for flag in [&self.is_client, &self.is_trusted, &self.has_just_paid] {
+            flag.set(true);
+        }
+    }
+
+    /// A call that could never have succeeded, or whose answer will not be read.
+    pub fn note_bad_call(&self) {
+        self.is_trusted.set(false);
+    }
+
+    fn is_in_debt(&self) -> bool {
+        self.debt.get() > MAX_DEBT
+    }
+
+    /// A round that began `since_last` after the one before it `took` so long.
+    pub fn end_round(&self, since_last: Duration, took: Duration) {
+        self.debt.set(match self.has_just_paid.take() {
+            true => Duration::ZERO,
+            false => self.debt.get().saturating_sub(since_last / FREE) + took,
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_good_after_a_long_round(credit: &Credit) -> bool {
+        credit.end_round(Duration::ZERO, 2 * MAX_DEBT);
+        credit.is_good()
+    }
+
+    #[test]
+    fn only_good_calls_pay_for_time() {
+        let credit = Credit::default();
+        credit.note_call();
+        assert!(!is_good_after_a_long_round(&credit));
+        credit.note_success();
+        assert!(is_good_after_a_long_round(&credit));
+        assert!(!is_good_after_a_long_round(&credit));
+        credit.note_call();
+        assert!(is_good_after_a_long_round(&credit));
+        credit.note_bad_call();
+        credit.note_call();
+        assert!(!is_good_after_a_long_round(&credit));
+    }
+
+    #[test]
+    fn a_quiet_connection_never_runs_into_debt() {
+        let credit = Credit::default();
+        (0..1000).for_each(|_| credit.end_round(Duration::from_secs(1), MAX_DEBT / 10));
+        assert!(!credit.is_in_debt());
+    }
+}

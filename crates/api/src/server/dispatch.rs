@@ -1,0 +1,209 @@
+//! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Router;
+use axum::body::Body;
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use http::header::{WWW_AUTHENTICATE, X_FRAME_OPTIONS};
+use http::{HeaderValue, Request, Response};
+use hyper::body::Incoming;
+use prost::encoding::string;
+use quorate_admission::Priority;
+use quorate_entity::tenant_of;
+use quorate_node::Node;
+use quorate_protocol::Tenant;
+use quorate_worker::Admission;
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Code, Status};
+use tower_service::Service;
+
+use super::body::Source;
+use super::connections::{Charge, Connection};
+use super::credit::Credit;
+use super::{Message, body, grpc, health, rest};
+use crate::admin::{REVOKE, VOUCH};
+use crate::auth::{Access, Grant, Guard, Pass};
+use crate::datastore::{Datastore, Method, PROJECT_FIELD};
+
+const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
+/// The longest that we work on a call, whatever its client would wait.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Answers the requests of one connection.
+pub struct Dispatcher {
+    services: Rc<Services>,
+    pub connection: Arc<Connection>,
+    pub credit: Credit,
+    pub is_encrypted: Cell<bool>,
+}
+
+/// What all the connections of one worker use.
+pub struct Services {
+    pub node: Arc<Node>,
+    pub datastore: Rc<Datastore>,
+    pub routes: Router,
+    /// The guard of connections that use TLS, if the node has that.
+    pub guard: Guard,
+}
+
+impl Dispatcher {
+    pub fn new(services: Rc<Services>, connection: Arc<Connection>) -> Dispatcher {
+        Dispatcher { services, connection, credit: Credit::default(), is_encrypted: Cell::new(false) }
+    }
+
+    pub fn admission(&self) -> &Admission {
+        self.router().worker().admission()
+    }
+
+    fn router(&self) -> &quorate_node::Router {
+        self.services.datastore.router()
+    }
+
+    fn guard(&self) -> &Guard {
+        if self.is_encrypted.get() { &self.services.guard } else { self.services.guard.in_the_clear() }
+    }
+
+    pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
+        let (head, incoming) = request.into_parts();
+        if head.uri.path() == health::PATH {
+            let Services { node, guard, .. } = &*self.services;
+            let mut charge = self.connection.clone().admit_anonymous_call()?;
+            let request = grpc::unframe(
+                body::collect(incoming, health::MAX_BYTES, Tenant::default(), &mut charge, self.router())
+                    .await?,
+            )?;
+            let reply = health::check(Box::pin(guard.readiness(node)).await.is_ok(), request)?;
+            return Ok(body::charged(reply.into_framed(), charge));
+        }
+        let mut charge = self.connection.clone().admit_call()?;
+        let name = head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default();
+        let allowed =
+            self.guard().for_grpc(&head.headers).await.and_then(|pass| Ok((pass, Method::named(name)?)));
+        let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
+        if allowed.as_ref().is_err_and(is_nonsense) {
+            self.connection.made_nonsense();
+        }
+        let (pass, method) = allowed?;
+        let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
+        let tenant = uploader(grpc::project(&head.headers), pass.as_ref().map(|pass| &*pass.grant));
+        drop(head);
+        let request = grpc::unframe(
+            body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?,
+        )?;
+        deliver(method, self.call(method, request, pass, deadline).await?, charge)
+    }
+
+    async fn call(
+        &self,
+        method: Method,
+        request: Bytes,
+        pass: Option<Pass>,
+        deadline: Instant,
+    ) -> Result<Message, Status> {
+        self.credit.note_call();
+        let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
+        let answer = self.services.datastore.call(method, request, pass.as_ref(), priority, deadline).await;
+        match answer.as_ref().map_err(Status::code) {
+            Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
+            Ok(_) => self.credit.note_success(),
+            Err(Code::InvalidArgument | Code::PermissionDenied | Code::Unimplemented) => {
+                self.credit.note_bad_call()
+            }
+            Err(_) => {}
+        }
+        answer
+    }
+
+    pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
+        if request.uri().path().starts_with(rest::PREFIX) {
+            return rest::respond(self.over_rest(request).await);
+        }
+        self.route(request).await.unwrap_or_else(|status| {
+            let mut refusal =
+                (rest::http_status(status.code()), format!("{}\n", status.message())).into_response();
+            // This makes a browser ask for the token, which it must not do without TLS.
+            if status.code() == Code::Unauthenticated && self.guard().keeper().is_some() {
+                refusal
+                    .headers_mut()
+                    .insert(WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Quorate\""));
+            }
+            refusal
+        })
+    }
+
+    async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
+        let mut charge = self.connection.clone().admit_call()?;
+        let (head, incoming) = request.into_parts();
+        let pass = self.guard().for_rest(&head).await?;
+        let (project, method) = rest::parse(&head)?;
+        let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
+        let mut request =
+            Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
+        // The path names the project. Of two values for a field, protobuf keeps the last.
+        string::encode(PROJECT_FIELD, &project, &mut request);
+        deliver(method, self.call(method, request.into(), pass, Instant::now() + PATIENCE).await?, charge)
+    }
+
+    async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
+        let mut charge = self.connection.clone().admit_call()?;
+        let (mut head, incoming) = request.into_parts();
+        let is_open = matches!(head.uri.path(), "/livez" | "/readyz");
+        let mut pass = None;
+        if !is_open {
+            pass = self.guard().for_route(&head).await?;
+            charge.succeeded();
+        }
+        let most = if is_open { health::MAX_BYTES } else { body::MAX_BYTES };
+        let whole =
+            Body::from(body::collect(incoming, most, Tenant::default(), &mut charge, self.router()).await?);
+        // Looking at the cluster, and revoking a token, are wanted most when there is no majority.
+        let needs_majority = !head.method.is_safe() && ![REVOKE, VOUCH].contains(&head.uri.path());
+        if let Some(pass) = &pass {
+            // The body may have taken minutes to arrive.
+            match needs_majority {
+                true => pass.confirm(Instant::now() + PATIENCE).await?,
+                false if head.uri.path() == VOUCH => {
+                    pass.confirm_for_vouching(Instant::now() + PATIENCE).await?
+                }
+                false => pass.confirm_if_possible(Instant::now() + PATIENCE).await?,
+            }
+            head.extensions.insert(pass.clone());
+        }
+        let answering = self.services.routes.clone().call(Request::from_parts(head, whole));
+        let answering = AbortOnDropHandle::new(self.services.node.control().spawn(answering));
+        let answer = match pass.filter(|_| needs_majority) {
+            // An order may wait a minute for a majority, and must not outlive its token meanwhile.
+            Some(pass) => {
+                tokio::select! { response = answering => response, why = pass.lapsed() => return Err(why) }
+            }
+            None => answering.await,
+        };
+        let Ok(mut response) = answer.map_err(|_| Status::unavailable("the node is stopping."))?;
+        // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
+        response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
+        Ok(response)
+    }
+}
+
+/// Whose turn a large request waits for. Its body names the project only at its end, so this goes by what
+/// its head claims, if its token allows that, and otherwise by its token.
+fn uploader(claimed: Option<&str>, grant: Option<&Grant>) -> Tenant {
+    let claimed = claimed.filter(|_| grant.is_none_or(|grant| grant.check(Access::Read, claimed).is_ok()));
+    let granted = || grant?.projects.as_ref()?.first().map(String::as_str);
+    tenant_of(claimed.or_else(granted).unwrap_or_default().as_bytes())
+}
+
+/// A reply that the connection has no room for is dropped, unless it reports a write.
+fn deliver(method: Method, reply: Message, mut charge: Charge) -> Result<Bytes, Status> {
+    let room = charge.add(reply.bytes().len());
+    if !method.writes() {
+        room?;
+    }
+    charge.succeeded();
+    Ok(body::charged(reply.into_framed(), charge))
+}

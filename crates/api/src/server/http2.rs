@@ -1,0 +1,118 @@
+//! One gRPC connection. Its calls run in its own task, so a read that needs no disk and no other node
+//! is answered without a hand-over, and the answers to calls that came together leave in one write.
+//! journal/client-port.md compares this with hyper and tonic.
+
+use std::future::poll_fn;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use h2::server::SendResponse;
+use h2::{Reason, RecvStream};
+use http::Request;
+use http_body::{Body, Frame, SizeHint};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::time::timeout;
+
+use super::backpressure::{Backpressure, Ration};
+use super::dispatch::Dispatcher;
+use super::gather::Gather;
+use super::{HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
+
+/// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
+const MAX_STREAMS: u32 = 1 << 16;
+/// A full round that brings fewer is reading a large request, and not a backlog.
+const MANY_CALLS: usize = 16;
+/// More than a connection may hold, so that large requests which wait unread never use it up.
+const CONNECTION_WINDOW: u32 = 512 << 20;
+
+pub async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    dispatcher: &Dispatcher,
+) -> Result<(), h2::Error> {
+    let ration = Ration::default();
+    let socket = Gather::new(Backpressure::new(socket, &ration));
+    let handshake = h2::server::Builder::new()
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEADER_BYTES as u32)
+        .initial_window_size(body::LARGE as u32)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .handshake(&socket);
+    let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
+    let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
+    poll_fn(|cx| {
+        ration.begin(dispatcher.credit.is_good());
+        let before = calls.len();
+        // This also writes out the answers so far. Each new answer wakes us to do that.
+        while let Poll::Ready(accepted) = connection.poll_accept(cx)? {
+            let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
+                return Poll::Ready(Ok(()));
+            };
+            calls.push(call(dispatcher, request, respond));
+        }
+        if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
+            return Poll::Ready(Ok(()));
+        }
+        let is_behind = ration.is_over() && calls.len() - before >= MANY_CALLS;
+        while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+        if is_behind && dispatcher.connection.has_only_failed() {
+            return Poll::Ready(Ok(()));
+        }
+        if is_behind {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
+    // Answering fails only if the client has given up on the call.
+    if grpc::is_grpc(request.headers()) {
+        let answer = tokio::select! {
+            biased;
+            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })) => answer,
+            // A call stops when its client cancels it, as it does when the connection ends.
+            _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
+        };
+        _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
+    } else {
+        // gRPC's refusals say 200, which a health check or a scraper would take for success.
+        dispatcher.connection.made_nonsense();
+        respond.send_reset(Reason::HTTP_1_1_REQUIRED);
+    }
+}
+
+struct Incoming {
+    stream: RecvStream,
+    /// What is still to come, by the length that the first piece gave. An oversized message need not be read.
+    promised: Option<usize>,
+}
+
+impl Body for Incoming {
+    type Data = Bytes;
+    type Error = h2::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, h2::Error>>> {
+        let Some(piece) = ready!(self.stream.poll_data(cx)?) else { return Poll::Ready(None) };
+        self.stream.flow_control().release_capacity(piece.len())?;
+        let promised = self.promised.or_else(|| grpc::framed_length(&piece)).unwrap_or(0);
+        self.promised = Some(promised.saturating_sub(piece.len()));
+        Poll::Ready(Some(Ok(Frame::data(piece))))
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let mut hint = SizeHint::new();
+        hint.set_lower(self.promised.unwrap_or(0) as u64);
+        hint
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.stream.is_end_stream()
+    }
+}

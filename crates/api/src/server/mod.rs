@@ -1,0 +1,181 @@
+//! The client port: accepts connections, gives each to a worker, and holds each to its limits.
+
+mod backpressure;
+mod body;
+mod connections;
+mod credit;
+mod dispatch;
+mod gather;
+mod grpc;
+mod health;
+mod http2;
+mod rest;
+pub mod tls;
+mod turns;
+mod waiting;
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use quorate_node::Node;
+use rustix::net::sockopt;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::spawn_local;
+use tokio::time::{interval, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::auth::Security;
+use crate::datastore::Datastore;
+use crate::routes::routes;
+use backpressure::{Backpressure, Ration};
+use connections::{Connections, Registration};
+use dispatch::{Dispatcher, Services};
+pub use grpc::Message;
+pub use rest::{PROTOBUF, RpcStatus};
+pub use waiting::explain_wait;
+
+const MAX_CONNECTIONS: u64 = 8192;
+const MAX_HEADER_BYTES: usize = 16 << 10;
+/// For saying which protocol it speaks.
+const HANDSHAKE: Duration = Duration::from_secs(10);
+/// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
+const SILENCE: Duration = Duration::from_secs(30);
+const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
+/// Connections that have been accepted, and that no worker has had time for yet. The rest wait in the kernel.
+const MAX_UNSTARTED: usize = 64;
+/// For the last replies to reach their sockets when the node stops.
+const LINGER: Duration = Duration::from_millis(100);
+
+/// Answers clients until `shutdown` ends, which should be after the node has answered what it admitted.
+pub async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    security: Security,
+    shutdown: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let (guard, mut tls) = security.start(&node).await?;
+    let services = Datastore::start_all(&node).derive({
+        let (node, routes) = (node.clone(), routes(node.clone(), guard.clone()));
+        move |datastore, _| {
+            datastore.answer_other_nodes();
+            Rc::new(Services { node: node.clone(), datastore, routes: routes.clone(), guard: guard.clone() })
+        }
+    });
+    // Half of the process's files are left for storage and peers.
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
+    let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
+    let accept = async || {
+        let place = unstarted.clone().acquire_owned().await.map_err(io::Error::other)?;
+        Ok::<_, io::Error>((listener.accept().await?.0.into_std()?, place))
+    };
+    let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
+    loop {
+        tokio::select! {
+            () = &mut shutdown => break,
+            _ = second.tick() => connections.sweep(),
+            _ = reload.tick() => match tls::reload(node.config()) {
+                Ok(fresh) => tls = fresh,
+                Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
+            },
+            accepted = accept() => match accepted {
+                Ok((socket, place)) => {
+                    let (registration, tls) = (connections.open(), tls.clone());
+                    services.post(registration.worker, move |services| {
+                        spawn_local(attend(socket, place, registration, tls, services));
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a client");
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
+    }
+    drop(listener);
+    sleep(LINGER).await;
+    connections.close_all();
+    Ok(())
+}
+
+/// Serves one connection on its worker, until it ends or has to make room.
+async fn attend(
+    socket: std::net::TcpStream,
+    place: OwnedSemaphorePermit,
+    mut registration: Registration,
+    tls: Option<TlsAcceptor>,
+    services: Rc<Services>,
+) {
+    let Ok(socket) = TcpStream::from_std(socket) else { return };
+    let dispatcher = Dispatcher::new(services, registration.connection.clone());
+    tokio::select! {
+        biased;
+        () = registration.closed() => {}
+        () = turns::run(&dispatcher, place, greet(socket, tls, &dispatcher)) => {}
+    }
+}
+
+/// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
+async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, dispatcher: &Dispatcher) {
+    let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
+    match tls {
+        Some(tls) if opening[0] == tls::OPENING => {
+            if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {
+                dispatcher.is_encrypted.set(true);
+                let is_http2 = socket.get_ref().1.alpn_protocol() == Some(tls::HTTP2);
+                Box::pin(converse(socket, is_http2, dispatcher)).await;
+            }
+        }
+        // HTTP/2 opens with "PRI", and no HTTP/1.1 method that we serve begins as that does.
+        _ => Box::pin(converse(socket, opening == *b"PR", dispatcher)).await,
+    }
+}
+
+async fn peek_opening(socket: &TcpStream) -> io::Result<[u8; 2]> {
+    socket.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, SILENCE)?;
+    let mut opening = [0; 2];
+    while socket.peek(&mut opening).await? == 1 {
+        sleep(Duration::from_millis(500)).await;
+    }
+    Ok(opening)
+}
+
+async fn converse(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    is_http2: bool,
+    dispatcher: &Dispatcher,
+) {
+    let broken = if is_http2 {
+        http2::converse(socket, dispatcher).await.err().map(|error| error.to_string())
+    } else {
+        let service = service_fn(|request| dispatcher.over_http(request).map(Ok::<_, Infallible>));
+        let ration = Ration::default();
+        let mut conversation = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(SILENCE)
+            .max_buf_size(2 * MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(Backpressure::new(socket, &ration)), service);
+        let in_turns = poll_fn(|cx| {
+            ration.begin(false);
+            conversation.poll_unpin(cx)
+        });
+        in_turns.await.err().map(|error| error.to_string())
+    };
+    if let Some(error) = broken {
+        tracing::debug!(error, "a client's connection broke");
+    }
+}

@@ -1,0 +1,51 @@
+//! Runs a connection on its worker, one admitted round at a time.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Instant;
+
+use quorate_admission::{Class, Priority, Request};
+use quorate_protocol::Tenant;
+use quorate_worker::Admission;
+use tokio::task::{unconstrained, yield_now};
+
+use super::dispatch::Dispatcher;
+use crate::metrics;
+
+/// Each time that `conversation` has something to do, this waits until admission control gives the connection's
+/// class some of the worker's time, and then charges the time that was taken. `first_round` is dropped when
+/// the first round begins.
+pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation: impl Future<Output = ()>) {
+    let (admission, credit): (&Admission, _) = (dispatcher.admission(), &dispatcher.credit);
+    // The calls of a connection would otherwise share one of Tokio's budgets, and be polled in vain once it is spent.
+    let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
+    let mut last_began = Instant::now();
+    loop {
+        let class = credit.class();
+        if class != Class::Connection {
+            // Whatever has arrived for good clients and for the protocol goes first.
+            yield_now().await;
+        }
+        let priority = if dispatcher.connection.is_light() { Priority::Normal } else { Priority::Bulk };
+        let permit = admission.admit(Request::new(class, Tenant::default()).with(priority)).await;
+        first_round.take();
+        let began = Instant::now();
+        if poll_fn(|cx| Poll::Ready(conversation.as_mut().poll(cx))).await.is_ready() {
+            admission.charge(class, Tenant::default(), began.elapsed());
+            return metrics::flush();
+        }
+        let took = began.elapsed();
+        credit.end_round(began - std::mem::replace(&mut last_began, began), took);
+        admission.charge(class, Tenant::default(), took);
+        drop(permit);
+        metrics::flush();
+        woken().await;
+    }
+}
+
+/// Ends when the task is next woken, by whatever it has registered with.
+async fn woken() {
+    let mut has_slept = false;
+    poll_fn(|_| if std::mem::replace(&mut has_slept, true) { Poll::Ready(()) } else { Poll::Pending }).await
+}

@@ -1,0 +1,88 @@
+//! The client port of a node that cannot serve: it has an empty disk and no cluster yet, or the cluster
+//! has refused it. The node is alive, is not ready, and says why in answer to every other request.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::response::IntoResponse;
+use http::{Request, StatusCode};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tonic::Status;
+
+use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest, tls};
+use crate::auth::Security;
+
+/// Beyond this many open connections, new ones are closed at once.
+const MAX_CONNECTIONS: usize = 256;
+const MAX_CALLS: u32 = 128;
+
+/// Answers requests from the moment that `why` holds a reason, and never returns.
+pub async fn explain_wait(
+    listener: &TcpListener,
+    security: &Security,
+    mut why: watch::Receiver<Option<String>>,
+) -> Infallible {
+    // A node that starts in the usual way leaves its first clients in the backlog, and then serves them.
+    _ = why.wait_for(Option::is_some).await;
+    let mut conversations = JoinSet::new();
+    loop {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(Duration::from_millis(50)).await;
+            continue;
+        };
+        while conversations.try_join_next().is_some() {}
+        if conversations.len() < MAX_CONNECTIONS {
+            let why = why.borrow().clone().unwrap_or_default();
+            conversations.spawn(timeout(HANDSHAKE, greet(socket, security.acceptor(), why)));
+        }
+    }
+}
+
+async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, why: String) -> std::io::Result<()> {
+    let why = format!("not ready: {why}");
+    match (tls, peek_opening(&socket).await?) {
+        (Some(tls), [tls::OPENING, _]) => {
+            let socket = tls.accept(socket).await?;
+            match socket.get_ref().1.alpn_protocol() {
+                Some(tls::HTTP2) => _ = answer_grpc(socket, &why).await,
+                _ => answer_http(socket, &why).await,
+            }
+        }
+        (_, [b'P', b'R']) => _ = answer_grpc(socket, &why).await,
+        _ => answer_http(socket, &why).await,
+    }
+    Ok(())
+}
+
+/// Refuses the calls that have arrived, and then asks the client to connect again, since by then the node may serve.
+async fn answer_grpc(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> Result<(), h2::Error> {
+    let mut http2 = h2::server::Builder::new();
+    http2.max_header_list_size(MAX_HEADER_BYTES as u32).max_concurrent_streams(MAX_CALLS);
+    let mut connection = http2.handshake(socket).await?;
+    while let Some((_, stream)) = connection.accept().await.transpose()? {
+        grpc::respond(Err(Status::unavailable(why)), stream)?;
+        connection.graceful_shutdown();
+    }
+    Ok(())
+}
+
+async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {
+    let service = service_fn(async |request: Request<_>| {
+        Ok::<_, Infallible>(match request.uri().path() {
+            "/livez" => "alive\n".into_response(),
+            path if path.starts_with(rest::PREFIX) => rest::respond(Err(Status::unavailable(why))),
+            _ => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")).into_response(),
+        })
+    });
+    let mut http = http1::Builder::new();
+    http.keep_alive(false).max_buf_size(2 * MAX_HEADER_BYTES);
+    _ = http.serve_connection(TokioIo::new(socket), service).await;
+}

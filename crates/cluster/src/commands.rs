@@ -1,0 +1,233 @@
+//! What an operator can order. An order only changes who *should* hold each shard, so it is one
+//! transaction, and may be given again. The nodes carry it out by themselves, by the rules in `moves`.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU16;
+
+use quorate_protocol::{Handover, MAJORITY, NodeId, REGIONS, RegionId, ReplicaState};
+use serde::{Deserialize, Serialize};
+
+use crate::map::gentle_pace;
+use crate::{Census, ClusterMap, Member, Role};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Command {
+    Add {
+        nodes: Vec<String>,
+    },
+    Drain {
+        nodes: Vec<String>,
+    },
+    /// Retires a node for good, and writes its disk off. Without `with`, the node's shards are spread over its region.
+    Replace {
+        node: String,
+        with: Option<String>,
+    },
+    /// Drains a node that does not answer, and writes nothing off. The cluster gives this order by itself.
+    Rebuild {
+        node: String,
+    },
+    Rebalance,
+    /// How many of each region's seats may move at a time. The default is one in 64.
+    Pace {
+        at_once: Option<NonZeroU16>,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Progress {
+    pub version: u64,
+    /// Seats that are not yet where they should be.
+    pub moves_left: usize,
+    pub nodes: Vec<Share>,
+}
+
+/// One member, and how many shards it has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Share {
+    pub name: String,
+    pub region: String,
+    pub address: String,
+    pub role: Role,
+    pub held: usize,
+    pub incoming: usize,
+    pub wanted: usize,
+}
+
+impl ClusterMap {
+    /// After an error the map is half changed, and must be dropped.
+    pub fn obey(&mut self, command: &Command) -> Result<(), String> {
+        let before = self.clone();
+        let regions: BTreeSet<RegionId> = match command {
+            Command::Add { nodes } => self.assign(nodes, Role::Active)?,
+            Command::Drain { nodes } => self.assign(nodes, Role::Spare)?,
+            Command::Replace { node, with } => [self.replace(node, with.as_deref())?].into(),
+            Command::Rebuild { node } => self.assign(std::slice::from_ref(node), Role::Absent)?,
+            Command::Rebalance => RegionId::ALL.into(),
+            Command::Pace { at_once } => {
+                self.moves_at_once = at_once.map_or(gentle_pace(self.places.len() as u16), NonZeroU16::get);
+                BTreeSet::new()
+            }
+        };
+        for seat in regions {
+            let region = self.region(seat);
+            if region.iter().all(|member| member.role != Role::Active) {
+                let last = before.region(seat).iter().find(|member| member.role == Role::Active);
+                let last = last.map_or("it", |member| &member.name);
+                return Err(format!(
+                    "the region of {last} has no other active node to take its shards; add one first"
+                ));
+            }
+            self.balance(seat, &before);
+        }
+        Ok(())
+    }
+
+    /// The number of the member with that name, or a refusal for the operator.
+    pub fn find(&self, name: &str) -> Result<NodeId, String> {
+        let member = self
+            .named(name)
+            .ok_or(format!("no node named {name} has joined; start it with `seeds` first"))?;
+        Ok(member.id)
+    }
+
+    /// [`ClusterMap::find`], for several names.
+    pub fn find_all(&self, names: &[String]) -> Result<Vec<NodeId>, String> {
+        names.iter().map(|name| self.find(name)).collect()
+    }
+
+    /// Changes the role of the nodes, unless they are retired, and returns their regions.
+    fn assign(&mut self, names: &[String], role: Role) -> Result<BTreeSet<RegionId>, String> {
+        let ids = self.find_all(names)?;
+        for (&id, name) in ids.iter().zip(names) {
+            if !self.is_retired(id) {
+                self.member_mut(id).role = role;
+            } else if role == Role::Active {
+                return Err(format!(
+                    "{name} has been retired, which is for good. To use its machine again, empty its data folder, \
+                     give it a new name and a new certificate, start it, and add it under that name"
+                ));
+            }
+        }
+        Ok(ids.into_iter().map(|id| id.region).collect())
+    }
+
+    fn replace(&mut self, name: &str, with: Option<&str>) -> Result<RegionId, String> {
+        let retired = self.find(name)?;
+        let heir = with.map(|name| self.find(name)).transpose()?;
+        if heir.is_some_and(|heir| heir.region != retired.region || heir == retired) {
+            return Err(format!("{name} can only be replaced with another node of its own region"));
+        }
+        self.assign(with.map(String::from).as_slice(), Role::Active)?;
+        self.member_mut(retired).role = Role::Retired;
+        for shard in self.shards() {
+            let place = self.place_mut(shard, retired.region);
+            place.incoming.take_if(|incoming| *incoming == retired.number);
+            if let Some(heir) = heir.filter(|_| place.wanted == retired.number) {
+                place.wanted = heir.number;
+            }
+        }
+        Ok(retired.region)
+    }
+
+    /// Refuses an order that does not fit what the nodes have just said about themselves.
+    pub fn vet(&self, command: &Command, census: &Census) -> Result<(), String> {
+        let must_answer = |name: &String| match self.find(name)? {
+            id if census.has_answered(id) || self.is_retired(id) => Ok(()),
+            _ => Err(format!("{name} does not answer, so it cannot be given shards; start it first")),
+        };
+        match command {
+            Command::Add { nodes } => nodes.iter().try_for_each(must_answer),
+            Command::Replace { node, with } => {
+                with.iter().try_for_each(must_answer)?;
+                self.vet_retirement(node, census)
+            }
+            Command::Rebuild { node } if census.has_answered(self.find(node)?) => {
+                Err(format!("{node} answers, so it needs no rebuild; drain it instead"))
+            }
+            Command::Rebuild { .. } | Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => {
+                Ok(())
+            }
+        }
+    }
+
+    /// An acknowledged write is on a majority of the disks. So a node can have the last copy of one only if it
+    /// still counts for its seat, and fewer than a majority of the other seats are known to be in good standing.
+    fn vet_retirement(&self, name: &str, census: &Census) -> Result<(), String> {
+        let id = self.find(name)?;
+        if self.is_retired(id) {
+            return Ok(());
+        }
+        let is_named = |shard| self.occupants(shard, id.region).any(|node| node == id);
+        if census.has_answered(id) && self.shards().any(is_named) {
+            return Err(format!(
+                "{name} is still running, and holds shards; drain it first, which never weakens a shard"
+            ));
+        }
+        for shard in self.shards() {
+            let is_relied_on = |(_, seat): (NodeId, &ReplicaState)| {
+                seat.handover.and_then(Handover::predecessor) == Some(id)
+                    || seat.occupant.is_some_and(|it| it.node == id)
+            };
+            let may_have_a_copy = !census.has_answered(id) || census.seat(id, shard).is_some();
+            let mut successors = self.occupants(shard, id.region).filter(|&node| node != id);
+            let is_succeeded =
+                successors.any(|node| census.seat(node, shard).is_some_and(|it| it.is_confirmed));
+            let counts = may_have_a_copy
+                && !is_succeeded
+                && (is_named(shard) || census.seats(shard).any(is_relied_on));
+
+            let doubtful: Vec<RegionId> =
+                id.region.others().filter(|&seat| !census.is_good(self, shard, seat)).collect();
+            if counts && doubtful.len() >= REGIONS - MAJORITY {
+                let holders =
+                    doubtful.iter().filter_map(|seat| self.member(self.holders(shard)[seat.index()]));
+                let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();
+                return Err(format!(
+                    "{name} could hold the last copy of a write in shard {}, because the copies of {} are empty, \
+                     recovering, retired or silent. Bring {name} back if you can, or wait until the others are in \
+                     good standing. If its disk really is lost, start it with an empty one: the shard then \
+                     recovers by itself if it can, and otherwise `quorate cluster salvage` brings it back",
+                    shard.0,
+                    holders.join(", ")
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ClusterMap {
+    /// Adds a new name as a spare. For a known name it changes nothing, and only checks that it may return.
+    pub fn enrol(&mut self, name: &str, seat: RegionId, address: &str) -> Result<(), String> {
+        // A certificate is valid for its name in any case, so names must differ by more than that.
+        let known = self.members().find(|member| member.name.eq_ignore_ascii_case(name));
+        match known.cloned() {
+            Some(Member { role: Role::Retired, name, .. }) => Err(retirement_notice(&name)),
+            Some(member) if member.name != name => Err(format!(
+                "{name} differs from the member {} only in case; choose another name",
+                member.name
+            )),
+            Some(member) if member.id.region != seat => {
+                Err(format!("{name} is a node of another region; choose another name"))
+            }
+            Some(_) => Ok(()),
+            None => {
+                let region = &mut self.members[seat.index()];
+                let number = u16::try_from(region.len()).map_err(|_| "the region has used up its numbers")?;
+                let id = NodeId { region: seat, number };
+                region.push(Member { id, name: name.into(), address: address.into(), role: Role::Spare });
+                Ok(())
+            }
+        }
+    }
+}
+
+/// What a retired node is told.
+pub fn retirement_notice(name: &str) -> String {
+    format!(
+        "{name} has been retired, and the cluster refuses that name and its certificate for good. To use the \
+         machine again, empty its data folder and give it a new name and a new certificate"
+    )
+}

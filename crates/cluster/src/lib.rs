@@ -1,0 +1,25 @@
+//! The shard map: who the members of a cluster are, which shards each holds, and the rules by which that changes.
+//!
+//! An operator's [`Command`] only changes who *should* hold each shard (`placement`). Each node then takes its
+//! shards over by itself, one [`Step`] at a time (`moves`). This crate does no I/O. The node stores the map,
+//! spreads it and carries the steps out, and an exhaustive model (`model`) checks the rules.
+
+mod census;
+mod commands;
+mod creation;
+mod directory;
+mod map;
+#[cfg(test)]
+mod model;
+mod moves;
+mod placement;
+mod salvage;
+pub mod testing;
+
+pub use census::{Census, Holdings};
+pub use commands::{Command, Progress, Share, retirement_notice};
+pub use creation::{Creation, CreationAnswer, CreationStep, Ticket};
+pub use directory::Directory;
+pub use map::{ClusterMap, Member, Place, Role, SYSTEM_GROUP, first_holder};
+pub use moves::{Step, has_been_succeeded};
+pub use salvage::{Damage, LostShard};

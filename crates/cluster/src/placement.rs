@@ -1,0 +1,131 @@
+//! Deciding which node should have which shard.
+//!
+//! Only shards that must move do. Among equals the choice keeps regions aligned, so that the same
+//! few nodes share all their shards, and a node has few peers however large the cluster is.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use quorate_protocol::{REGIONS, RegionId, Shard};
+
+use crate::{ClusterMap, Role};
+
+impl ClusterMap {
+    /// Gives the region's active nodes equal shares. `like` is the map whose alignment to follow.
+    pub fn balance(&mut self, seat: RegionId, like: &ClusterMap) {
+        let active = self.region(seat).iter().filter(|member| member.role == Role::Active);
+        let mut shares: BTreeMap<u16, Vec<Shard>> =
+            active.map(|member| (member.id.number, Vec::new())).collect();
+        let mut homeless = Vec::new();
+        for shard in self.shards() {
+            shares.get_mut(&self.place(shard, seat).wanted).unwrap_or(&mut homeless).push(shard);
+        }
+        let mut shares: Vec<(u16, Vec<Shard>)> = shares.into_iter().collect();
+        // Where shares cannot be equal, the larger ones go to the nodes that have most already.
+        shares.sort_by_key(|(_, share)| Reverse(share.len()));
+        let (shards, nodes) = (self.places.len(), shares.len());
+        let quota = |rank: usize| shards / nodes + usize::from(rank < shards % nodes);
+
+        for (rank, (_, share)) in shares.iter_mut().enumerate() {
+            self.sort_by_attachment(share, seat, like);
+            homeless.extend(share.drain(quota(rank).min(share.len())..));
+        }
+        homeless.sort_unstable_by_key(|&shard| Reverse(shard));
+        for (rank, (number, share)) in shares.iter().enumerate() {
+            for shard in homeless.split_off(homeless.len() - (quota(rank) - share.len())) {
+                self.place_mut(shard, seat).wanted = *number;
+            }
+        }
+    }
+
+    /// Last come the shards that have not arrived yet, and those that alone need some peer.
+    fn sort_by_attachment(&self, share: &mut [Shard], seat: RegionId, like: &ClusterMap) {
+        let peers = |shard| {
+            RegionId::ALL.map(|other| if other == seat { 0 } else { like.place(shard, other).wanted })
+        };
+        let mut sharing = BTreeMap::<[u16; REGIONS], usize>::new();
+        share.iter().for_each(|&shard| *sharing.entry(peers(shard)).or_default() += 1);
+        share.sort_by_cached_key(|&shard| {
+            let place = self.place(shard, seat);
+            (place.rightful() != place.wanted, Reverse(sharing[&peers(shard)]), shard)
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use quorate_protocol::NodeId;
+
+    use super::*;
+    use crate::Command;
+    use crate::testing::{cluster, enrol, healthy_but_for, name};
+
+    /// Obeys the command, lets all moves finish, and returns how many there were.
+    fn run(map: &mut ClusterMap, command: Command) -> usize {
+        map.obey(&command).unwrap();
+        let moving = map.places.iter_mut().flatten().filter(|place| place.holder != place.wanted);
+        moving.map(|place| place.holder = place.wanted).count()
+    }
+
+    fn most_peers(map: &ClusterMap) -> usize {
+        let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
+        for holders in map.shards().map(|shard| map.holders(shard)) {
+            holders.iter().for_each(|&node| peers.entry(node).or_default().extend(holders));
+        }
+        peers.values().map(|peers| peers.len() - 1).max().unwrap()
+    }
+
+    #[test]
+    fn growing_and_shrinking_move_the_least_possible_and_stay_aligned() {
+        let mut map = cluster(2, 256);
+        let nodes = enrol(&mut map, &RegionId::ALL, 2..8);
+        assert_eq!(run(&mut map, Command::Add { nodes }), 5 * 192);
+        assert_eq!(most_peers(&map), 4);
+        let nodes = enrol(&mut map, &RegionId::ALL, 1..5);
+        assert_eq!(run(&mut map, Command::Drain { nodes }), 5 * 128);
+        assert_eq!(most_peers(&map), 4);
+        assert_eq!(run(&mut map, Command::Rebalance), 0);
+    }
+
+    #[test]
+    fn growing_one_node_and_one_region_at_a_time_stays_aligned() {
+        let mut map = cluster(1, 1024);
+        for number in 1..40 {
+            for seat in RegionId::ALL {
+                let nodes = enrol(&mut map, &[seat], number..number + 1);
+                assert_eq!(run(&mut map, Command::Add { nodes }), 1024 / (usize::from(number) + 1));
+            }
+            assert_eq!(most_peers(&map), 4, "at {number}");
+        }
+    }
+
+    #[test]
+    fn a_new_node_takes_back_what_a_dead_one_scattered() {
+        let (mut map, seat) = (cluster(200, 4000), RegionId::ALL[2]);
+        assert_eq!(run(&mut map, Command::Replace { node: name(seat, 77), with: None }), 20);
+        assert_eq!(most_peers(&map), 3 + 20);
+        let nodes = enrol(&mut map, &[seat], 200..201);
+        assert_eq!(run(&mut map, Command::Add { nodes }), 20);
+        assert_eq!(most_peers(&map), 4);
+    }
+
+    #[test]
+    fn what_would_endanger_data_is_refused() {
+        let mut map = cluster(2, 16);
+        let nodes = enrol(&mut map, &RegionId::ALL[..1], 0..2);
+        assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
+
+        // Every node is in good standing, but for the first nodes of three regions, which are silent.
+        let silent = [0, 1, 2].map(|seat| NodeId { region: RegionId::ALL[seat], number: 0 });
+        let mut replace = |seat: usize, silent: &[NodeId]| {
+            let command = Command::Replace { node: name(RegionId::ALL[seat], 0), with: None };
+            map.vet(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
+        };
+        assert!(replace(0, &silent).unwrap_err().contains("last copy"));
+        let two = &silent[..2];
+        assert_eq!((replace(0, two), replace(1, two), replace(1, two)), (Ok(()), Ok(()), Ok(())));
+        assert!(replace(2, &silent[2..]).unwrap_err().contains("last copy"));
+    }
+}

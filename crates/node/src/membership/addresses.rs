@@ -1,0 +1,134 @@
+//! Finding members that have moved, and remembering where they are.
+//!
+//! A node that has moved calls its peers, which thereby learn its address. That fails when both ends have
+//! moved. So while any member does not answer, a node calls the seeds and founders in its configuration
+//! and a few other members, and tries the addresses that they know. An address from any of these
+//! sources is only a hint: the handshake decides who is there (see [`quorate_transport::peers`]).
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use quorate_cluster::Member;
+use quorate_protocol::RegionId;
+use quorate_storage::{Error, Store};
+use quorate_transport::peers::{Addresses, Arrivals};
+use rand::seq::IteratorRandom;
+
+use super::Membership;
+
+const STORED_AS: &str = "addresses";
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A search that finds nothing is repeated after twice the last pause, up to this.
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// How many configured addresses one search calls, and how many other members.
+const CONTACTS_ASKED: usize = 10;
+const MEMBERS_ASKED: usize = 2;
+
+/// A node's map and the addresses that it knows, its region, and the arrivals that it knows of.
+type Directions = ((Bytes, Addresses), RegionId, Arrivals);
+
+/// What [`save_addresses`] last stored.
+pub fn load_addresses(store: &Store) -> Result<(Addresses, Arrivals), Error> {
+    Ok(store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
+}
+
+/// Stores the addresses, so that after a restart the node does not go back to earlier ones.
+pub fn save_addresses(store: &Store, known: &(Addresses, Arrivals)) -> Result<(), Error> {
+    store.set_local(STORED_AS, &postcard::to_stdvec(known).expect("addresses serialize"))
+}
+
+impl Membership {
+    /// The peer address of a member, as this node knows it.
+    pub(super) fn address_of(&self, member: &Member) -> String {
+        let own = (member.id == self.id).then(|| self.node.config.own_addresses().into_iter().next());
+        own.flatten().unwrap_or_else(|| self.node.peers.address(member))
+    }
+
+    /// This node's map, and the addresses that it knows, for a node that is looking for the others.
+    pub(super) fn whereabouts(&self) -> (Bytes, Addresses) {
+        let mut addresses = self.node.peers.addresses();
+        addresses.extend(self.node.config.own_addresses().into_iter().next().map(|own| (self.id, own)));
+        (self.map().encode(), addresses)
+    }
+
+    /// The answer to a member that is searching for others.
+    pub(super) fn directions(&self) -> Directions {
+        (self.whereabouts(), self.id.region, self.node.peers.arrivals())
+    }
+
+    /// Searches for the members that do not answer, and saves what is learnt.
+    pub(super) async fn keep_addresses(self: Arc<Self>) {
+        let searching = async {
+            let mut pause = LOOK_EVERY;
+            loop {
+                tokio::time::sleep(pause).await;
+                let before = self.node.peers.addresses();
+                let is_in_vain = self.search().await && self.node.peers.addresses() == before;
+                pause = if is_in_vain { LONGEST_PAUSE.min(2 * pause) } else { LOOK_EVERY };
+            }
+        };
+        let saving = async {
+            let mut saved = Default::default();
+            loop {
+                tokio::time::sleep(LOOK_EVERY).await;
+                let (store, known) =
+                    (self.node.store.clone(), (self.node.peers.addresses(), self.node.peers.arrivals()));
+                if known != saved {
+                    let save = move || save_addresses(&store, &known).map(|()| known);
+                    if let Ok(Ok(known)) = tokio::task::spawn_blocking(save).await {
+                        saved = known;
+                    }
+                }
+            }
+        };
+        tokio::join!(searching, saving);
+    }
+
+    /// Returns whether there was anybody to search for.
+    async fn search(&self) -> bool {
+        let (map, missing) = (self.map(), self.node.peers.missing());
+        if missing.is_empty() {
+            return false;
+        }
+        let is_missing = |member: &Member| missing.iter().any(|(lost, _)| lost.id == member.id);
+        let present =
+            map.members().filter(|it| it.id != self.id && !map.is_retired(it.id) && !is_missing(it));
+        let present = present.choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
+        let mut sources =
+            self.node.config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
+        sources.extend(
+            present.into_iter().map(|member| (self.node.peers.address(member), Some(member.id.region))),
+        );
+
+        // Each source is followed up by itself, so that one that is silent delays no other.
+        let hints = parking_lot::Mutex::new(BTreeSet::new());
+        let follow_up = async |known: Addresses| {
+            let mut fresh = Vec::new();
+            for (member, advertised) in &missing {
+                let addresses = advertised.iter().chain(known.get(&member.id));
+                let others = addresses.filter(|&address| *address != self.node.peers.address(member));
+                let untried = others.filter(|&address| hints.lock().insert(address.clone()));
+                fresh.extend(untried.map(|address| (address.clone(), member.id.region)));
+            }
+            join_all(fresh.iter().map(|(address, seat)| self.locate(address, Some(*seat)))).await;
+        };
+        let asked = sources.iter().map(async |(address, region)| {
+            follow_up(self.locate(address, *region).await.unwrap_or_default()).await;
+        });
+        join_all(asked).await;
+        self.node.peers.forget_missing();
+        true
+    }
+
+    /// Introduces this node to whichever member has the address. Returns the addresses that it knows.
+    async fn locate(&self, address: &str, region: Option<RegionId>) -> Option<Addresses> {
+        let dialed = self.node.transport.locate(address, region).await.ok()?;
+        let ((map, addresses), witness, arrivals): Directions = dialed.answer().await.ok()?;
+        self.adopt_encoded(&map).await;
+        self.node.peers.hear_of_arrivals(self.id.region, witness, &arrivals);
+        Some(addresses)
+    }
+}

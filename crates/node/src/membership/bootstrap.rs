@@ -1,0 +1,122 @@
+//! Founding seats: the one time that a node may vote without having recovered first.
+//!
+//! A node that has lost its disk cannot know that it ran before, so no start of a node may decide this.
+//! Instead each start draws a random [`Ticket`]. When an operator creates the cluster, every founder hands
+//! in its ticket, and the first map records them all. A node founds its seats only if the map names its
+//! ticket. The ticket dies with the disk, so a founder that is wiped can only recover.
+//!
+//! `sim/src/model/creation.rs` checks these rules exhaustively.
+
+use bytes::Bytes;
+use quorate_cluster::{ClusterMap, Member, Role, Ticket, first_holder};
+use quorate_entity::Catalog;
+use quorate_protocol::{Batch, NodeId, Partition, REGIONS, Record, RegionId, ReplicaRecord, Saved, Stamp};
+use quorate_storage::{Error, Store};
+use quorate_worker::Counter;
+
+use crate::{Config, StartError};
+
+/// The name under which a store keeps its half of the ticket.
+const DISK_ID: &str = "disk-id";
+
+/// Draws this process's number, and the folder's if it has none yet.
+pub fn draw_ticket(store: &Store) -> Result<Ticket, Error> {
+    let stored = store.local(DISK_ID)?.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
+    let disk = stored.unwrap_or_else(rand::random);
+    if stored.is_none() {
+        store.set_local(DISK_ID, &disk.to_be_bytes())?;
+    }
+    Ok(Ticket { disk, process: rand::random() })
+}
+
+/// The cluster that a configuration file proposes. It is nobody's map until the founders have agreed on it.
+pub(super) struct Plan {
+    pub map: ClusterMap,
+    /// Covers the founders' names, regions and order, and the indexes. Addresses may differ between files.
+    pub digest: [u8; 32],
+}
+
+impl Plan {
+    pub fn of(config: &Config) -> Result<Plan, String> {
+        let cluster = &config.cluster;
+        if cluster.founders.is_empty() {
+            return Err(format!("the configuration of {} lists no `founders`", config.name));
+        }
+        let mut members: [Vec<Member>; REGIONS] = Default::default();
+        for founder in &cluster.founders {
+            let seat = cluster.seat(&founder.region)?;
+            let region = &mut members[seat.index()];
+            let number = u16::try_from(region.len()).map_err(|_| "there are too many founders")?;
+            let (name, address) = (founder.name.clone(), founder.address.clone());
+            region.push(Member { id: NodeId { region: seat, number }, name, address, role: Role::Active });
+        }
+        let catalog = config.indexes.as_ref().map(|path| {
+            let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
+            let catalog = text.and_then(|text| Catalog::from_yaml(&text).map_err(|error| error.to_string()));
+            catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
+        });
+        let map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
+        let agreed = postcard::to_stdvec(&(founders, &map.catalog)).expect("names and indexes serialize");
+        Ok(Plan { digest: blake3::hash(&agreed).into(), map })
+    }
+
+    /// The founder that collects the tickets. Since there is only one, concurrent creations take turns.
+    pub fn first_founder(&self) -> &Member {
+        self.map.members().next().expect("every region has a founder")
+    }
+
+    /// The first map of a new cluster. `tickets` are in the order of the map's members.
+    pub fn seal(&self, tickets: impl IntoIterator<Item = Ticket>) -> Bytes {
+        let mut map = self.map.clone();
+        map.creation.cluster = rand::random();
+        for (member, ticket) in self.map.members().zip(tickets) {
+            map.creation.tickets[member.id.region.index()].push(ticket);
+        }
+        map.encode()
+    }
+}
+
+/// Writes this node's seats of the first map, if the map names its ticket and the store was never written.
+///
+/// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node
+/// voted. The seats are then written without raising the freshness counter, so they recover as after a reboot.
+pub fn found_replicas(
+    store: &Store,
+    counter: &mut Counter,
+    map: &ClusterMap,
+    me: NodeId,
+    ticket: Ticket,
+    saved: &mut [Saved],
+) -> Result<(), StartError> {
+    let founders = &map.creation.tickets;
+    let Some(enlisted) = founders[me.region.index()].get(usize::from(me.number)) else { return Ok(()) };
+    let (shards, partitions) = (map.shards().count() as u16, saved.len() as u16);
+    let is_unwritten = |saved: &Saved| saved.stamp == Stamp::default() && saved.seats.is_empty();
+    // A crash may have left only some of the partitions founded.
+    let unwritten = Partition::all(partitions).zip(saved).filter(|(_, saved)| is_unwritten(saved));
+    let mut founded = 0;
+    for (partition, saved) in unwritten.filter(|_| enlisted.disk == ticket.disk) {
+        for shard in map.shards().filter(|shard| shard.partition(partitions) == partition) {
+            let holder = |region: RegionId| first_holder(shard, shards, founders[region.index()].len());
+            let holders = RegionId::ALL.map(|region| NodeId { region, number: holder(region) });
+            if holders.contains(&me) {
+                saved.seats.push((shard, ReplicaRecord::founding(holders)));
+            }
+        }
+        saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
+        saved.counter = (*enlisted == ticket).then_some(saved.stamp);
+        let records =
+            saved.seats.iter().map(|(shard, replica)| Record::Replica(*shard, replica.clone())).collect();
+        store.append(partition, Batch { records, stamp: saved.stamp });
+        founded += saved.seats.len();
+    }
+    let stamps = store.sync()?;
+    if *enlisted == ticket && !stamps.is_empty() {
+        counter.raise(&stamps)?;
+    }
+    if founded > 0 {
+        tracing::info!(shards = founded, "founded this node's replicas");
+    }
+    Ok(())
+}

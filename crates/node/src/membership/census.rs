@@ -1,0 +1,59 @@
+//! Asking nodes what state their seats are in. The map says only who should have a copy of a shard, so
+//! whatever gives a copy up first finds out who really has one.
+
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use quorate_cluster::{Census, ClusterMap, Holdings};
+use quorate_protocol::{Host, NodeId, Shard};
+use quorate_worker::Driver;
+
+use super::Membership;
+use crate::peer_rpc::ControlRequest;
+
+/// A node that does not answer for this long counts as silent when an order is checked.
+pub(super) const SILENT_AFTER: Duration = Duration::from_millis(2500);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+impl Membership {
+    /// `None` if its disk has failed.
+    pub(super) async fn holdings(&self) -> Option<Holdings> {
+        let shards = self.node.config.cluster.shards;
+        let held = move |driver: &Driver| -> Vec<_> {
+            let of = |host: &Host, shard| Some((shard, host.seat(shard)?, host.table(shard)?));
+            driver.look(|host, _| (0..shards).filter_map(|shard| of(host, Shard(shard))).collect())
+        };
+        let mut holdings = Holdings::default();
+        for (shard, replica, table) in self.node.workers.on_all(held).await.into_iter().flatten() {
+            holdings.seats.insert(shard, replica);
+            holdings.tables.insert(shard, table);
+        }
+        holdings.has_damaged_store = holdings.seats.values().any(|replica| replica.needs_salvage)
+            && !quorate_storage::kept_stores(&self.node.config.data).is_empty();
+        (!self.node.workers.failure().has_happened()).then_some(holdings)
+    }
+
+    /// Asks these nodes at once, and keeps trying those that do not answer for `patience`.
+    pub(super) async fn census(&self, nodes: impl IntoIterator<Item = NodeId>, patience: Duration) -> Census {
+        let deadline = Instant::now() + patience;
+        let ask = async |node| {
+            if node == self.id {
+                return Some((node, self.holdings().await?));
+            }
+            while Instant::now() < deadline {
+                match self.ask::<Option<Holdings>>(node, ControlRequest::Holdings, deadline).await {
+                    Ok(holdings) => return Some((node, holdings?)),
+                    Err(_) => tokio::time::sleep(ASK_AGAIN_AFTER).await,
+                }
+            }
+            None
+        };
+        Census(join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect())
+    }
+
+    /// Asks every member that is not retired.
+    pub(super) async fn full_census(&self, map: &ClusterMap) -> Census {
+        let members = map.members().map(|member| member.id).filter(|&id| !map.is_retired(id));
+        self.census(members.collect::<Vec<_>>(), SILENT_AFTER).await
+    }
+}

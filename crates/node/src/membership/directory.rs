@@ -1,0 +1,61 @@
+//! This node's copy of the map. It only ever gets newer, also across restarts.
+
+use std::sync::Arc;
+
+use quorate_cluster::ClusterMap;
+use quorate_storage::{Error, Store};
+use quorate_transport::identity::Refusal;
+
+use super::{Membership, Parts};
+use crate::disk;
+
+const STORED_AS: &str = "map";
+
+/// The map that [`save_map`] last stored.
+pub fn load_map(store: &Store, shards: u16) -> Result<Option<ClusterMap>, Error> {
+    let decode = |bytes: Vec<u8>| ClusterMap::decode(&bytes, shards).map_err(Error::Incompatible);
+    store.local(STORED_AS)?.map(decode).transpose()
+}
+
+/// Stores the map, and tells the store about its indexes.
+pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
+    store.set_catalog(map.catalog.clone())?;
+    store.set_local(STORED_AS, &map.encode())
+}
+
+impl Membership {
+    /// Keeps the map if it is newer. It is on disk before any replica is taken on its authority.
+    pub(super) async fn adopt(&self, map: ClusterMap) {
+        if map.version <= self.map().version {
+            return;
+        }
+        let Parts { directory, store, peers, workers, .. } = &self.node;
+        let (directory, store, peers, workers) =
+            (directory.clone(), store.clone(), peers.clone(), workers.clone());
+        let (changed, me) = (self.map_changed.clone(), self.id);
+        disk::on_storing_thread(move || {
+            let ours = directory.map();
+            if map.version > ours.version && !map.can_follow(&ours) {
+                tracing::warn!(map.version, "ignored a map that cannot be a later version of this cluster's");
+            } else if map.version > ours.version {
+                save_map(&store, &map).unwrap_or_else(|error| workers.failure().report(error));
+                tracing::debug!(map.version, "adopted a newer map");
+                let map = Arc::new(map);
+                directory.replace(map.clone());
+                changed.send_replace(());
+                peers.enforce(&map);
+                if map.is_retired(me) {
+                    peers.expel(Refusal::Retired { name: directory.name(me) });
+                }
+            }
+        })
+        .await;
+    }
+
+    pub(super) async fn adopt_encoded(&self, bytes: &[u8]) {
+        match ClusterMap::decode(bytes, self.node.config.cluster.shards) {
+            Ok(map) => self.adopt(map).await,
+            Err(error) => tracing::warn!(error, "ignored a peer's map"),
+        }
+    }
+}

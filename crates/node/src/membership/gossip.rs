@@ -1,0 +1,191 @@
+//! Once a second, each node asks a handful of neighbours for news.
+//!
+//! That spreads the map, compares clocks, keeps connections warm for a failover, and notices silent
+//! nodes. The neighbours are the node's peers in other regions, and in its own the next in a ring
+//! and those around it in a binary tree. So the cost to a node does not depend on the cluster's size.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use quorate_cluster::{ClusterMap, Command, Progress, Role};
+use quorate_protocol::{NodeId, REGIONS, RegionId};
+use quorate_worker::uptime;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use crate::Error;
+use crate::clock::Reading;
+use crate::peer_rpc::ControlRequest;
+
+const EVERY: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(5);
+/// This many silent nodes in a row are an outage, which moving shards would only make worse.
+const OUTAGE: usize = 3;
+
+#[derive(Serialize, Deserialize)]
+pub struct News {
+    map_version: u64,
+    clock: Reading,
+    halted: bool,
+}
+
+/// The rounds of gossip in a row that each neighbour has missed.
+type Silence = BTreeMap<NodeId, usize>;
+
+impl Membership {
+    pub(super) fn news(&self) -> News {
+        News {
+            map_version: self.map().version,
+            clock: self.node.clock.wall.reading(),
+            halted: self.node.workers.failure().has_happened(),
+        }
+    }
+
+    pub(super) async fn gossip(self: Arc<Self>) {
+        let mut changes = self.map_changed.subscribe();
+        let mut silence = Silence::new();
+        let mut counted = Instant::now();
+        loop {
+            changes.mark_unchanged();
+            let map = self.map();
+            let watched = self.watched(&map, &silence);
+            let neighbours: BTreeSet<NodeId> =
+                self.neighbours(&map).await.chain(watched.iter().copied()).collect();
+            let round_trips = join_all(neighbours.iter().map(|&peer| self.exchange_news(peer))).await;
+
+            let (mut distances, mut silent) = ([None; REGIONS], Silence::new());
+            let second_passed = counted.elapsed() >= EVERY;
+            for (peer, round_trip) in neighbours.into_iter().zip(round_trips) {
+                match round_trip {
+                    Some(_) => distances[peer.region.index()] = round_trip,
+                    None => drop(
+                        silent.insert(peer, silence.get(&peer).unwrap_or(&0) + usize::from(second_passed)),
+                    ),
+                }
+            }
+            silence = silent;
+            self.node.reachability.set_round_trips(distances);
+            self.node.reachability.set_cut_off(!self.reaches_majority().await);
+            if second_passed {
+                counted = Instant::now();
+                self.rebuild_the_silent(&watched, &silence).await;
+            }
+            let pause = if self.node.clock.wall.is_settled() { EVERY } else { EVERY / 10 };
+            let _ = tokio::time::timeout(pause, changes.changed()).await;
+        }
+    }
+
+    /// While its neighbours abroad are silent, a node asks other nodes of their regions for the time. It
+    /// could otherwise stamp no write, not even for the shards whose majorities it can reach.
+    pub(super) async fn seek_readings(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EVERY).await;
+            if self.node.clock.wall.lacks_readings() {
+                let map = self.map();
+                for seat in self.id.region.others() {
+                    let (node, peer) =
+                        (self.clone(), active(&map, seat).into_iter().choose(&mut rand::rng()));
+                    tokio::spawn(async move { node.exchange_news(peer?).await });
+                }
+            }
+        }
+    }
+
+    /// Brings the older of the two maps up to date. Returns the round trip, if the peer is serving.
+    pub(super) async fn exchange_news(&self, peer: NodeId) -> Option<Duration> {
+        let (asked, was_connected) = (Instant::now(), self.client.round_trip(peer).is_some());
+        let exchange_began = uptime();
+        let news: News = self.ask(peer, ControlRequest::News, asked + PATIENCE).await.ok()?;
+        if was_connected {
+            self.client.observe(peer, asked.elapsed());
+        }
+        let round_trip = self.client.round_trip(peer)?;
+        if peer.region != self.id.region {
+            self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=uptime());
+        }
+        let (ours, deadline) = (self.map(), Instant::now() + PATIENCE);
+        if news.map_version < ours.version {
+            let _ = self.ask::<()>(peer, ControlRequest::AdoptMap(ours.encode()), deadline).await;
+        } else if news.map_version > ours.version {
+            self.adopt_encoded(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?).await;
+        }
+        (!news.halted).then_some(round_trip)
+    }
+
+    async fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
+        let linked = self.node.workers.on_all(|driver| driver.look(|host, _| host.peers())).await;
+        let mut neighbours: BTreeSet<NodeId> = linked.into_iter().flatten().collect();
+        let home = active(map, self.id.region);
+        let rank = home.binary_search(&self.id).unwrap_or(usize::from(self.id.number) % home.len().max(1));
+        let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
+        neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
+        for seat in self.id.region.others() {
+            if !neighbours.iter().any(|peer| peer.region == seat && !map.is_gone(*peer)) {
+                let abroad = active(map, seat);
+                neighbours.extend(abroad.get(rank % abroad.len().max(1)));
+            }
+        }
+        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_gone(peer))
+    }
+
+    /// The next nodes in the region's ring that have shards, up to the first that answered.
+    fn watched(&self, map: &ClusterMap, silence: &Silence) -> Vec<NodeId> {
+        let places = map.shards().map(|shard| map.place(shard, self.id.region));
+        let numbers: BTreeSet<u16> =
+            places.flat_map(|place| [place.holder, place.rightful(), place.wanted]).collect();
+        let (before, after) = (numbers.range(..self.id.number), numbers.range(self.id.number..));
+        let ring = after.chain(before).map(|&number| NodeId { number, ..self.id });
+        let mut watched = Vec::new();
+        for peer in ring.filter(|&peer| peer != self.id && !map.is_gone(peer)).take(OUTAGE) {
+            watched.push(peer);
+            if !silence.contains_key(&peer) {
+                break;
+            }
+        }
+        watched
+    }
+
+    /// Has a node drained that has been silent for `rebuild_after_s`. That writes nothing off, so it needs no
+    /// look at the health of the shards: each seat waits for a majority in good standing before it changes hands.
+    ///
+    /// A node of another region gives the order, after it has tried the suspect itself, so that a
+    /// fault on our side alone moves nothing.
+    async fn rebuild_the_silent(&self, watched: &[NodeId], silence: &Silence) {
+        let delay = self.node.config.rebuild_after_s;
+        if delay == 0 || watched.iter().filter(|peer| silence.contains_key(peer)).count() >= OUTAGE {
+            return;
+        }
+        let map = self.map();
+        let Some(&suspect) =
+            watched.iter().find(|peer| silence.get(peer).is_some_and(|&rounds| rounds > delay))
+        else {
+            return;
+        };
+        let Some(judge) = self
+            .neighbours(&map)
+            .await
+            .find(|peer| peer.region != self.id.region && !silence.contains_key(peer))
+        else {
+            return;
+        };
+        let node = self.node.directory.name(suspect);
+        let order = ControlRequest::Manage(Command::Rebuild { node: node.clone() });
+        match self.ask::<Result<Progress, Error>>(judge, order, Instant::now() + PATIENCE).await {
+            Ok(Ok(_)) => {
+                tracing::warn!(node, "a node has been silent for too long, so its shards are being rebuilt")
+            }
+            Ok(Err(error)) if silence[&suspect] % 60 == (delay + 1) % 60 => {
+                tracing::warn!(node, %error, "a node has been silent for too long, but its shards cannot be rebuilt");
+            }
+            _ => {}
+        }
+    }
+}
+
+fn active(map: &ClusterMap, seat: RegionId) -> Vec<NodeId> {
+    map.region(seat).iter().filter(|member| member.role == Role::Active).map(|member| member.id).collect()
+}

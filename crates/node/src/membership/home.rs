@@ -1,0 +1,155 @@
+//! What a data folder remembers of the place where it last served, so that a copy can notice that it is one.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use quorate_protocol::Saved;
+use quorate_storage::{Error, Store};
+use quorate_transport::identity::Arrival;
+use serde::{Deserialize, Serialize};
+
+use super::Membership;
+use crate::Config;
+
+const STORED_AS: &str = "home";
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+/// Where a data folder was when its node was last ready, and whether it has been found out of date since.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Home {
+    address: String,
+    /// The content of `/etc/machine-id`, or nothing on a machine that has none.
+    machine: String,
+    /// The freshness counter has been ahead of the disk, or the peers have known a later incarnation of the node.
+    /// This is stored because recovery overwrites both kinds of evidence.
+    is_old: bool,
+    /// When the folder was made, or last started in a place other than its home.
+    arrived: u64,
+}
+
+impl Home {
+    fn here(config: &Config, arrived: u64) -> Home {
+        Home {
+            address: config.own_addresses().into_iter().next().unwrap_or_default(),
+            machine: std::fs::read_to_string("/etc/machine-id").unwrap_or_default(),
+            is_old: false,
+            arrived,
+        }
+    }
+
+    /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows.
+    pub fn load(store: &Store, config: &Config, saved: &[Saved]) -> Result<Home, Error> {
+        let stored: Option<Home> =
+            store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
+        let here = Home::here(config, now);
+        let mut home = stored.clone().unwrap_or_else(|| here.clone());
+        if (&home.address, &home.machine) != (&here.address, &here.machine) {
+            home.arrived = now.max(home.arrived.saturating_add(1));
+        }
+        home.is_old |= saved.iter().any(|it| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq));
+        if stored.as_ref() != Some(&home) {
+            home.save(store)?;
+        }
+        Ok(home)
+    }
+
+    /// What peers are told about where this folder is now.
+    pub fn arrival(&self, config: &Config) -> Arrival {
+        let Home { address, machine, .. } = Home::here(config, self.arrived);
+        let digest = blake3::hash(format!("{address} {machine}").as_bytes());
+        Arrival { place: std::array::from_fn(|index| digest.as_bytes()[index]), time: self.arrived }
+    }
+
+    fn save(&self, store: &Store) -> Result<(), Error> {
+        store.set_local(STORED_AS, &postcard::to_stdvec(self).expect("strings serialize"))
+    }
+
+    /// Whether this folder is where it last served, and the other process of its name, at `rival`, is not.
+    /// A copy that was given the original's very configuration finds the original at its own address.
+    pub fn may_be_original(&self, config: &Config, rival: &str) -> bool {
+        let here = Home::here(config, self.arrived);
+        (&self.address, &self.machine) == (&here.address, &here.machine) && self.address != rival
+    }
+
+    /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
+    pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
+        let here = Home::here(config, self.arrived);
+        let evidence = if self.is_old {
+            "the freshness counter or the peers prove that this node has gone on without this disk".into()
+        } else if self.address != here.address {
+            format!("this data folder last served at {}, where its original may start again", self.address)
+        } else if self.machine != here.machine {
+            "this data folder last served on another machine, where its original may start again".into()
+        } else {
+            return Ok(());
+        };
+        Err(format!(
+            "{evidence}. Vouching could lose acknowledged writes, so nothing was changed. The node recovers \
+             by itself once enough of the other regions answer"
+        ))
+    }
+}
+
+impl Membership {
+    /// An operator's word that this node's disk is intact. Returns how many replicas that concerned,
+    /// or the evidence that the operator is mistaken.
+    pub async fn vouch(&self) -> Result<usize, String> {
+        self.note_if_doubled().await;
+        self.home.lock().check_vouch(&self.node.config)?;
+        tracing::warn!("an operator vouches that this disk holds every vote that it ever sent");
+        Ok(self.node.workers.on_all(|driver| driver.act(|host, now| host.vouch(now))).await.into_iter().sum())
+    }
+
+    /// Marks the folder as old if the peers show that the node has served from another disk since.
+    async fn note_if_doubled(&self) {
+        if self
+            .node
+            .workers
+            .on_all(|driver| driver.look(|host, _| host.has_been_doubled()))
+            .await
+            .contains(&true)
+        {
+            let mut home = self.home.lock();
+            if !std::mem::replace(&mut home.is_old, true)
+                && let Err(error) = tokio::task::block_in_place(|| home.save(&self.node.store))
+            {
+                tracing::warn!(%error, "cannot record that this data folder is out of date");
+            }
+        }
+    }
+
+    /// Until this node is ready, watches the address at which its folder last served. If the node is
+    /// still running there, this process is a copy. Once it is ready, the present place becomes its home.
+    pub(super) async fn settle_in(self: Arc<Self>) {
+        let Some(me) = self.node.directory.member(self.id) else { return };
+        let before = self.home.lock().clone();
+        let original_answers = async {
+            loop {
+                if let Err(why) =
+                    self.node.transport.check_sole(&me, &before.address, self.node.transport.process()).await
+                {
+                    return why;
+                }
+                tokio::time::sleep(PROBE_EVERY).await;
+            }
+        };
+        let ready = async {
+            while self.readiness().await.is_err() {
+                self.note_if_doubled().await;
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            why = original_answers => return self.node.peers.expel(why),
+            () = ready => {}
+        }
+        let (here, store) = (Home::here(&self.node.config, before.arrived), self.node.store.clone());
+        if here != *self.home.lock()
+            && let Ok(Ok(here)) = tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
+        {
+            *self.home.lock() = here;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! This node's part in the cluster: who the members are, and which shards each holds.
+//!
+//! The map is one entity in a system group of the store itself, so it needs no master, and changes to it are
+//! transactions (`system`). Every node keeps a copy (`directory`), which `gossip` keeps fresh, and no request waits for
+//! a newer one. The `mover` makes this node's replicas match the map. [`quorate_cluster`] has the rules.
+
+mod addresses;
+mod bootstrap;
+mod census;
+mod commands;
+mod create;
+mod directory;
+mod gossip;
+mod home;
+mod join;
+mod kept_stores;
+mod mover;
+mod newcomer;
+mod readiness;
+mod salvage;
+mod standby;
+mod system;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+pub use addresses::{load_addresses, save_addresses};
+pub use bootstrap::{draw_ticket, found_replicas};
+pub use create::{Created, create_cluster};
+pub use directory::{load_map, save_map};
+pub use home::Home;
+pub use newcomer::await_membership;
+use parking_lot::Mutex;
+use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
+use quorate_protocol::{GroupId, NodeId, Shard};
+use quorate_storage::Store;
+use quorate_transport::handshake::{Accepted, Purpose, Transport};
+use quorate_transport::identity::Refusal;
+use quorate_transport::peers::Peers;
+use quorate_transport::rpc::{Client, Responder};
+use quorate_worker::{AttemptError, PerWorker, Workers};
+use serde::de::DeserializeOwned;
+pub use standby::await_vacancy;
+use tokio::sync::watch;
+
+use crate::clock::Clock;
+use crate::peer_rpc::{ControlRequest, failure, success};
+use crate::reachability::Reachability;
+use crate::{Config, Refused, Router};
+
+/// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
+pub const RETIRED: &str = "retired";
+
+/// The other parts of the node that membership uses.
+pub struct Parts {
+    pub config: Arc<Config>,
+    pub store: Arc<Store>,
+    pub clock: Arc<Clock>,
+    pub workers: Workers,
+    pub routers: PerWorker<Router>,
+    pub directory: Arc<Directory>,
+    pub reachability: Arc<Reachability>,
+    pub transport: Arc<Transport>,
+    pub peers: Arc<Peers>,
+}
+
+/// This node's part in the cluster. All of its work runs on the control plane's thread.
+pub struct Membership {
+    id: NodeId,
+    node: Parts,
+    client: Arc<Client>,
+    /// Where this disk was when the node was last ready.
+    home: Mutex<Home>,
+    /// Changes of the map from one node take turns, instead of aborting each other.
+    changing_map: tokio::sync::Mutex<()>,
+    map_changed: watch::Sender<()>,
+    /// What the replicas last said about their readiness, and when.
+    readiness: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
+}
+
+impl Membership {
+    /// Starts its tasks.
+    pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
+        let id = node.workers.options().me;
+        let client = Client::new(id, Purpose::Control, node.transport.clone(), node.directory.clone());
+        let (home, (changing_map, map_changed, readiness)) = (home.into(), Default::default());
+        let membership =
+            Arc::new(Membership { id, node, client, home, changing_map, map_changed, readiness });
+        tokio::spawn(membership.clone().keep_replicas());
+        tokio::spawn(membership.clone().gossip());
+        tokio::spawn(membership.clone().seek_readings());
+        tokio::spawn(membership.clone().delete_kept_stores_when_recovered());
+        tokio::spawn(membership.clone().keep_addresses());
+        tokio::spawn(membership.clone().settle_in());
+        membership
+    }
+
+    pub(crate) fn map(&self) -> Arc<ClusterMap> {
+        self.node.directory.map()
+    }
+
+    pub(crate) fn name_of(&self, node: NodeId) -> String {
+        self.node.directory.name(node)
+    }
+
+    fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.node.config.cluster.shards)
+    }
+
+    /// Asks another node's control plane. It ends when the peer answers or goes silent, or at the deadline.
+    pub(crate) async fn ask<A: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: ControlRequest,
+        deadline: Instant,
+    ) -> Result<A, AttemptError> {
+        self.node.directory.member(peer).ok_or(AttemptError::Unreachable { sent: false })?;
+        request.ask(&self.client, peer, deadline).await
+    }
+
+    /// Answers another node's control plane.
+    pub(crate) async fn answer(&self, request: ControlRequest, responder: Responder) {
+        let deadline = responder.deadline;
+        match request {
+            ControlRequest::News => responder.send(success(self.news())),
+            ControlRequest::Holdings => responder.send(success(self.holdings().await)),
+            ControlRequest::Map => responder.send(success(self.map().encode())),
+            ControlRequest::Manage(command) => responder.send(success(self.manage(command, deadline).await)),
+            ControlRequest::AdoptMap(map) => {
+                self.adopt_encoded(&map).await;
+                responder.send(success(()));
+            }
+            ControlRequest::Salvage(shards) => {
+                self.accept_loss(&shards).await;
+                responder.send(success(()));
+            }
+            ControlRequest::Call(..) => responder.send(failure(AttemptError::Elsewhere)),
+        }
+    }
+
+    /// Answers a connection whose purpose is a question in itself.
+    pub(crate) async fn accept(self: Arc<Self>, Accepted { mut connection, from, purpose }: Accepted) {
+        match purpose {
+            Purpose::Locate if from.membership.is_some() => _ = connection.send(&self.directions()).await,
+            Purpose::Create(..) => _ = connection.send(&CreationAnswer::Member).await,
+            Purpose::Join { seat } => self.welcome(connection, from, seat).await,
+            Purpose::Return => self.describe_vacancy(connection, from).await,
+            _ => {}
+        }
+    }
+
+    /// Returns when the cluster has refused this process, as a retired node or as a copy of a running
+    /// one. The caller must then stop serving. A retirement is remembered, and refuses later starts too.
+    pub async fn refused(&self) -> Refused {
+        let refusal = self.node.peers.expelled().await;
+        if matches!(refusal, Refusal::Retired { .. })
+            && let Err(error) = tokio::task::block_in_place(|| self.node.store.set_local(RETIRED, b"yes"))
+        {
+            tracing::warn!(%error, "cannot record this node's retirement on its disk");
+        }
+        let may_return = matches!(&refusal, Refusal::Duplicate { address, .. }
+            if self.home.lock().may_be_original(&self.node.config, address));
+        Refused { why: refusal.to_string(), may_return }
+    }
+}

@@ -1,0 +1,130 @@
+//! The task that makes this node's seats match the map, by the rules in [`quorate_cluster`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quorate_cluster::{ClusterMap, Place, SYSTEM_GROUP, Step, has_been_succeeded};
+use quorate_protocol::{Host, Mandate, NodeId, Shard};
+use quorate_worker::Driver;
+
+use super::Membership;
+use crate::Error;
+
+const EVERY: Duration = Duration::from_millis(200);
+const PATIENCE: Duration = Duration::from_secs(10);
+/// A successor that does not answer this quickly is asked again in the next round.
+const SUCCESSORS_ANSWER_WITHIN: Duration = Duration::from_millis(500);
+
+impl Membership {
+    pub(super) async fn keep_replicas(self: Arc<Self>) {
+        while !self.node.workers.failure().has_happened() {
+            let map = self.map();
+            if let Err(error) = self.follow(&map).await {
+                tracing::debug!(%error, "cannot change the map now");
+                self.help_the_map_back().await;
+            }
+            let is_involved = |place: Place| {
+                [place.holder, place.rightful(), place.wanted].contains(&self.id.number)
+                    && !place.is_settled_at(self.id.number)
+            };
+            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.id.region)));
+            tokio::time::sleep(if is_moving { EVERY } else { 5 * EVERY }).await;
+        }
+    }
+
+    async fn follow(&self, map: &Arc<ClusterMap>) -> Result<(), Error> {
+        let (me, own_map) = (self.id, map.clone());
+        let steps = self.node.workers.on_all(move |driver| take_easy_steps(driver, &own_map, me)).await;
+        let (leaving, due): (Vec<_>, Vec<_>) =
+            steps.into_iter().flatten().partition(|(_, step)| *step == Step::Leave);
+        self.leave(map, leaving.into_iter().map(|(shard, _)| shard).collect()).await;
+        if due.is_empty() && map.claimable(me).is_empty() {
+            return Ok(());
+        }
+
+        self.change_map(Instant::now() + PATIENCE, |map| {
+            map.advance(me, &due);
+            Ok(())
+        })
+        .await?;
+        // Only a map that was current a moment ago may send us after another node's seat.
+        let map = self.map();
+        let take = move |driver: &Driver| {
+            driver.act(|host, now| {
+                for shard in map.shards().filter(|&shard| driver.covers(shard)) {
+                    if let Step::Take(mandate) = map.step(shard, me, host.seat(shard).as_ref()) {
+                        host.acquire(now, shard, map.contacts(shard), mandate);
+                    }
+                }
+            })
+        };
+        self.node.workers.on_all(take).await;
+        Ok(())
+    }
+
+    /// Deletes those of the shards whose holder says that it has taken them over, and is in good standing.
+    async fn leave(&self, map: &ClusterMap, shards: Vec<Shard>) {
+        let holder = |shard: Shard| map.holders(shard)[self.id.region.index()];
+        let holders: BTreeSet<NodeId> = shards.iter().map(|&shard| holder(shard)).collect();
+        let census = self.census(holders, SUCCESSORS_ANSWER_WITHIN).await;
+        for shard in shards {
+            let Some(&successor) = census.seat(holder(shard), shard) else { continue };
+            let delete = move |driver: &Driver| {
+                if driver
+                    .look(|host, _| host.seat(shard))
+                    .is_some_and(|own| has_been_succeeded(&own, &successor))
+                {
+                    driver.delete_shard(shard);
+                }
+            };
+            self.node.workers.on_shard(shard, delete).await;
+        }
+    }
+
+    /// The map's own shard may be unable to recover until this node has a replica of it. So there, a copy of the
+    /// map that may be stale is enough to displace a retired node, since no later map can bring that one back.
+    async fn help_the_map_back(&self) {
+        let (map, shard, me) = (self.map(), self.shard_of(SYSTEM_GROUP), self.id);
+        if map.heir(shard, me.region) != me {
+            return;
+        }
+        let acquire = move |host: &mut Host, now| {
+            let replica = host.seat(shard);
+            let mandate = match map.mandate(shard, me, replica.as_ref()) {
+                Some(replace @ Mandate::Replace(_)) => replace,
+                // An empty replica finds out whether the peers' tables name it already.
+                _ if replica.is_none() => Mandate::Resume,
+                _ => return,
+            };
+            host.acquire(now, shard, map.contacts(shard), mandate);
+        };
+        self.node.workers.on_shard(shard, |driver| driver.act(acquire)).await;
+    }
+}
+
+/// Takes the steps of one partition that need no other node's word, and returns the others.
+fn take_easy_steps(driver: &Driver, map: &ClusterMap, me: NodeId) -> Vec<(Shard, Step)> {
+    let mut steps = Vec::new();
+    driver.act(|host, now| {
+        for shard in map.shards().filter(|&shard| driver.covers(shard)) {
+            let replica = host.seat(shard);
+            match map.step(shard, me, replica.as_ref()) {
+                Step::Stay => {}
+                Step::Resume => host.acquire(now, shard, map.contacts(shard), Mandate::Resume),
+                Step::Leave => {
+                    host.renounce(shard);
+                    steps.push((shard, Step::Leave));
+                }
+                step => steps.push((shard, step)),
+            }
+            if replica.is_some() {
+                host.introduce(now, shard, map.contacts(shard));
+            }
+        }
+    });
+    steps
+        .extract_if(.., |(_, step)| *step == Step::Discard)
+        .for_each(|(shard, _)| driver.delete_shard(shard));
+    steps
+}

@@ -1,0 +1,197 @@
+//! A node with an empty disk. It cannot know whether it is new or has been wiped, so it assumes
+//! neither: it asks its seeds and founders who it is, and meanwhile answers `quorate cluster create`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::try_join_all;
+use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, Member, Ticket};
+use quorate_protocol::RegionId;
+use quorate_transport::frame::Connection;
+use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
+use quorate_transport::peers::Addresses;
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::bootstrap::Plan;
+use super::join::Admission;
+use crate::{Config, Refused, StartError, Waiting};
+
+/// The pause after each node that could not say who this one is.
+const ASK_EVERY: Duration = Duration::from_millis(200);
+/// In the first pass over its contacts, a node gives each only this long to complete a handshake.
+const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a founder that has handed in its ticket waits for the first map, before it asks for one.
+const LONGEST_CREATION: Duration = Duration::from_secs(5);
+/// Steps of a creation that may wait for their turn. Any more are dropped, and their callers ask again.
+const MAX_WAITING_STEPS: usize = 64;
+
+/// Returns a map in which this node is a member, with the members' latest addresses.
+pub async fn await_membership(
+    config: &Config,
+    listener: &TcpListener,
+    ticket: Ticket,
+    waiting: &Waiting,
+) -> Result<(ClusterMap, Addresses), StartError> {
+    if config.own_addresses().is_empty() {
+        return Err("set `advertise` to the peer address at which other nodes can dial this one".into());
+    }
+    let (seat, transport) =
+        (config.cluster.seat(&config.region)?, Arc::new(Transport::new(config.transport_options(), None)?));
+    let newcomer = Newcomer { config, region: seat, ticket, transport: transport.clone(), waiting };
+    let (sender, steps) = mpsc::channel(MAX_WAITING_STEPS);
+    let serve = move |Accepted { mut connection, from, purpose }| match purpose {
+        Purpose::Create(step, digest) => _ = sender.try_send((connection, from.name, step, digest)),
+        Purpose::Join { .. } => {
+            let answer = Admission::Later("it has an empty disk too".into());
+            tokio::spawn(async move { connection.send(&answer).await });
+        }
+        _ => {}
+    };
+    let (map, addresses) = tokio::select! {
+        admitted = newcomer.run(steps) => admitted?,
+        () = transport.listen(listener, serve) => unreachable!("listening never ends"),
+    };
+    let map = ClusterMap::decode(&map, config.cluster.shards)?;
+    if map.named(&config.name).is_none_or(|member| member.id.region != seat) {
+        return Err(format!("the cluster's map has no {} in {}", config.name, config.region).into());
+    }
+    Ok((map, addresses))
+}
+
+struct Newcomer<'a> {
+    config: &'a Config,
+    region: RegionId,
+    ticket: Ticket,
+    transport: Arc<Transport>,
+    waiting: &'a Waiting,
+}
+
+/// A step of a creation: its connection, the caller's name, and the digest of the caller's plan.
+type Step = (Connection, String, CreationStep, [u8; 32]);
+
+impl Newcomer<'_> {
+    /// Takes one step at a time. Whenever it hands in its ticket it abandons the question that it was
+    /// asking, so that a late map from an earlier creation cannot split the founders between two clusters.
+    async fn run(&self, mut steps: mpsc::Receiver<Step>) -> Result<(Bytes, Addresses), StartError> {
+        let mut asking = self.join().boxed();
+        loop {
+            let (mut connection, caller, step, digest) = tokio::select! {
+                biased;
+                admitted = &mut asking => return admitted,
+                Some(step) = steps.recv() => step,
+            };
+            let answer = match (self.check(&caller, step, digest), step) {
+                (Err(why), _) => CreationAnswer::Refused(why),
+                (Ok(_), CreationStep::Survey) => CreationAnswer::Empty(self.ticket),
+                (Ok(_), CreationStep::Enlist) => {
+                    _ = connection.send(&CreationAnswer::Empty(self.ticket)).await;
+                    asking = self.await_first_map(connection).boxed();
+                    continue;
+                }
+                (Ok(plan), CreationStep::Create) => match self.create(&plan).await {
+                    Ok(map) => {
+                        _ = connection.send(&CreationAnswer::Created).await;
+                        return Ok((map, Addresses::new()));
+                    }
+                    Err(answer) => answer,
+                },
+            };
+            _ = connection.send(&answer).await;
+        }
+    }
+
+    /// Returns this node's own plan, if it is the caller's too and both have the right part in it.
+    fn check(&self, caller: &str, step: CreationStep, digest: [u8; 32]) -> Result<Plan, String> {
+        let (plan, me) = (Plan::of(self.config)?, &self.config.name);
+        if plan.digest != digest {
+            return Err(format!(
+                "{me} and {caller} were given different `founders` or `indexes`. Give every founder the \
+                 same ones, in the same order, and restart those whose files you change"
+            ));
+        }
+        if !quorate_storage::kept_stores(&self.config.data).is_empty() {
+            return Err(format!(
+                "{me} keeps a damaged store of an earlier cluster in {}. Put it back with `quorate \
+                 restore-store`, or delete it if that cluster is not wanted",
+                self.config.data.display()
+            ));
+        }
+        let first = &plan.first_founder().name;
+        match step {
+            CreationStep::Create if first != me => Err(format!("{me} answers at the address of {first}")),
+            CreationStep::Enlist if first != caller => Err(format!("{caller} is not the first founder")),
+            _ => Ok(plan),
+        }
+    }
+
+    /// The first founder's part: it collects every other founder's ticket, and sends each the first map.
+    async fn create(&self, plan: &Plan) -> Result<Bytes, CreationAnswer> {
+        let others = plan.map.members().skip(1).map(|founder| self.enlist(founder, plan));
+        let (tickets, connections): (Vec<_>, Vec<_>) = try_join_all(others).await?.into_iter().unzip();
+        let map = plan.seal([self.ticket].into_iter().chain(tickets));
+        tracing::info!(founders = connections.len() + 1, "created the cluster");
+        for mut connection in connections {
+            // A founder that this does not reach gets the map by asking, as any empty node does.
+            let map = map.clone();
+            tokio::spawn(timeout(LONGEST_CREATION, async move { connection.send(&map).await }));
+        }
+        Ok(map)
+    }
+
+    async fn enlist(&self, founder: &Member, plan: &Plan) -> Result<(Ticket, Connection), CreationAnswer> {
+        let exchange = async {
+            let purpose = Purpose::Create(CreationStep::Enlist, plan.digest);
+            let mut connection = self.transport.dial(founder, purpose).await?.connection;
+            let answer = timeout(LONGEST_CREATION, connection.inbox.next()).await??;
+            std::io::Result::Ok((answer, connection))
+        };
+        match exchange.await {
+            Ok((CreationAnswer::Empty(ticket), connection)) => Ok((ticket, connection)),
+            Ok((answer, _)) => Err(answer),
+            Err(error) => Err(CreationAnswer::Later(format!(
+                "cannot ask {} at {}: {error}",
+                founder.name, founder.address
+            ))),
+        }
+    }
+
+    async fn await_first_map(&self, mut connection: Connection) -> Result<(Bytes, Addresses), StartError> {
+        match timeout(LONGEST_CREATION, connection.inbox.next()).await {
+            Ok(Ok(map)) => Ok((map, Addresses::new())),
+            _ => self.join().await,
+        }
+    }
+
+    /// Asks the contacts in turn, until one admits or refuses this node.
+    async fn join(&self) -> Result<(Bytes, Addresses), StartError> {
+        let contacts = self.config.contacts();
+        let mut complaints = vec![String::new(); contacts.len()];
+        for (index, (address, region)) in contacts.iter().enumerate().cycle() {
+            let patience = if complaints[index].is_empty() { FIRST_PATIENCE } else { Duration::MAX };
+            let dial = self.transport.dial_address(address, *region, Purpose::Join { seat: self.region });
+            let answer = async { timeout(patience, dial).await??.answer().await }.await;
+            let why = match answer {
+                Ok(Admission::Map(map, addresses)) => return Ok((map, addresses)),
+                Ok(Admission::Refused(why)) => return Err(Refused::for_good(why).into()),
+                Ok(Admission::Later(why)) => why,
+                Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
+                Err(error) => error.to_string(),
+            };
+            let status = format!(
+                "this node has an empty disk, and waits for a cluster to say who it is. If the cluster is \
+                 new, run `quorate cluster create` once every founder is running. It last asked {address}: {why}"
+            );
+            if complaints[index] != why {
+                tracing::info!("{status}");
+                complaints[index] = why;
+            }
+            self.waiting.send_replace(Some(status));
+            sleep(ASK_EVERY).await;
+        }
+        std::future::pending().await
+    }
+}

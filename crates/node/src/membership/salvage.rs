@@ -1,0 +1,98 @@
+//! Bringing a shard back after a majority of its disks have been lost, on an operator's word.
+//!
+//! The seats of such a shard refuse to recover, because a write may have been on the lost disks alone.
+//! Salvage only lifts that refusal: the seats then recover in the usual way, from every copy that is
+//! left. The consent goes straight to the nodes, since the map may be in the very shard that is lost, and it
+//! is kept only in their memory, for the loss that they see at that moment.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use quorate_cluster::{Census, Damage, LostShard, SYSTEM_GROUP};
+use quorate_protocol::Shard;
+
+use super::Membership;
+use super::census::SILENT_AFTER;
+use crate::Error;
+use crate::peer_rpc::ControlRequest;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+impl Membership {
+    /// Asks every node about its seats, and changes nothing.
+    pub async fn damage(&self) -> Damage {
+        let map = self.map();
+        map.damage(&self.full_census(&map).await, self.shard_of(SYSTEM_GROUP))
+    }
+
+    /// Lets those of the shards that are lost recover from the copies that are left, and returns them.
+    /// A refusal is [`Error::Invalid`], and changes nothing.
+    pub async fn salvage(self: &Arc<Self>, shards: &[u16]) -> Result<Vec<LostShard>, Error> {
+        let census = self.full_census(&self.map()).await;
+        self.spread_the_newest_map(&census).await;
+        let mut lost = self.map().damage(&census, self.shard_of(SYSTEM_GROUP)).lost;
+        lost.retain(|it| shards.contains(&it.shard));
+        if lost.is_empty() {
+            return Err(Error::refusal(
+                "there is nothing to salvage: every shard is healthy, can recover by itself, or waits for a \
+                 node that may still have its data",
+            ));
+        }
+        let shards: Vec<Shard> = lost.iter().map(|it| Shard(it.shard)).collect();
+        tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
+        let deadline = Instant::now() + SILENT_AFTER;
+        let tell = async |&node| {
+            if node == self.id {
+                return self.accept_loss(&shards).await;
+            }
+            // A seat that this does not reach goes on refusing, and the operator sees that.
+            let _ = self.ask::<()>(node, ControlRequest::Salvage(shards.clone()), deadline).await;
+        };
+        join_all(census.0.keys().map(tell)).await;
+        if lost.iter().any(|it| it.holds_the_map) {
+            tokio::spawn(self.clone().write_the_map_back());
+        }
+        Ok(lost)
+    }
+
+    /// Stores this node's copy of the map as soon as its shard is back, if the salvaged one is older.
+    async fn write_the_map_back(self: Arc<Self>) {
+        while self.change_map(Instant::now() + PATIENCE, |_| Ok(())).await.is_err() {
+            tokio::time::sleep(TRY_AGAIN_AFTER).await;
+        }
+    }
+
+    /// One node's part in a salvage.
+    pub(super) async fn accept_loss(&self, shards: &[Shard]) {
+        // From now on a damaged store may be the only place where the abandoned writes still exist.
+        let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
+        if let Err(error) = quorate_storage::preserve_kept_stores(&self.node.config.data, why) {
+            tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
+        }
+        for &shard in shards {
+            if self
+                .node
+                .workers
+                .on_shard(shard, move |driver| driver.act(|host, now| host.salvage(now, shard)))
+                .await
+            {
+                tracing::warn!(
+                    shard = shard.0,
+                    "recovering from the copies that are left, on an operator's word"
+                );
+            }
+        }
+    }
+
+    /// The salvaged shard may hold an older map than the nodes do. Whichever node then changes the map first
+    /// starts from its own copy, which must therefore be the newest that there is.
+    async fn spread_the_newest_map(&self, census: &Census) {
+        // The first round collects the newest, and the second hands it to all.
+        for _ in 0..2 {
+            let peers = census.0.keys().filter(|&&node| node != self.id);
+            join_all(peers.map(|&peer| self.exchange_news(peer))).await;
+        }
+    }
+}

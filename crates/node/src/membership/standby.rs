@@ -1,0 +1,145 @@
+//! A node whose place another process of its name has taken, and when it may take that place back.
+//!
+//! A copy that starts while its original is restarting looks like a move, so the peers refuse the original.
+//! The original cannot tell that from being the forgotten old machine of a node that really has moved.
+//! It therefore returns by itself only if that would be harmless in both cases: the other process is gone,
+//! and either it never voted, or a majority of other seats has all its writes and it is not merely restarting.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quorate_cluster::{Census, ClusterMap};
+use quorate_protocol::{Holder, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Saved, Shard};
+use quorate_transport::frame::Connection;
+use quorate_transport::handshake::{Purpose, Transport, refusal};
+use quorate_transport::identity::Identity;
+use serde::{Deserialize, Serialize};
+
+use super::census::SILENT_AFTER;
+use super::{Membership, load_addresses, load_map};
+use crate::{Config, Refused, StartError, Waiting, disk};
+
+const ASK_EVERY: Duration = Duration::from_millis(500);
+/// A process that has served must have been gone for this long, so that a restart does not cost it its place.
+const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
+
+/// A member's answer to a displaced node: `None` while another process answers under that node's name,
+/// and otherwise what is known about each shard that the map gives it.
+type Vacancy = Option<Vec<Testimony>>;
+
+/// What the other seats of one shard say about the seat of a displaced node.
+#[derive(Debug, Serialize, Deserialize)]
+struct Testimony {
+    shard: Shard,
+    /// How many of them are in good standing.
+    good: usize,
+    /// How many of them have kept their disks, and so remember which incarnations they have recorded.
+    witnesses: usize,
+    /// The newest incarnation of the displaced node's seat that any of them has recorded.
+    newest: Option<Holder>,
+}
+
+impl Testimony {
+    fn gather(map: &ClusterMap, census: &Census, shard: Shard, displaced: NodeId) -> Testimony {
+        let remembers = |node| {
+            census
+                .seat(node, shard)
+                .is_some_and(|it| it.standing != ReplicaStatus::Recovering { blank: true })
+        };
+        let others = || displaced.region.others();
+        let tables = census.0.values().filter_map(|holdings| holdings.tables.get(&shard));
+        Testimony {
+            shard,
+            good: others().filter(|&seat| census.is_good(map, shard, seat)).count(),
+            witnesses: others().filter(|&seat| remembers(map.holders(shard)[seat.index()])).count(),
+            newest: tables.filter_map(|table| table[displaced.region.index()]).max(),
+        }
+    }
+
+    /// Whether the other process has never voted in the shard, given the incarnation on this node's own disk.
+    /// Before it could, it had to record a newer one at a majority of seats, and one of the witnesses is among those.
+    fn shows_no_votes(&self, own: Option<Holder>) -> bool {
+        self.witnesses >= REGIONS - MAJORITY && self.newest <= own
+    }
+}
+
+impl Membership {
+    /// Answers a displaced node. It changes nothing.
+    pub(super) async fn describe_vacancy(self: Arc<Self>, mut connection: Connection, caller: Identity) {
+        let map = self.map();
+        let Some(member) = map.named(&caller.name) else { return };
+        let mut vacancy: Vacancy = None;
+        if self.node.transport.check_sole(member, &self.address_of(member), caller.process).await.is_ok() {
+            let is_named = |&shard: &Shard| map.occupants(shard, member.id.region).any(|it| it == member.id);
+            let shards: Vec<Shard> = map.shards().filter(is_named).collect();
+            let seats = shards.iter().flat_map(|&shard| member.id.region.others().map(move |it| (shard, it)));
+            let nodes = seats.flat_map(|(shard, seat)| map.occupants(shard, seat));
+            let nodes: BTreeSet<NodeId> = nodes.filter(|&node| !map.is_retired(node)).collect();
+            let census = self.census(nodes, SILENT_AFTER).await;
+            let gather = |&shard| Testimony::gather(&map, &census, shard, member.id);
+            vacancy = Some(shards.iter().map(gather).collect());
+        }
+        let _ = connection.send(&vacancy).await;
+    }
+}
+
+/// Returns when a node that was refused with [`Refused::may_return`] may be started again. Meanwhile it has
+/// no peer port, and reports in `waiting` what it waits for. The error may be a lasting [`Refused`].
+pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Result<(), StartError> {
+    let report = |status: &str| {
+        let status = format!("the cluster has refused this node: {why}. {status}");
+        if waiting.send_replace(Some(status.clone())).as_ref() != Some(&status) {
+            tracing::error!("{status}");
+        }
+    };
+    let standing_by = "This node returns by itself once the other process is gone, if no write can be lost";
+    report(standing_by);
+    let (store, saved) = disk::open(config).await?;
+    let Some(map) = load_map(&store, config.cluster.shards)? else { return Ok(()) };
+    let (seat, (known, _)) = (config.cluster.seat(&config.region)?, load_addresses(&store)?);
+    let members = map.members().filter(|it| it.name != config.name && !map.is_retired(it.id));
+    let mut contacts = config.contacts();
+    contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))));
+
+    let transport = Arc::new(Transport::new(config.transport_options(), None)?);
+    let mut vacant_since = None;
+    for (address, region) in contacts.iter().cycle() {
+        let answer =
+            async { transport.dial_address(address, *region, Purpose::Return).await?.answer().await };
+        match answer.await as std::io::Result<Vacancy> {
+            Ok(None) => {
+                vacant_since = None;
+                report(standing_by);
+            }
+            Ok(Some(mut shards)) => {
+                let gone_for = vacant_since.get_or_insert_with(Instant::now).elapsed();
+                let holds_shards = !shards.is_empty();
+                shards.retain(|it| !it.shows_no_votes(own_incarnation(&saved, it.shard, seat)));
+                let has_never_served = holds_shards && shards.is_empty();
+                // A majority in good standing has every write.
+                if let Some(risk) = shards.iter().find(|it| it.good < MAJORITY) {
+                    report(&format!(
+                        "The other process is gone, but its disk may have the last copy of a write in shard {}. \
+                         Start it again, or bring the shard's other nodes back. If its disk is lost, restart \
+                         this node",
+                        risk.shard.0
+                    ));
+                } else if has_never_served || gone_for >= LONGER_THAN_A_RESTART {
+                    tracing::warn!(
+                        "the other process of this name is gone, so this node takes its place back"
+                    );
+                    return Ok(());
+                }
+            }
+            Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
+            Err(_) => {}
+        }
+        tokio::time::sleep(ASK_EVERY).await;
+    }
+    std::future::pending().await
+}
+
+fn own_incarnation(saved: &[Saved], shard: Shard, seat: RegionId) -> Option<Holder> {
+    saved.iter().flat_map(|it| &it.seats).find(|(it, _)| *it == shard)?.1.table[seat.index()]
+}

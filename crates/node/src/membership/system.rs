@@ -1,0 +1,134 @@
+//! The system group: reading and changing the map with the store's own transactions.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
+use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, value::ValueType};
+use quorate_entity::{Catalog, Commit, Invalid, Mutation, Outcome, Read, ReadSet, Scope};
+use quorate_protocol::TxnId;
+use quorate_worker::{CommitRequest, Consistency, ReadRequest, SnapshotUse};
+
+use super::Membership;
+use crate::{Error, Router};
+
+/// The worker whose router the map's reads and commits use. It owns the system group's partition.
+const ROUTING_WORKER: usize = 0;
+const PROPERTY: &str = "encoded";
+/// Rivals spread out over about as long as a few transactions take.
+const LONGEST_BACK_OFF: Duration = Duration::from_millis(600);
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+fn scope() -> Result<Scope<'static>, Invalid> {
+    Scope::new("quorate-system", "").map(Scope::of_the_cluster)
+}
+
+fn key() -> pb::Key {
+    let element = pb::key::PathElement { kind: "Cluster".into(), id_type: Some(IdType::Name("map".into())) };
+    pb::Key { partition_id: None, path: vec![element] }
+}
+
+fn upsert(map: &ClusterMap) -> Result<Mutation, Invalid> {
+    let value_type = Some(ValueType::BlobValue(map.encode()));
+    let value = pb::Value { value_type, exclude_from_indexes: true, ..Default::default() };
+    let entity = pb::Entity { key: Some(key()), properties: [(PROPERTY.into(), value)].into() };
+    let mutation = pb::Mutation { operation: Some(Operation::Upsert(entity)), ..Default::default() };
+    Mutation::new(scope()?, mutation, || unreachable!("the key is complete"))
+}
+
+/// The map shares its seats with clients, and an operator needs it most when those are overloaded.
+async fn insist<T, F>(deadline: Instant, attempt: impl Fn() -> F) -> Result<T, Error>
+where
+    F: Future<Output = Result<T, Error>>,
+{
+    loop {
+        match attempt().await {
+            Err(Error::Overloaded { .. }) if Instant::now() + ASK_AGAIN_AFTER < deadline => {}
+            result => return result,
+        }
+        tokio::time::sleep(ASK_AGAIN_AFTER).await;
+    }
+}
+
+impl Membership {
+    /// The declared indexes, by a current read.
+    pub async fn catalog(&self, deadline: Instant) -> Result<Catalog, Error> {
+        Ok(self.read_map(deadline).await?.0.catalog)
+    }
+
+    /// Every node's store follows within seconds. `change` may be called more than once.
+    pub async fn change_catalog(
+        &self,
+        change: impl Fn(&mut Catalog),
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        self.change_map(deadline, |map| {
+            change(&mut map.catalog);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Applies `change` to the current map, as a transaction. When this returns, the node's own
+    /// copy is at least that new. After an error it may have been applied, so it must be idempotent.
+    pub(super) async fn change_map(
+        &self,
+        deadline: Instant,
+        change: impl Fn(&mut ClusterMap) -> Result<(), String>,
+    ) -> Result<(), Error> {
+        let turn = tokio::time::timeout_at(deadline.into(), self.changing_map.lock()).await;
+        let _turn = turn.map_err(|_| Error::Deadline { sent: false })?;
+        loop {
+            let (before, observed, is_stored) = self.read_map(deadline).await?;
+            let mut after = before.clone();
+            change(&mut after).map_err(Error::refusal)?;
+            if after == before && is_stored {
+                return Ok(());
+            }
+            after.version += 1;
+            let (id, now) = (TxnId(rand::random()), self.node.clock.confirmed_stamp(deadline).await?);
+            let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
+            let request =
+                CommitRequest { group: SYSTEM_GROUP, txn, is_prepaid: true, max_result_bytes: usize::MAX };
+            let commit = move |router: Rc<Router>| async move {
+                insist(deadline, || router.commit(request.clone(), deadline)).await
+            };
+            match self.node.routers.call(ROUTING_WORKER, commit).await? {
+                Outcome::Committed(_) => {
+                    self.adopt(after).await;
+                    return Ok(());
+                }
+                Outcome::Invalid(why) => return Err(why.into()),
+                _ => tokio::time::sleep(LONGEST_BACK_OFF.mul_f64(rand::random())).await,
+            }
+        }
+    }
+
+    /// The current map, and whether the store has it. After a salvage of the map's shard, the store may have
+    /// lost changes that this node already knew of. The next change then writes them back.
+    async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, ReadSet, bool), Error> {
+        let known = self.map();
+        let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
+        let (consistency, snapshot) = (Consistency::Current, SnapshotUse::None);
+        let request = ReadRequest { group: SYSTEM_GROUP, consistency, snapshot, read: read.observing() };
+        let read = move |router: Rc<Router>| async move {
+            insist(deadline, || router.read(request.clone(), deadline)).await
+        };
+        let (reply, _) = self.node.routers.call(ROUTING_WORKER, read).await?;
+        let mut response = pb::LookupResponse::decode(reply.body).map_err(Error::refusal)?;
+        let entity = response.found.pop().and_then(|found| found.entity);
+        let map = match entity.and_then(|mut entity| entity.properties.remove(PROPERTY)?.value_type) {
+            Some(ValueType::BlobValue(bytes)) => {
+                ClusterMap::decode(&bytes, self.node.config.cluster.shards).map_err(Error::refusal)?
+            }
+            // Nobody has changed it yet. If ours has become newer meanwhile, a commit will abort.
+            _ => ClusterMap::clone(&self.map()),
+        };
+        if map.version < known.version {
+            return Ok((ClusterMap::clone(&known), reply.observed, false));
+        }
+        self.adopt(map.clone()).await;
+        Ok((map, reply.observed, true))
+    }
+}

@@ -1,0 +1,108 @@
+//! What nodes ask each other. Every answer is a `Result` whose error is an [`AttemptError`].
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use quorate_admission::{Class, Limit, Rejected};
+use quorate_cluster::Command;
+use quorate_protocol::{NodeId, Shard};
+use quorate_transport::rpc::{Client, Failure};
+use quorate_worker::{AttemptError, CommitRequest, ReadRequest, SnapshotId, count_refusal};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// What one worker asks a worker of another node, on a client's behalf.
+#[derive(Serialize, Deserialize)]
+pub enum WorkerRequest {
+    /// With `is_overflow`, it comes from an overloaded region, and is served only if there is room to spare.
+    Read {
+        request: Arc<ReadRequest>,
+        is_overflow: bool,
+    },
+    Commit {
+        request: CommitRequest,
+        is_overflow: bool,
+    },
+    /// It gets no answer.
+    DropSnapshot(SnapshotId),
+    /// Something about a transaction, for its home. Only the client port knows what the bytes mean.
+    Transaction(Bytes),
+}
+
+/// What one node's control plane asks another's.
+#[derive(Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// How is the node, and which version of the map has it?
+    News,
+    Map,
+    AdoptMap(Bytes),
+    Manage(Command),
+    /// What state are the node's replicas in?
+    Holdings,
+    /// An operator accepts the loss that keeps the node's replicas of these shards from recovering.
+    Salvage(Vec<Shard>),
+    Call(Service, Bytes),
+}
+
+/// A part of the client port that asks its counterparts on other nodes, through [`Node::call`](crate::Node::call).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// The operator's commands.
+    Admin,
+    /// The list of tokens.
+    Tokens,
+}
+
+impl WorkerRequest {
+    /// Asks a peer. It ends when the peer answers or goes silent, and the caller enforces the deadline.
+    pub async fn ask<A: DeserializeOwned>(
+        &self,
+        client: &Arc<Client>,
+        peer: NodeId,
+        deadline: Instant,
+    ) -> Result<A, AttemptError> {
+        let size = match self {
+            WorkerRequest::Read { request, .. } => request.read.size(),
+            WorkerRequest::Commit { request, .. } => request.txn.body.len(),
+            WorkerRequest::Transaction(bytes) => bytes.len(),
+            WorkerRequest::DropSnapshot(_) => 0,
+        };
+        client.call(peer, self, size, deadline).await.map_err(attempt_error)?
+    }
+}
+
+impl ControlRequest {
+    /// Asks a peer. It ends when the peer answers or goes silent, or at the deadline.
+    pub async fn ask<A: DeserializeOwned>(
+        &self,
+        client: &Arc<Client>,
+        peer: NodeId,
+        deadline: Instant,
+    ) -> Result<A, AttemptError> {
+        let size = if let ControlRequest::AdoptMap(bytes) | ControlRequest::Call(_, bytes) = self {
+            bytes.len()
+        } else {
+            0
+        };
+        let answer = tokio::time::timeout_at(deadline.into(), client.call(peer, self, size, deadline)).await;
+        answer.unwrap_or(Err(Failure::Unreachable { sent: true })).map_err(attempt_error)?
+    }
+}
+
+fn attempt_error(failure: Failure) -> AttemptError {
+    match failure {
+        Failure::Unreachable { sent } => AttemptError::Unreachable { sent },
+        Failure::Backlogged => count_refusal(Rejected::new(Class::Forwarded, Limit::Bytes)).into(),
+    }
+}
+
+/// The answer of a request that has succeeded.
+pub fn success<A>(answer: A) -> Result<A, AttemptError> {
+    Ok(answer)
+}
+
+/// The answer of one that has not.
+pub fn failure(error: AttemptError) -> Result<(), AttemptError> {
+    Err(error)
+}

@@ -1,0 +1,184 @@
+//! Takes a worker's reads and commits to a replica that can answer them, and serves those of other nodes.
+
+mod search;
+mod server;
+
+use std::cell::{Cell, OnceCell};
+use std::rc::Rc;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::LocalBoxFuture;
+use quorate_admission::{Class, Rejected, Request};
+use quorate_cluster::Directory;
+use quorate_entity::{Outcome, Reply};
+use quorate_protocol::{GroupId, NodeId, Shard};
+use quorate_transport::handshake::{Purpose, Transport};
+use quorate_transport::rpc::Client;
+use quorate_worker::{
+    AttemptError, CommitRequest, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker,
+};
+use tokio::task::spawn_local;
+use tokio::time::timeout_at;
+
+use crate::peer_rpc::WorkerRequest;
+use crate::reachability::{NO_MAJORITY, Reachability};
+use crate::{Config, Error};
+
+const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
+
+type TransactionHandler = Box<dyn Fn(Bytes, Instant) -> LocalBoxFuture<'static, Bytes>>;
+
+/// One worker's way to every group, wherever its replicas are.
+pub struct Router {
+    me: NodeId,
+    worker: Rc<Worker>,
+    config: Arc<Config>,
+    directory: Arc<Directory>,
+    reachability: Arc<Reachability>,
+    client: Arc<Client>,
+    /// When another region last had no room for this worker's overflow.
+    overflow_refused: Cell<Option<Instant>>,
+    transactions: OnceCell<TransactionHandler>,
+}
+
+impl Router {
+    pub(crate) fn start(
+        worker: Rc<Worker>,
+        config: Arc<Config>,
+        directory: Arc<Directory>,
+        reachability: Arc<Reachability>,
+        transport: Arc<Transport>,
+    ) -> Rc<Router> {
+        LazyLock::force(&search::OVERFLOWED);
+        let me = worker.options().me;
+        let client =
+            Client::new(me, Purpose::Requests(worker.first_partition()), transport, directory.clone());
+        let (overflow_refused, transactions) = Default::default();
+        let router = Rc::new(Router {
+            me,
+            worker,
+            config,
+            directory,
+            reachability,
+            client,
+            overflow_refused,
+            transactions,
+        });
+        spawn_local(router.clone().keep_connections_warm());
+        router
+    }
+
+    /// Stays connected to the nodes that share this worker's shards, since requests go there when this node cannot
+    /// serve them.
+    async fn keep_connections_warm(self: Rc<Self>) {
+        loop {
+            let peers = self.worker.drivers().flat_map(|driver| driver.look(|host, _| host.peers()));
+            peers.for_each(|peer| self.client.keep_warm(peer));
+            tokio::time::sleep(KEEP_WARM_EVERY).await;
+        }
+    }
+
+    /// The worker that this router belongs to.
+    pub fn worker(&self) -> &Rc<Worker> {
+        &self.worker
+    }
+
+    fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.config.cluster.shards)
+    }
+
+    /// Reads one group. It may be dropped at any time.
+    pub async fn read(&self, request: ReadRequest, deadline: Instant) -> Result<ReadResult, Error> {
+        let (tenant, request) = (request.read.tenant(), &Arc::new(request));
+        let attempt = |node, is_overflow, deadline| async move {
+            if node == self.me {
+                return self.worker.read(request, deadline).await;
+            }
+            let question = WorkerRequest::Read { request: request.clone(), is_overflow };
+            let (reply, snapshot): ReadResult = Box::pin(question.ask(&self.client, node, deadline)).await?;
+            Ok((Reply { body: self.worker.count_reply(tenant, reply.body).await?, ..reply }, snapshot))
+        };
+        let SnapshotUse::Reuse(snapshot) = request.snapshot else {
+            return self.route(tenant, self.shard_of(request.group), false, deadline, attempt).await;
+        };
+        match Box::pin(timeout_at(deadline.into(), attempt(snapshot.node, false, deadline))).await {
+            Ok(Err(AttemptError::Refused(rejected))) => Err(self.refusal_by(snapshot.node, rejected, false)),
+            Ok(Err(AttemptError::TooMuchWork)) => Err(Error::too_much_work()),
+            Ok(result) => result.map_err(|_| Error::SnapshotLost),
+            Err(_) => Err(Error::Deadline { sent: false }),
+        }
+    }
+
+    /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.
+    pub async fn commit(&self, request: CommitRequest, deadline: Instant) -> Result<Outcome, Error> {
+        let (tenant, bytes, request) = (request.txn.tenant, request.txn.body.len(), &request);
+        let (is_large, mut _permit) = (bytes > self.worker.options().protocol.large_entry, None);
+        if is_large {
+            let permit = self
+                .admit_unless_cut_off(Request::new(Class::LargeRoute, tenant).holding(bytes).by(deadline));
+            _permit = Some(
+                Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
+            );
+        }
+        let attempt = |node, is_overflow, deadline| async move {
+            if node == self.me {
+                return self.worker.commit(request.clone()).await;
+            }
+            WorkerRequest::Commit { request: request.clone(), is_overflow }
+                .ask(&self.client, node, deadline)
+                .await
+        };
+        let outcome: Bytes =
+            self.route(tenant, self.shard_of(request.group), is_large, deadline, attempt).await?;
+        Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
+    }
+
+    /// Waits for admission, but returns `None` if no majority is in reach. A large request must not wait then,
+    /// because routing needs nearly all of the five seconds within which its client should hear.
+    pub async fn admit_unless_cut_off(&self, request: Request) -> Result<Option<Permit>, Error> {
+        tokio::select! {
+            biased;
+            permit = self.worker.admission().admit(request) => permit.map(Some).map_err(|why| self.refusal(why)),
+            () = self.reachability.cut_off() => Ok(None),
+        }
+    }
+
+    /// Lets a snapshot go before it expires.
+    pub fn drop_snapshot(&self, snapshot: SnapshotId) {
+        match snapshot.node == self.me {
+            true => self.worker.drop_snapshot(snapshot),
+            false => self.client.tell(snapshot.node, &WorkerRequest::DropSnapshot(snapshot)),
+        }
+    }
+
+    /// Asks another node about a transaction. It fails within about half a second if that node is dead or paused.
+    pub async fn ask_about_transaction(
+        &self,
+        to: NodeId,
+        question: Bytes,
+        deadline: Instant,
+    ) -> Option<Bytes> {
+        self.directory.member(to)?;
+        let question = WorkerRequest::Transaction(question);
+        timeout_at(deadline.into(), question.ask(&self.client, to, deadline)).await.ok()?.ok()
+    }
+
+    /// Registers what answers [`Router::ask_about_transaction`]. The handler is given the caller's deadline.
+    pub fn answer_about_transactions(
+        &self,
+        handler: impl Fn(Bytes, Instant) -> LocalBoxFuture<'static, Bytes> + 'static,
+    ) {
+        assert!(self.transactions.set(Box::new(handler)).is_ok(), "a worker has one table of transactions");
+    }
+
+    /// The error for a request that this node's own admission control has refused.
+    pub fn refusal(&self, rejected: Rejected) -> Error {
+        self.refusal_by(self.me, rejected, false)
+    }
+
+    fn refusal_by(&self, node: NodeId, rejected: Rejected, sent: bool) -> Error {
+        Error::Overloaded { node: self.directory.name(node), rejected, sent }
+    }
+}

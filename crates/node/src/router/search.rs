@@ -1,0 +1,250 @@
+//! Finding a node that can answer: the one that holds the shard in this region, or else the nearest other.
+//!
+//! Sending a request to several nodes is always safe, because the log applies a transaction once. So a stale map,
+//! a dead node or a failover costs a hop, and the client sees none of them. A node that is merely slow is *hedged*:
+//! another is asked as well. What an overloaded node refuses may *overflow* to the nearest other region, once.
+
+use std::collections::BTreeSet;
+use std::pin::{Pin, pin};
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use futures_util::future::LocalBoxFuture;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use prometheus::{IntCounter, register_int_counter};
+use quorate_admission::{Class, Rejected, Request};
+use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet, Shard, Tenant};
+use quorate_worker::AttemptError;
+use tokio::time::{sleep_until, timeout_at};
+
+use super::Router;
+use crate::Error;
+
+/// Long enough for any failover, and short enough for a client to hear within five seconds.
+const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
+/// A node that shows signs of life, but has not answered by now, is hedged.
+const HEDGE_AFTER: Duration = Duration::from_secs(1);
+/// A large commit is slow by nature, and each hedge puts another copy of it on every link and every disk.
+const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(2800);
+/// One that shows none is hedged sooner. The router looks this long after asking it, and then often.
+const FIRST_LOOK: Duration = Duration::from_millis(200);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+/// When all regions are overloaded, a second refusal must not add much to the cost of the first. So after
+/// one, nothing overflows for this long. See `journal/the-slowest-of-sixty.md`.
+const NO_OVERFLOW_FOR: Duration = Duration::from_millis(500);
+
+pub static OVERFLOWED: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Requests that another region served, because this one's node was overloaded.";
+    register_int_counter!("quorate_overflowed_total", help).expect("the name is used once")
+});
+
+/// What is the same for all attempts at one request.
+#[derive(Clone, Copy)]
+struct Plan {
+    tenant: Tenant,
+    shard: Shard,
+    first: NodeId,
+    began: Instant,
+    hedge_after: Duration,
+    /// When the router stops trying, and when its caller stops waiting.
+    give_up: Instant,
+    deadline: Instant,
+}
+
+/// What the attempts at one request have come to.
+struct Search<'a, T> {
+    running: FuturesUnordered<LocalBoxFuture<'a, (NodeId, Result<T, AttemptError>)>>,
+    asked: BTreeSet<NodeId>,
+    silent: RegionSet,
+    stopped: RegionSet,
+    /// An attempt that has ended may have had an effect.
+    sent: bool,
+    /// A refusal that would hold in any region, and the node that gave it.
+    refusal: Option<(NodeId, Rejected)>,
+}
+
+impl Router {
+    /// `attempt` is given a node to ask, whether this is overflow, and the time after which nobody waits for its answer.
+    pub(super) async fn route<T, F: Future<Output = Result<T, AttemptError>>>(
+        &self,
+        tenant: Tenant,
+        shard: Shard,
+        is_large: bool,
+        deadline: Instant,
+        attempt: impl Fn(NodeId, bool, Instant) -> F,
+    ) -> Result<T, Error> {
+        let began = Instant::now();
+        if began >= deadline {
+            return Err(Error::Deadline { sent: false });
+        }
+        let (first, give_up) =
+            (self.directory.first_choice(shard, self.me), deadline.min(began + ROUTE_TIMEOUT));
+        let hedge_after = if is_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
+        let plan = Plan { tenant, shard, first, began, hedge_after, give_up, deadline };
+        let mut opening = pin!(attempt(first, false, give_up));
+        let (hedge, mut look) = (give_up.min(began + hedge_after), began + FIRST_LOOK);
+        let failure = loop {
+            match timeout_at(look.min(hedge).into(), &mut opening).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(AttemptError::Refused(rejected))) if rejected.is_local() => {
+                    return Box::pin(self.overflow(plan, rejected, attempt)).await;
+                }
+                Ok(Err(error)) => break Some(error),
+                Err(_) if look >= hedge || self.client.is_quiet(first) => break None,
+                Err(_) => look = Instant::now() + LOOK_EVERY,
+            }
+        };
+        Box::pin(self.search(plan, failure.ok_or(opening), attempt)).await
+    }
+
+    /// Goes on after the first choice has failed, or while its attempt is still running.
+    async fn search<T, F: Future<Output = Result<T, AttemptError>>>(
+        &self,
+        Plan { tenant, shard, first, began, hedge_after, give_up, deadline }: Plan,
+        opening: Result<AttemptError, Pin<&mut F>>,
+        attempt: impl Fn(NodeId, bool, Instant) -> F,
+    ) -> Result<T, Error> {
+        let (running, asked, silent, stopped, sent, refusal) = Default::default();
+        let mut search = Search { running, asked, silent, stopped, sent, refusal };
+        match opening {
+            Ok(error) => self.note(&mut search, first, error)?,
+            Err(running) => search.add(first, running),
+        }
+        let (mut untried, mut stalled) = (self.candidates(shard), None);
+        untried.retain(|&node| node != first);
+        while Instant::now() < give_up {
+            // Requests that cannot succeed must leave room for those that can, such as snapshot reads.
+            if stalled.is_none() && began.elapsed() >= HEDGE_AFTER {
+                let permit = self.worker.admission().admit(Request::new(Class::Stalled, tenant)).await;
+                stalled = Some(permit.map_err(|_| self.unavailable(&search))?);
+            }
+            let mut wait = hedge_after;
+            match untried.pop() {
+                // When nodes are slow because they are busy, hedges only make them slower.
+                Some(node) if self.worker.admission().is_overloaded() && !search.running.is_empty() => {
+                    untried.push(node)
+                }
+                Some(node) if search.asked.contains(&node) => continue,
+                Some(node) => search.add(node, attempt(node, false, give_up)),
+                None => (untried, wait) = (self.candidates(shard), PAUSE_BETWEEN_ROUNDS),
+            }
+            tokio::select! {
+                Some((node, result)) = search.running.next() => match result {
+                    Ok(answer) => return Ok(answer),
+                    Err(error) => self.note(&mut search, node, error)?,
+                },
+                () = sleep_until(give_up.min(Instant::now() + wait).into()) => {}
+            }
+        }
+        Err(if give_up < deadline {
+            self.unavailable(&search)
+        } else {
+            Error::Deadline { sent: search.may_take_effect() }
+        })
+    }
+
+    /// The first choice has refused the request, and done nothing. Of many machines, some are always slow, and
+    /// without this the slowest would set the rate at which a whole cluster begins to fail its clients.
+    async fn overflow<T, F: Future<Output = Result<T, AttemptError>>>(
+        &self,
+        Plan { shard, first, give_up, .. }: Plan,
+        rejected: Rejected,
+        attempt: impl Fn(NodeId, bool, Instant) -> F,
+    ) -> Result<T, Error> {
+        let may_overflow =
+            self.overflow_refused.get().is_none_or(|refused| refused.elapsed() >= NO_OVERFLOW_FOR);
+        let nearest = || self.candidates(shard).into_iter().rfind(|node| node.region != first.region);
+        let Some(neighbour) = may_overflow.then(nearest).flatten() else {
+            return Err(self.refusal_by(first, rejected, false));
+        };
+        let sent = match timeout_at(give_up.into(), attempt(neighbour, true, give_up)).await {
+            Ok(Ok(answer)) => {
+                OVERFLOWED.inc();
+                return Ok(answer);
+            }
+            Ok(Err(error)) => error.may_take_effect(),
+            Err(_) => true,
+        };
+        self.overflow_refused.set(Some(Instant::now()));
+        Err(self.refusal_by(first, rejected, sent))
+    }
+
+    /// The nodes that may hold the shard, with the best last.
+    fn candidates(&self, shard: Shard) -> Vec<NodeId> {
+        let (map, mut regions) = (self.directory.map(), RegionId::ALL);
+        regions.sort_by_cached_key(|&region| self.round_trip(region).unwrap_or(Duration::MAX));
+        let mut nodes: Vec<NodeId> =
+            regions.into_iter().flat_map(|region| map.occupants(shard, region)).collect();
+        nodes.reverse();
+        nodes
+    }
+
+    /// The round trip to a region, if it is in reach.
+    fn round_trip(&self, region: RegionId) -> Option<Duration> {
+        if region == self.me.region {
+            return Some(Duration::ZERO);
+        }
+        self.worker.round_trip(region).or_else(|| self.reachability.round_trip(region))
+    }
+
+    /// A refusal ends the search, since asking every region in turn would only spread the overload.
+    fn note<T>(&self, search: &mut Search<T>, node: NodeId, error: AttemptError) -> Result<(), Error> {
+        search.asked.remove(&node);
+        search.sent |= error.may_take_effect();
+        match error {
+            AttemptError::Refused(rejected) if search.running.is_empty() => {
+                return Err(self.refusal_by(node, rejected, search.sent));
+            }
+            AttemptError::Refused(rejected) if !rejected.is_local() => {
+                search.refusal = Some((node, rejected))
+            }
+            AttemptError::Refused(_) | AttemptError::Elsewhere | AttemptError::SnapshotLost => {}
+            AttemptError::TooMuchWork => return Err(Error::too_much_work()),
+            AttemptError::Stopped => {
+                search.stopped = search.stopped.with(node.region);
+                if search.stopped.count() >= MAJORITY {
+                    let why = "this group is stopped, because its replicas differ and no majority of them agrees: \
+                               an operator must look at `quorate status`";
+                    return Err(Error::Unavailable { why: why.into(), sent: search.may_take_effect() });
+                }
+            }
+            AttemptError::Unreachable { .. } => search.silent = search.silent.with(node.region),
+            AttemptError::Undecided { silent } => {
+                search.silent = search.silent.iter().chain(silent.iter()).collect()
+            }
+        }
+        Ok(())
+    }
+
+    fn unavailable<T>(&self, search: &Search<T>) -> Error {
+        let is_silent =
+            |&region: &RegionId| search.silent.contains(region) || self.round_trip(region).is_none();
+        let name = |region: RegionId| self.config.cluster.regions[region.index()].as_str();
+        let silent: Vec<&str> = RegionId::ALL.into_iter().filter(is_silent).map(name).collect();
+        let why = match (search.refusal, REGIONS - silent.len()) {
+            (Some((node, rejected)), MAJORITY..) => {
+                return self.refusal_by(node, rejected, search.may_take_effect());
+            }
+            (_, REGIONS) => {
+                "no region could serve this group in time: `quorate status` shows what they wait for".into()
+            }
+            (_, count) => {
+                format!("only {count} of {REGIONS} regions answered (silent: {})", silent.join(", "))
+            }
+        };
+        Error::Unavailable { why, sent: search.may_take_effect() }
+    }
+}
+
+impl<'a, T> Search<'a, T> {
+    fn add(&mut self, node: NodeId, attempt: impl Future<Output = Result<T, AttemptError>> + 'a) {
+        self.asked.insert(node);
+        self.running.push(attempt.map(move |result| (node, result)).boxed_local());
+    }
+
+    fn may_take_effect(&self) -> bool {
+        self.sent || !self.running.is_empty()
+    }
+}

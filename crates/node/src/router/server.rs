@@ -1,0 +1,74 @@
+//! Serving the requests that other nodes pass on.
+
+use std::rc::Rc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use quorate_admission::{Class, Limit, Priority, Rejected, Request};
+use quorate_protocol::Tenant;
+use quorate_transport::frame::Connection;
+use quorate_transport::rpc::{self, Responder};
+use quorate_worker::{AttemptError, Permit, count_refusal};
+use tokio::task::spawn_local;
+
+use super::Router;
+use crate::peer_rpc::{WorkerRequest, failure};
+
+impl Router {
+    /// Takes over a connection from another node's worker.
+    pub(crate) fn accept(self: Rc<Self>, connection: Connection) {
+        spawn_local(rpc::serve(connection, move |request, responder| match request {
+            WorkerRequest::DropSnapshot(snapshot) => self.worker.drop_snapshot(snapshot),
+            request => drop(spawn_local(self.clone().answer(request, responder))),
+        }));
+    }
+
+    async fn answer(self: Rc<Self>, request: WorkerRequest, mut responder: Responder) {
+        let (deadline, size) = (responder.deadline, responder.size);
+        if Instant::now() >= deadline {
+            return responder.send(failure(AttemptError::Elsewhere));
+        }
+        let forwarded = |tenant| Request::new(Class::Forwarded, tenant).holding(size).costing(1).by(deadline);
+        match request {
+            WorkerRequest::Read { request, is_overflow } => {
+                let mut _permit = None;
+                let reading = async {
+                    _permit = Some(self.admit(forwarded(request.read.tenant()), is_overflow).await?);
+                    self.worker.read(&request, deadline).await
+                };
+                if let Some(answer) = responder.unless_abandoned(reading).await {
+                    let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
+                    responder.send_when_drained(bytes, answer).await;
+                }
+            }
+            WorkerRequest::Commit { request, is_overflow } => {
+                // Commits are paced by a class of their own, at their replica.
+                match self.admit(forwarded(request.txn.tenant).with(Priority::Prepaid), is_overflow).await {
+                    Ok(_permit) => responder.send(self.worker.commit(request).await),
+                    Err(rejected) => responder.send(failure(rejected.into())),
+                }
+            }
+            // A client's call is admitted as such, under its project, by the handler.
+            WorkerRequest::Transaction(question) => {
+                let answering = async {
+                    let answer =
+                        self.transactions.get().ok_or(AttemptError::Elsewhere)?(question, deadline).await;
+                    Ok::<_, AttemptError>(self.worker.count_reply(Tenant::default(), answer).await?)
+                };
+                if let Some(answer) = responder.unless_abandoned(answering).await {
+                    responder.send_when_drained(answer.as_ref().map_or(0, Bytes::len), answer).await;
+                }
+            }
+            WorkerRequest::DropSnapshot(_) => unreachable!("it is handled as it arrives"),
+        }
+    }
+
+    async fn admit(&self, request: Request, is_overflow: bool) -> Result<Permit, Rejected> {
+        let admission = self.worker.admission();
+        if is_overflow && admission.is_overloaded() {
+            return Err(count_refusal(Rejected::new(Class::Forwarded, Limit::Turn)));
+        }
+        admission.note_project(request.tenant);
+        admission.admit(request).await
+    }
+}

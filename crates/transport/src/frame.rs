@@ -1,0 +1,302 @@
+//! Frames: a header, then a value in postcard. All that waits is written with one system call.
+//!
+//! The header is the value's length, the value's checksum, and a checksum of those two, in four bytes
+//! each. The header is checked by itself, because a damaged length would leave the reader waiting
+//! for bytes that never come. TCP's own checksum is short, and does not cover a proxy's memory.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use bytes::{Buf, Bytes, BytesMut};
+use parking_lot::Mutex;
+use prometheus::{IntCounter, register_int_counter};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+
+const HEADER: usize = 12;
+/// What may arrive before the sender has said who it is.
+const LARGEST_GREETING: usize = 4 << 10;
+const LARGEST_CALL: usize = 64 << 20;
+/// A link refuses nothing that a header can express. All of a group's undecided votes travel in one
+/// message, and one that was refused would be asked for again for ever.
+const LARGEST_MESSAGE: usize = u32::MAX as usize - 1;
+/// Bytes that may wait for one connection. A peer that is further behind is cut off.
+const LARGEST_BACKLOG: usize = 128 << 20;
+/// No frame counts for more than this, so that one alone never makes a peer look far behind.
+const HEAVIEST_FRAME: usize = LARGEST_BACKLOG / 4;
+/// A buffer that a burst has grown past this is given back.
+const KEPT_BUFFER: usize = 256 << 10;
+const READ_SIZE: usize = 32 << 10;
+const BYTES_PER_TURN: usize = 128 << 10;
+
+static DAMAGED_FRAMES: LazyLock<IntCounter> = LazyLock::new(|| {
+    let help = "Frames from other nodes that failed their checksum. Each closed its connection.";
+    register_int_counter!("quorate_damaged_frames_total", help).expect("the name is used once")
+});
+
+pub type Reader = Box<dyn AsyncRead + Send + Unpin>;
+pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
+
+pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
+
+fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; HEADER]);
+    postcard::to_io(value, &mut *buffer).expect("our messages serialize");
+    let length = u32::try_from(buffer.len() - start - HEADER).unwrap_or(u32::MAX);
+    let (header, body) = buffer[start..].split_at_mut(HEADER);
+    header[..4].copy_from_slice(&length.to_le_bytes());
+    header[4..8].copy_from_slice(&checksum(body));
+    let of_header = checksum(&header[..8]);
+    header[8..].copy_from_slice(&of_header);
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    (xxhash_rust::xxh3::xxh3_64(bytes) as u32).to_le_bytes()
+}
+
+pub struct Connection {
+    pub inbox: Inbox,
+    pub writer: Writer,
+    /// The socket underneath, if this is a link's stream.
+    pub socket: Option<OwnedFd>,
+}
+
+impl Connection {
+    pub fn new(reader: Reader, writer: Writer) -> Connection {
+        // The counter is exported as zero from the first connection on.
+        LazyLock::force(&DAMAGED_FRAMES);
+        let inbox = Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING, unpaused_bytes: 0 };
+        Connection { inbox, writer, socket: None }
+    }
+
+    /// Writes one frame at once, for handshakes.
+    pub async fn send(&mut self, value: &impl Serialize) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        encode(value, &mut buffer);
+        self.writer.write_all(&buffer).await?;
+        self.writer.flush().await
+    }
+}
+
+pub struct Inbox {
+    reader: Reader,
+    buffer: BytesMut,
+    largest: usize,
+    /// What [`Inbox::fill_in_turns`] has read since it last let other tasks run.
+    unpaused_bytes: usize,
+}
+
+impl Inbox {
+    /// Allows calls of full size, once the peer is known.
+    pub fn trust(&mut self) {
+        self.largest = LARGEST_CALL;
+    }
+
+    pub fn allow_messages(&mut self) {
+        self.largest = LARGEST_MESSAGE;
+    }
+
+    /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
+    pub async fn fill(&mut self) -> io::Result<()> {
+        if self.buffer.is_empty() && self.buffer.try_reclaim(KEPT_BUFFER) {
+            self.buffer = BytesMut::new();
+        }
+        self.buffer.reserve(READ_SIZE.min(self.largest));
+        match self.reader.read_buf(&mut self.buffer).await {
+            Ok(1..) => Ok(()),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Err(io::Error::other("the peer closed the connection")),
+        }
+    }
+
+    /// [`Inbox::fill`], for a reader that shares its thread. While the socket keeps delivering, it lets the
+    /// thread's other tasks run between reads.
+    pub async fn fill_in_turns(&mut self) -> io::Result<()> {
+        if self.unpaused_bytes >= BYTES_PER_TURN {
+            self.unpaused_bytes = 0;
+            tokio::task::yield_now().await;
+        }
+        let before = self.buffer.len();
+        self.fill().await?;
+        self.unpaused_bytes += self.buffer.len() - before;
+        Ok(())
+    }
+
+    /// The next frame, if all of it has arrived. After an error the connection must be closed.
+    pub fn pop(&mut self) -> io::Result<Option<Bytes>> {
+        let Some(length) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(*length) as usize;
+        let header = self.buffer.first_chunk::<HEADER>();
+        if header.is_some_and(|header| header[8..] != checksum(&header[..8])) {
+            return Err(self.damaged());
+        }
+        if length > self.largest {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a frame is too long"));
+        }
+        let Some(body) = self.buffer.get(HEADER..HEADER + length) else { return Ok(None) };
+        if self.buffer[4..8] != checksum(body) {
+            return Err(self.damaged());
+        }
+        self.buffer.advance(HEADER);
+        Ok(Some(self.buffer.split_to(length).freeze()))
+    }
+
+    /// Garbage from a caller that has not said who it is tells nothing about the network, and is not counted.
+    fn damaged(&self) -> io::Error {
+        if self.largest > LARGEST_GREETING {
+            DAMAGED_FRAMES.inc();
+            tracing::warn!("a frame from another node was damaged on its way, so its connection is closed");
+        }
+        io::Error::new(io::ErrorKind::InvalidData, "a frame failed its checksum")
+    }
+
+    pub async fn frame(&mut self) -> io::Result<Bytes> {
+        loop {
+            match self.pop()? {
+                Some(frame) => return Ok(frame),
+                None => self.fill().await?,
+            }
+        }
+    }
+
+    pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        decode(&self.frame().await?)
+    }
+}
+
+/// Frames on their way to one connection. Senders never wait.
+#[derive(Default)]
+pub struct Outbox {
+    queue: Mutex<Frames>,
+    /// Queued, or being written. Past the limit it never falls, so that no later frame hides a loss.
+    backlog: AtomicUsize,
+    ready: Notify,
+}
+
+#[derive(Default)]
+struct Frames {
+    bytes: Vec<u8>,
+    /// Their share of the backlog.
+    weight: usize,
+}
+
+impl Outbox {
+    pub fn send(&self, value: &impl Serialize) {
+        let mut queue = self.queue.lock();
+        if self.overflowed() {
+            return;
+        }
+        let before = queue.bytes.len();
+        encode(value, &mut queue.bytes);
+        let weight = (queue.bytes.len() - before).min(HEAVIEST_FRAME);
+        queue.weight += weight;
+        self.backlog.fetch_add(weight, Relaxed);
+        if before == 0 {
+            self.ready.notify_one();
+        }
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.backlog.load(Relaxed)
+    }
+
+    pub fn overflowed(&self) -> bool {
+        self.backlog() > LARGEST_BACKLOG
+    }
+
+    /// Writes until something goes wrong. It runs after the tasks that were ready when it was woken, so it
+    /// sends all that those have added at once.
+    pub async fn pump(&self, mut writer: Writer) -> io::Result<()> {
+        let mut writing = Frames::default();
+        loop {
+            self.ready.notified().await;
+            std::mem::swap(&mut writing, &mut self.queue.lock());
+            writer.write_all(&writing.bytes).await?;
+            writer.flush().await?;
+            let lower = |backlog| (backlog <= LARGEST_BACKLOG).then(|| backlog - writing.weight);
+            if self.backlog.fetch_update(Relaxed, Relaxed, lower).is_err() {
+                return Err(io::Error::other("too much was waiting to be sent"));
+            }
+            writing.weight = 0;
+            writing.bytes.clear();
+            writing.bytes.shrink_to(KEPT_BUFFER);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn pipe() -> (Writer, Inbox) {
+        let (near, far) = tokio::io::duplex(7);
+        (Box::new(near), Connection::new(Box::new(far), Box::new(tokio::io::sink())).inbox)
+    }
+
+    #[tokio::test]
+    async fn frames_arrive_whole_and_in_order_however_they_are_cut() {
+        let (writer, mut inbox) = pipe();
+        let outbox = Outbox::default();
+        (0..100).for_each(|length| outbox.send(&"x".repeat(length)));
+        let read = async {
+            for length in 0..100 {
+                assert_eq!(inbox.next::<String>().await.unwrap().len(), length);
+            }
+        };
+        tokio::select! { () = read => {}, end = outbox.pump(writer) => panic!("{end:?}") }
+    }
+
+    #[tokio::test]
+    async fn a_stranger_cannot_claim_a_large_frame() {
+        let (mut writer, mut inbox) = pipe();
+        writer.write_all(b"GET /").await.unwrap();
+        assert_eq!(inbox.frame().await.unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[tokio::test]
+    async fn a_link_carries_a_message_that_is_larger_than_any_backlog() {
+        let (near, far) = tokio::io::duplex(1 << 20);
+        let mut inbox = Connection::new(Box::new(far), Box::new(tokio::io::sink())).inbox;
+        inbox.allow_messages();
+        let outbox = Outbox::default();
+        outbox.send(&Bytes::from(vec![0; LARGEST_BACKLOG + 1]));
+        outbox.send(&"next");
+        let read = async {
+            assert!(inbox.frame().await.unwrap().len() > LARGEST_BACKLOG);
+            assert_eq!(inbox.next::<String>().await.unwrap(), "next");
+        };
+        tokio::select! { () = read => {}, end = outbox.pump(Box::new(near)) => panic!("{end:?}") }
+    }
+
+    #[tokio::test]
+    async fn an_overflow_ends_the_connection_instead_of_leaving_a_hole() {
+        let outbox = Outbox::default();
+        let page = Bytes::from(vec![0; 1 << 20]);
+        (0..200).for_each(|_| outbox.send(&page));
+        assert!(outbox.backlog() < LARGEST_BACKLOG + 2 * page.len());
+        assert!(outbox.pump(Box::new(tokio::io::sink())).await.is_err());
+        assert!(outbox.overflowed());
+    }
+
+    #[test]
+    fn every_flipped_bit_is_noticed_at_once_and_counted() {
+        let mut frame = Vec::new();
+        encode(&"a vote on its way", &mut frame);
+        let counted = DAMAGED_FRAMES.get();
+        for bit in 0..frame.len() * 8 {
+            let (_, mut inbox) = pipe();
+            inbox.allow_messages();
+            inbox.buffer.extend_from_slice(&frame);
+            inbox.buffer[bit / 8] ^= 1 << (bit % 8);
+            assert!(inbox.pop().is_err(), "bit {bit}");
+        }
+        assert!(DAMAGED_FRAMES.get() >= counted + frame.len() as u64 * 8);
+    }
+}

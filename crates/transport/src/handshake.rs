@@ -1,0 +1,396 @@
+//! How a connection begins: who is calling, whom, and what for.
+
+mod greeter;
+mod trust;
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use quorate_protocol::{NodeId, Partition, RegionId};
+use rustls::pki_types::CertificateDer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_rustls::TlsStream;
+
+use super::attempts::Attempts;
+use super::frame::{Connection, decode};
+use super::identity::{Arrival, Identity, Membership, Refusal};
+use super::peers::Peers;
+use super::socket;
+use super::tls::{Tls, check_owner};
+use super::tripwire::{Guarded, Tripwire};
+use crate::socket::MovableSocket;
+use crate::{Congestion, Options, Shape, check_address, check_name};
+use quorate_cluster::{CreationStep, Member};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Opens every connection. Its last byte is the version of everything that follows.
+const PREAMBLE: [u8; 8] = *b"quorate\x06";
+/// Four round trips to a region that is very slow.
+const PATIENCE: Duration = Duration::from_secs(4);
+/// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
+const MAX_UNFINISHED: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The ordered connection of a partition's link.
+    Stream(Partition),
+    /// A further connection of that link's session, for large messages.
+    Bulk { partition: Partition, session: u64 },
+    /// Clients' reads and commits, passed on. The worker that owns this partition answers them.
+    Requests(Partition),
+    /// The cluster's own calls, such as gossip, which never wait behind clients.
+    Control,
+    /// The caller wants the callee's map and the addresses that it knows.
+    Locate,
+    /// The caller only wants to know which process answers. Nothing follows the handshake.
+    Probe,
+    /// A step of `quorate cluster create`, with the digest of the founders that the caller was given.
+    Create(CreationStep, [u8; 32]),
+    /// The caller has an empty disk, and asks who it is.
+    Join { seat: RegionId },
+    /// Another process has taken the caller's place, and the caller asks whether it is gone.
+    Return,
+}
+
+impl Purpose {
+    /// Whether both ends must be members of the same cluster.
+    fn is_for_members(&self) -> bool {
+        matches!(
+            self,
+            Purpose::Stream(_)
+                | Purpose::Bulk { .. }
+                | Purpose::Requests(_)
+                | Purpose::Control
+                | Purpose::Locate
+        )
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    preamble: [u8; 8],
+    cluster: Shape,
+    from: Identity,
+    to: Option<NodeId>,
+    purpose: Purpose,
+}
+
+/// The answer to a [`Hello`]. An error's encoding must stay the same in all versions.
+type Answer = Result<Welcome, String>;
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    from: Identity,
+    /// Why the callee refuses the caller, if it does.
+    verdict: Option<Refusal>,
+    /// The caller's [`Membership::arrival`], as the callee last knew it.
+    your_arrival: Option<Arrival>,
+}
+
+pub struct Dialed {
+    pub connection: Connection,
+    pub round_trip: Duration,
+}
+
+impl Dialed {
+    /// For purposes that are a question in themselves.
+    pub async fn answer<T: DeserializeOwned>(mut self) -> io::Result<T> {
+        tokio::time::timeout(4 * PATIENCE, self.connection.inbox.next()).await?
+    }
+}
+
+pub struct Accepted {
+    pub connection: Connection,
+    pub from: Identity,
+    pub purpose: Purpose,
+}
+
+pub struct Transport {
+    me: Identity,
+    region: RegionId,
+    /// `None` while this process is no member of a cluster.
+    peers: Option<Arc<Peers>>,
+    shape: Shape,
+    proxy: Option<SocketAddr>,
+    stream_congestion: Congestion,
+    tls: Option<Tls>,
+    /// Where handshakes with other nodes are begun.
+    runtime: Handle,
+}
+
+/// A connection whose peer has not yet said who it is.
+struct Opened {
+    connection: Connection,
+    certificate: Option<CertificateDer<'static>>,
+    /// The same socket, for options that depend on the purpose.
+    socket: OwnedFd,
+    tripwire: Arc<Tripwire>,
+}
+
+/// A connection whose callee has introduced itself.
+struct Greeted {
+    opened: Opened,
+    peer: Identity,
+    /// Why the callee refuses the caller, if it does.
+    verdict: Option<Refusal>,
+    round_trip: Duration,
+}
+
+/// The refusal that made a handshake fail, if that is why it failed.
+pub fn refusal(error: &io::Error) -> Option<&Refusal> {
+    error.get_ref()?.downcast_ref()
+}
+
+impl Transport {
+    /// Without `member`, the process can only create a cluster or join one. It must be called on the runtime that
+    /// is to dial other nodes.
+    pub fn new(options: Options, member: Option<(Membership, Arc<Peers>)>) -> io::Result<Transport> {
+        let Options { name, region, addresses, shape, proxy, stream_congestion, tls } = options;
+        let tls = tls.map(|files| Tls::new(&files, &shape.id, &name)).transpose()?;
+        let (membership, peers) = member.unzip();
+        let me = Identity { name, membership, process: rand::random(), addresses };
+        Ok(Transport { me, region, peers, shape, proxy, stream_congestion, tls, runtime: Handle::current() })
+    }
+
+    /// Connects to a member. Any thread may call it, and none of the handshake's work falls to that thread.
+    pub async fn dial(self: &Arc<Self>, member: &Member, purpose: Purpose) -> io::Result<Dialed> {
+        let dialed = self.redial(member, purpose, &Arc::default()).await?;
+        dialed.ok_or_else(|| io::Error::other("the attempt was not made"))
+    }
+
+    /// The same, for a caller that does not wait for its earlier attempts. `None` if those are enough.
+    pub async fn redial(
+        self: &Arc<Self>,
+        member: &Member,
+        purpose: Purpose,
+        attempts: &Arc<Attempts>,
+    ) -> io::Result<Option<Dialed>> {
+        if attempts.are_enough(Instant::now()) {
+            return Ok(None);
+        }
+        let (transport, callee, attempts) = (self.clone(), member.clone(), attempts.clone());
+        let dialing = self.runtime.spawn(tokio::time::timeout(PATIENCE, async move {
+            let address = transport.address(&callee);
+            let socket = transport.connect(&address, Some(callee.id.region)).await?;
+            let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
+            transport.call(socket, &address, Some(&callee), purpose).await.map(Some)
+        }));
+        let dialed = AbortOnDropHandle::new(dialing).await?.unwrap_or_else(|late| Err(late.into()));
+        if let (Err(_), Some(peers)) = (&dialed, &self.peers) {
+            peers.miss(member.id);
+        }
+        dialed
+    }
+
+    /// Calls whichever node has that address. `region` is where the address is, if that is known.
+    pub async fn dial_address(
+        self: &Arc<Self>,
+        address: &str,
+        region: Option<RegionId>,
+        purpose: Purpose,
+    ) -> io::Result<Dialed> {
+        let dialing = async { self.call(self.connect(address, region).await?, address, None, purpose).await };
+        tokio::time::timeout(PATIENCE, dialing).await?
+    }
+
+    /// The random number by which peers know this process.
+    pub fn process(&self) -> u64 {
+        self.me.process
+    }
+
+    /// Hands each connection that passes the handshake to `serve`, which is called on another
+    /// thread and must not block.
+    pub async fn listen(
+        self: &Arc<Self>,
+        listener: &TcpListener,
+        serve: impl Fn(Accepted) + Clone + Send + 'static,
+    ) {
+        let mut unfinished = VecDeque::<AbortOnDropHandle<()>>::new();
+        loop {
+            let Ok((socket, address)) = listener.accept().await else {
+                // Probably out of file descriptors, which trying again at once will not cure.
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                continue;
+            };
+            // A node that has fallen behind would otherwise spend its time on callers that have left.
+            if socket::has_hung_up(&socket) {
+                continue;
+            }
+            unfinished.retain(|handshake| !handshake.is_finished());
+            if unfinished.len() >= MAX_UNFINISHED {
+                unfinished.pop_front();
+            }
+            let (transport, serve, accepted_on) = (self.clone(), serve.clone(), Handle::current().id());
+            let handshake = greeter::spawn(async move {
+                match tokio::time::timeout(PATIENCE, transport.welcome(socket, accepted_on))
+                    .await
+                    .unwrap_or_else(|late| Err(late.into()))
+                {
+                    Ok(accepted) => serve(accepted),
+                    Err(error) => tracing::debug!(%address, %error, "refused a connection to the peer port"),
+                }
+            });
+            unfinished.push_back(handshake);
+            // Waiting for a turn on that thread keeps new callers from flooding it.
+            _ = greeter::spawn(async {}).await;
+        }
+    }
+
+    /// Where the member is dialed.
+    pub fn address(&self, member: &Member) -> String {
+        self.peers.as_ref().map_or_else(|| member.address.clone(), |peers| peers.address(member))
+    }
+
+    async fn connect(&self, address: &str, region: Option<RegionId>) -> io::Result<TcpStream> {
+        let abroad = region.is_some_and(|region| region != self.region);
+        socket::connect(address, self.proxy.filter(|_| abroad)).await
+    }
+
+    /// The caller's side of a handshake, which succeeds if each end admits the other.
+    async fn call(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        address: &str,
+        member: Option<&Member>,
+        purpose: Purpose,
+    ) -> io::Result<Dialed> {
+        let Greeted { opened, peer, verdict, round_trip } =
+            self.greet(socket, member, purpose.clone()).await?;
+        self.note_verdict(&peer, verdict.as_ref());
+        verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
+        self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
+        Ok(Dialed { connection: opened.finish(&purpose), round_trip })
+    }
+
+    /// Exchanges introductions, and checks the callee's certificate.
+    async fn greet(
+        &self,
+        socket: TcpStream,
+        member: Option<&Member>,
+        purpose: Purpose,
+    ) -> io::Result<Greeted> {
+        let to = member.map(|member| member.id);
+        let handle = socket.as_fd().try_clone_to_owned()?;
+        let socket = MovableSocket::new(socket, Handle::current().id());
+        let mut opened = match &self.tls {
+            Some(tls) => Opened::secure(tls.connect(socket).await?, handle),
+            None => Opened::plain(socket, handle),
+        };
+        self.tune(&opened, &purpose);
+        let sent = Instant::now();
+        let hello =
+            Hello { preamble: PREAMBLE, cluster: self.shape.clone(), from: self.me.clone(), to, purpose };
+        opened.connection.send(&hello).await?;
+        let answer: Answer = opened.connection.inbox.next().await?;
+        let Welcome { from: peer, verdict, your_arrival } =
+            answer.map_err(|why| io::Error::other(format!("the peer refused: {why}")))?;
+        if member.is_some_and(|member| member.name != peer.name) {
+            return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
+        }
+        self.authenticate(&mut opened, &peer)?;
+        self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
+        Ok(Greeted { opened, peer, verdict, round_trip: sent.elapsed() })
+    }
+
+    /// The callee's side of a handshake.
+    async fn welcome(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        accepted_on: tokio::runtime::Id,
+    ) -> io::Result<Accepted> {
+        let socket = socket::tune(socket)?;
+        let handle = socket.as_fd().try_clone_to_owned()?;
+        let socket = MovableSocket::new(socket, accepted_on);
+        let mut opened = match &self.tls {
+            Some(tls) => Opened::secure(tls.accept(socket).await?, handle),
+            None => Opened::plain(socket, handle),
+        };
+        let frame = opened.connection.inbox.frame().await?;
+        let hello =
+            self.check(&frame).and_then(|hello| self.authenticate(&mut opened, &hello.from).map(|()| hello));
+        let Hello { from, purpose, .. } = match hello {
+            Ok(hello) => hello,
+            Err(error) => {
+                opened.connection.send(&Answer::Err(error.to_string())).await?;
+                return Err(error);
+            }
+        };
+        let admitted = self.admit(&from, &purpose, None, &opened.tripwire).await;
+        let your_arrival =
+            self.peers.as_ref().zip(from.membership).and_then(|(peers, it)| peers.arrival(it.id));
+        let welcome = Welcome { from: self.me.clone(), verdict: admitted.clone().err(), your_arrival };
+        opened.connection.send(&Answer::Ok(welcome)).await?;
+        admitted.map_err(io::Error::other)?;
+        self.tune(&opened, &purpose);
+        Ok(Accepted { connection: opened.finish(&purpose), from, purpose })
+    }
+
+    fn tune(&self, opened: &Opened, purpose: &Purpose) {
+        let algorithm = match purpose {
+            Purpose::Stream(_) => self.stream_congestion,
+            Purpose::Bulk { .. } => Congestion::Bbr,
+            _ => return,
+        };
+        socket::set_congestion(&(&opened.socket).into(), algorithm);
+    }
+
+    fn check(&self, frame: &[u8]) -> io::Result<Hello> {
+        let refuse = |why: &str| Err(io::Error::other(why));
+        if !frame.starts_with(&PREAMBLE) {
+            return refuse("it speaks another version of the protocol between nodes");
+        }
+        let hello: Hello = decode(frame)?;
+        if hello.cluster.id != self.shape.id {
+            return refuse("it belongs to another cluster");
+        }
+        if hello.cluster != self.shape {
+            return refuse("its `regions`, `shards` or `partitions` differ from the caller's");
+        }
+        if hello.to.zip(self.me.membership).is_some_and(|(called, ours)| called != ours.id) {
+            return refuse("it is not the node that was called");
+        }
+        Ok(hello)
+    }
+
+    fn authenticate(&self, opened: &mut Opened, peer: &Identity) -> io::Result<()> {
+        check_name("a node's name", &peer.name).map_err(io::Error::other)?;
+        peer.addresses.iter().try_for_each(|address| check_address(address)).map_err(io::Error::other)?;
+        if self.tls.is_some() {
+            let certificate = opened.certificate.as_ref().ok_or(io::Error::other("it has no certificate"))?;
+            check_owner(certificate, &self.shape.id, &peer.name)?;
+        }
+        opened.connection.inbox.trust();
+        Ok(())
+    }
+}
+
+impl Opened {
+    fn finish(self, purpose: &Purpose) -> Connection {
+        Connection { socket: matches!(purpose, Purpose::Stream(_)).then_some(self.socket), ..self.connection }
+    }
+
+    fn plain(stream: MovableSocket, socket: OwnedFd) -> Opened {
+        let (reader, writer) = tokio::io::split(stream);
+        let tripwire = Arc::<Tripwire>::default();
+        let connection = Connection::new(Box::new(Guarded(reader, tripwire.clone())), Box::new(writer));
+        Opened { connection, certificate: None, socket, tripwire }
+    }
+
+    fn secure(stream: TlsStream<MovableSocket>, socket: OwnedFd) -> Opened {
+        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first()).cloned();
+        let (reader, writer) = tokio::io::split(stream);
+        let tripwire = Arc::<Tripwire>::default();
+        let connection = Connection::new(Box::new(Guarded(reader, tripwire.clone())), Box::new(writer));
+        Opened { connection, certificate, socket, tripwire }
+    }
+}
+
+#[cfg(test)]
+mod tests;

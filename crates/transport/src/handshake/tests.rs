@@ -1,0 +1,248 @@
+//! Who gets through the peer port, over real sockets.
+
+use std::path::Path;
+
+use tokio::sync::mpsc;
+
+use super::*;
+use crate::{TlsFiles, issue_certificate};
+use quorate_cluster::{ClusterMap, Directory, Role};
+
+const CLUSTER: &str = "ours";
+const ID: NodeId = NodeId { region: RegionId::ALL[0], number: 0 };
+
+fn certify(dir: &Path, cluster: &str, node: &str) -> TlsFiles {
+    if !dir.join("ca.key").exists() {
+        crate::create_authority(dir, cluster).unwrap();
+    }
+    issue_certificate(dir, cluster, node, &[], 1).unwrap()
+}
+
+/// The same files, but trusting the authority of `other` as well.
+fn also_trusting(files: TlsFiles, other: &TlsFiles) -> TlsFiles {
+    let both = [&files.ca, &other.ca].map(|ca| std::fs::read(ca).unwrap()).concat();
+    let ca = files.ca.with_extension("both");
+    std::fs::write(&ca, both).unwrap();
+    TlsFiles { ca, ..files }
+}
+
+fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
+    Transport {
+        me: Identity { name: name.into(), membership: None, process: rand::random(), addresses: Vec::new() },
+        region: ID.region,
+        peers: None,
+        shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1, partitions: 1 },
+        proxy: None,
+        stream_congestion: Congestion::Bbr,
+        tls: tls.map(|files| Tls::new(files, cluster, name).unwrap()),
+        runtime: Handle::current(),
+    }
+}
+
+struct Server {
+    member: Member,
+    admitted: mpsc::UnboundedReceiver<String>,
+}
+
+impl Server {
+    async fn start(transport: Transport) -> Server {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let name = transport.me.name.clone();
+        let address = listener.local_addr().unwrap().to_string();
+        let (admit, admitted) = mpsc::unbounded_channel();
+        let serve = move |accepted: Accepted| admit.send(accepted.from.name).unwrap();
+        tokio::spawn(async move { Arc::new(transport).listen(&listener, serve).await });
+        Server { member: Member { id: ID, name, address, role: Role::Active }, admitted }
+    }
+
+    async fn admits(&mut self, caller: &Transport) -> bool {
+        let socket = TcpStream::connect(&self.member.address).await.unwrap();
+        let connected = caller.greet(socket, Some(&self.member), Purpose::Probe).await.is_ok();
+        if connected {
+            assert_eq!(self.admitted.recv().await.as_ref(), Some(&caller.me.name));
+        }
+        assert!(self.admitted.is_empty(), "the server admitted a caller that gave up");
+        connected
+    }
+}
+
+#[tokio::test]
+async fn only_a_certificate_of_this_cluster_for_that_very_node_gets_in() {
+    let (ours, theirs) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (a, b) = (certify(ours.path(), CLUSTER, "a"), certify(ours.path(), CLUSTER, "b"));
+    // The server trusts the other cluster's authority too, so only the names can keep that cluster out.
+    let sibling = also_trusting(certify(&ours.path().join("other"), "other", "d"), &a);
+    let trusting = also_trusting(a.clone(), &sibling);
+    let mut server = Server::start(transport(CLUSTER, "a", Some(&trusting))).await;
+    assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
+    assert!(!server.admits(&transport(CLUSTER, "b", None)).await);
+
+    // Each of these trusts the server, so only the server's own checks can stop it.
+    let forged = also_trusting(certify(theirs.path(), CLUSTER, "b"), &a);
+    assert!(!server.admits(&transport(CLUSTER, "b", Some(&forged))).await);
+    let mut impostor = transport(CLUSTER, "b", Some(&b));
+    impostor.me.name = "c".into();
+    assert!(!server.admits(&impostor).await);
+    let mut stranger = transport(CLUSTER, "d", None);
+    stranger.tls = Some(Tls::new(&sibling, "other", "d").unwrap().calling(CLUSTER));
+    assert!(!server.admits(&stranger).await);
+
+    assert!(Tls::new(&b, CLUSTER, "c").is_err());
+    assert!(issue_certificate(ours.path(), CLUSTER, "b", &["*.ours.quorate".into()], 1).is_err());
+    assert!(server.admits(&transport(CLUSTER, "b", Some(&b))).await);
+}
+
+#[test]
+fn a_certificate_for_clients_proves_no_node_and_replaces_none() {
+    use rustls::pki_types::pem::PemObject;
+
+    use crate::tls::check_issuer;
+
+    let dir = tempfile::tempdir().unwrap();
+    certify(dir.path(), CLUSTER, "a");
+    let issue =
+        |name| crate::issue_certificate_for_clients(dir.path(), CLUSTER, name, &["db.example".into()], 1);
+    assert!(issue("a").is_err() && issue("balancer").is_ok());
+    let files = issue("balancer").unwrap();
+    let certificate = CertificateDer::from_pem_file(&files.cert).unwrap();
+    // These are the two checks that the peer port makes, and either would be enough.
+    assert!(check_owner(&certificate, CLUSTER, "balancer").is_err());
+    assert!(check_issuer(&std::fs::read(&files.ca).unwrap(), &[certificate]).is_err());
+}
+
+#[tokio::test]
+async fn tls_without_a_certificate_is_refused() {
+    use rustls::pki_types::pem::PemObject;
+    use tokio::io::AsyncReadExt;
+
+    let dir = tempfile::tempdir().unwrap();
+    let files = certify(dir.path(), CLUSTER, "a");
+    let server = Server::start(transport(CLUSTER, "a", Some(&files))).await;
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
+    let anonymous = rustls::ClientConfig::builder_with_provider(crate::tls::provider());
+    let anonymous = anonymous
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    let socket = TcpStream::connect(&server.member.address).await.unwrap();
+    let name = crate::cert::cluster_subject(CLUSTER).try_into().unwrap();
+    let mut stream =
+        tokio_rustls::TlsConnector::from(Arc::new(anonymous)).connect(name, socket).await.unwrap();
+    assert!(stream.read_u8().await.unwrap_err().to_string().contains("CertificateRequired"));
+}
+
+#[tokio::test]
+async fn a_running_node_takes_up_a_new_authority_and_outlives_a_broken_file() {
+    let (live, next) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let a = certify(live.path(), CLUSTER, "a");
+    let mut server = Server::start(transport(CLUSTER, "a", Some(&a))).await;
+    let old_b = transport(CLUSTER, "b", Some(&certify(live.path(), CLUSTER, "b")));
+    let new_b = transport(CLUSTER, "b", Some(&certify(next.path(), CLUSTER, "b")));
+    let new_a = certify(next.path(), CLUSTER, "a");
+
+    std::fs::copy(&new_a.key, &a.key).unwrap();
+    assert!(server.admits(&old_b).await && !server.admits(&new_b).await);
+    std::fs::copy(&new_a.cert, &a.cert).unwrap();
+    assert!(
+        server.admits(&old_b).await,
+        "the node took a certificate that its own authority does not verify"
+    );
+    std::fs::copy(&new_a.ca, &a.ca).unwrap();
+    assert!(server.admits(&new_b).await && !server.admits(&old_b).await);
+}
+
+#[tokio::test]
+async fn without_tls_a_node_of_another_cluster_is_still_told_so() {
+    let server = Server::start(transport(CLUSTER, "a", None)).await;
+    let refusal =
+        Arc::new(transport("other", "b", None)).dial(&server.member, Purpose::Control).await.err().unwrap();
+    assert!(refusal.to_string().contains("another cluster"));
+}
+
+#[tokio::test]
+async fn a_peer_that_is_slow_to_greet_is_not_dialed_again_at_once() {
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (caller, attempts) = (Arc::new(transport(CLUSTER, "b", None)), Arc::default());
+    let address = silent.local_addr().unwrap().to_string();
+    let member = Member { id: ID, name: "a".into(), address, role: Role::Active };
+    let dial = || caller.redial(&member, Purpose::Stream(Partition(0)), &attempts);
+    let surplus = tokio::select! { outcome = dial() => outcome, outcome = dial() => outcome };
+    assert!(surplus.unwrap().is_none());
+}
+
+#[tokio::test]
+async fn a_caller_that_has_left_is_noticed_behind_what_it_sent() {
+    use tokio::io::AsyncWriteExt;
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    caller.write_all(b"hello").await.unwrap();
+    let (accepted, _) = listener.accept().await.unwrap();
+    accepted.readable().await.unwrap();
+    assert!(!socket::has_hung_up(&accepted));
+    drop(caller);
+    let noticed = async {
+        while !socket::has_hung_up(&accepted) {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(10 * PATIENCE, noticed).await.unwrap();
+}
+
+/// A member of the cluster that `map` describes, under whatever name and number it likes.
+fn member(map: &ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
+    let mut transport = transport(CLUSTER, name, None);
+    transport.me.membership =
+        Some(Membership { cluster: map.creation.cluster, id, arrival: Arrival::default() });
+    transport.peers = Some(Peers::new(Directory::new(map.clone()), Default::default()));
+    Arc::new(transport)
+}
+
+#[tokio::test]
+async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_open() {
+    let map = quorate_cluster::testing::cluster(1, 1);
+    let [a, b, ..] = RegionId::ALL.map(|seat| map.region(seat)[0].clone());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
+    let peers = server.peers.clone().unwrap();
+    tokio::spawn(async move { server.listen(&listener, move |accepted| drop(admit.send(accepted))).await });
+
+    let outside = NodeId { number: 1, ..b.id };
+    for (name, id) in [("stranger", outside), ("stranger", b.id), (&b.name, outside)] {
+        let error =
+            member(&map, name, id).dial_address(&address, None, Purpose::Control).await.err().unwrap();
+        assert_eq!(refusal(&error), Some(&Refusal::Unknown { name: name.into() }));
+    }
+
+    let _open = member(&map, &b.name, b.id).dial_address(&address, None, Purpose::Control).await.unwrap();
+    let mut accepted: Accepted = admitted.recv().await.unwrap();
+    let reading = tokio::spawn(async move { accepted.connection.inbox.fill().await });
+    tokio::task::yield_now().await;
+    peers.enforce(&quorate_cluster::testing::with_retired(map, b.id));
+    assert!(tokio::time::timeout(10 * PATIENCE, reading).await.unwrap().unwrap().is_err());
+}
+
+#[tokio::test]
+async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
+    let stale = quorate_cluster::testing::cluster(1, 1);
+    let [a, b, ..] = RegionId::ALL.map(|seat| stale.region(seat)[0].clone());
+    let server = member(&quorate_cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move { server.listen(&listener, drop).await });
+
+    for purpose in [
+        Purpose::Stream(Partition(0)),
+        Purpose::Control,
+        Purpose::Locate,
+        Purpose::Join { seat: b.id.region },
+    ] {
+        for name in [b.name.clone(), b.name.to_uppercase()] {
+            let dialed = member(&stale, &name, b.id).dial_address(&address, None, purpose.clone()).await;
+            assert_eq!(refusal(&dialed.err().unwrap()), Some(&Refusal::Retired { name: b.name.clone() }));
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Whom a node will talk with, once the handshake has proven a name. The state is in [`Peers`].
+
+use std::io;
+use std::sync::Arc;
+
+use quorate_protocol::RegionId;
+
+use super::{Dialed, Greeted, PATIENCE, Purpose, Transport};
+use crate::identity::{Arrival, Identity, Refusal};
+use crate::peers::Peers;
+use crate::tripwire::Tripwire;
+use quorate_cluster::Member;
+
+impl Transport {
+    /// Calls whichever member has that address, for [`Purpose::Locate`]. It looks first at who answers
+    /// there: a node must not introduce itself to a copy of a member, which might take it for one of its own.
+    pub async fn locate(self: &Arc<Self>, address: &str, region: Option<RegionId>) -> io::Result<Dialed> {
+        let probe = async { self.greet(self.connect(address, region).await?, None, Purpose::Probe).await };
+        let Greeted { peer, opened, .. } = tokio::time::timeout(PATIENCE, probe).await??;
+        self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire)
+            .await
+            .map_err(io::Error::other)?;
+        self.dial_address(address, region, Purpose::Locate).await
+    }
+
+    /// Fails if a process other than `process` answers at `address` as this member of this cluster.
+    pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
+        let probe = async {
+            let socket = self.connect(address, Some(member.id.region)).await?;
+            self.greet(socket, Some(member), Purpose::Probe).await
+        };
+        match tokio::time::timeout(PATIENCE, probe).await {
+            Ok(Ok(Greeted { peer, verdict: None, .. }))
+                if peer.membership.is_some() && peer.process != process =>
+            {
+                Err(Refusal::Duplicate { name: member.name.clone(), address: address.into() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the callee belongs to another creation of the cluster, or to a fork of this one.
+    ///
+    /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
+    /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in turn
+    /// knows only an older copy of it. Each half happens alone without harm: a node returns after a clone has
+    /// stood in for it, or a node moves. Both at once mean that the two have had different histories.
+    pub(super) fn check_lineage(
+        &self,
+        callee: &Identity,
+        ours_as_known: Option<Arrival>,
+    ) -> Result<(), Refusal> {
+        let (Some(peers), Some(ours), Some(theirs)) = (&self.peers, self.me.membership, callee.membership)
+        else {
+            return Ok(());
+        };
+        let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
+            (ours.arrival.is_move_from(us) && them.is_move_from(theirs.arrival))
+                || (us.is_move_from(ours.arrival) && theirs.arrival.is_move_from(them))
+        });
+        let refusal = match theirs.cluster == ours.cluster {
+            false => Refusal::OtherCreation,
+            true if has_forked => Refusal::Forked,
+            true => return Ok(()),
+        };
+        peers.note_verdict(theirs.id, Some(&refusal));
+        Err(refusal)
+    }
+
+    /// Notes what a callee has said of this node. A retired node's word counts for nothing.
+    pub(super) fn note_verdict(&self, callee: &Identity, verdict: Option<&Refusal>) {
+        if let Some((peers, theirs)) = self.peers.as_ref().zip(callee.membership)
+            && peers.named(&callee.name).is_ok()
+        {
+            peers.note_verdict(theirs.id, verdict);
+        }
+    }
+
+    /// The caller's decision about the process that has answered at `address`.
+    pub(super) async fn admit_callee(
+        self: &Arc<Self>,
+        peer: &Identity,
+        purpose: &Purpose,
+        address: &str,
+        tripwire: &Arc<Tripwire>,
+    ) -> Result<(), Refusal> {
+        match self.admit(peer, purpose, Some(address), tripwire).await {
+            // A node that has been away may know none of today's members, and needs a map from one.
+            Err(Refusal::Unknown { .. }) if *purpose == Purpose::Locate => Ok(()),
+            admitted => admitted,
+        }
+    }
+
+    /// Decides whether to talk with a process whose name is proven. Both ends apply the same rules.
+    /// `reached_at` is the address that was dialed, if this node is the caller.
+    pub(super) async fn admit(
+        self: &Arc<Self>,
+        peer: &Identity,
+        purpose: &Purpose,
+        reached_at: Option<&str>,
+        tripwire: &Arc<Tripwire>,
+    ) -> Result<(), Refusal> {
+        let (Some(peers), Some(ours)) = (&self.peers, self.me.membership) else {
+            let name = self.me.name.clone();
+            return if purpose.is_for_members() { Err(Refusal::Empty { name }) } else { Ok(()) };
+        };
+        if peer.membership.is_some_and(|theirs| theirs.cluster != ours.cluster) {
+            return Err(Refusal::OtherCreation);
+        }
+        peers.named(&peer.name)?;
+        if !purpose.is_for_members() {
+            return Ok(());
+        }
+        if peer.membership.is_none() {
+            return Err(Refusal::Empty { name: peer.name.clone() });
+        }
+        let member = peers.member(peer)?;
+        if member.id == ours.id && peer.process != self.me.process {
+            let address = self.me.addresses.first().cloned().unwrap_or(member.address);
+            return Err(Refusal::Duplicate { name: member.name, address });
+        }
+        if !peers.is_bound(member.id, peer.process) && reached_at != Some(&peers.address(&member)) {
+            self.bind_if_sole(peers, &member, peer).await?;
+        }
+        if reached_at.is_some() {
+            peers.bind(&member, peer, reached_at);
+        }
+        peers.track(peer, tripwire)
+    }
+
+    /// Takes a new process for the member, unless another one answers at the known address. Where
+    /// nothing answers, the probe outlasts this handshake, and then it serves the next one.
+    async fn bind_if_sole(
+        self: &Arc<Self>,
+        peers: &Arc<Peers>,
+        member: &Member,
+        peer: &Identity,
+    ) -> Result<(), Refusal> {
+        let turn = peers.probing(member.id).lock_owned().await;
+        let (transport, peers, member, peer) = (self.clone(), peers.clone(), member.clone(), peer.clone());
+        let probe = tokio::spawn(async move {
+            let _turn = turn;
+            if !peers.is_bound(member.id, peer.process) {
+                transport.check_sole(&member, &peers.address(&member), peer.process).await?;
+                peers.bind(&member, &peer, None);
+            }
+            Ok(())
+        });
+        // It is cancelled only when the process is ending, and then `track` refuses the connection.
+        probe.await.unwrap_or(Ok(()))
+    }
+}

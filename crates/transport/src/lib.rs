@@ -1,0 +1,27 @@
+//! Connections between nodes.
+//!
+//! A node has one peer port. Every connection begins with a [`handshake`], which proves who is calling (`tls`), decides
+//! whether to talk with that process ([`peers`]), and says what the connection is for. After that it carries
+//! checksummed [`frame`]s: the protocol's messages if it belongs to a link's [`session`], or else calls ([`rpc`]).
+//!
+//! Handshakes never run on a worker. A finished connection moves to whichever runtime uses it next (`socket`).
+
+mod attempts;
+mod cert;
+pub mod frame;
+pub mod handshake;
+pub mod identity;
+mod options;
+pub mod peers;
+pub mod redundancy;
+pub mod rpc;
+pub mod session;
+mod socket;
+mod tls;
+mod tripwire;
+
+pub use attempts::Attempts;
+pub use cert::{create_authority, issue_certificate, issue_certificate_for_clients};
+pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
+pub use socket::read_path;
+pub use tls::check_certificate;

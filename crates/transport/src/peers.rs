@@ -1,0 +1,234 @@
+//! Which process this node takes for each member of the cluster, and where it dials that member.
+//!
+//! The map says who the members are. Their addresses are not part of that agreement: each node keeps
+//! its own list, so the list can change while no majority is in reach. One rule keeps a copy of a
+//! member out: a new process is taken for the member only if no other answers at the known address.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use quorate_protocol::{MAJORITY, NodeId, RegionId};
+use tokio::sync::watch;
+
+use super::identity::{Arrival, Identity, Refusal};
+use super::tripwire::Tripwire;
+use quorate_cluster::Directory;
+use quorate_cluster::{ClusterMap, Member, Role};
+
+/// A peer that still refuses this node says so again well within this time.
+const REFUSAL_LASTS: Duration = Duration::from_secs(10);
+
+/// Members' peer addresses, as one node knows them.
+pub type Addresses = BTreeMap<NodeId, String>;
+
+/// Where each member's folder was, as of the last time that this node dialed it.
+pub type Arrivals = BTreeMap<NodeId, Arrival>;
+
+/// This node's knowledge of the other members' processes and addresses.
+pub struct Peers {
+    directory: Arc<Directory>,
+    peers: Mutex<BTreeMap<NodeId, Peer>>,
+    /// The latest refusal from each peer that has not admitted this node since.
+    refusals: Mutex<BTreeMap<NodeId, (Instant, Refusal)>>,
+    /// Set once, when this process must stop serving.
+    expulsion: watch::Sender<Option<Refusal>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// `None` stands for the address in the map, which is where the member was when it joined.
+    address: Option<String>,
+    process: Option<u64>,
+    /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
+    arrived: Option<Arrival>,
+    /// The same, as the nodes of each region last reported it.
+    reported: BTreeMap<RegionId, Arrival>,
+    /// The addresses that the process gave for itself.
+    advertised: Vec<String>,
+    /// The open connections to that process.
+    connections: Vec<Weak<Tripwire>>,
+    /// The last attempt to dial `address` failed.
+    is_missing: bool,
+    /// Held while the known address is probed, so that one probe serves all who wait.
+    probing: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Peer {
+    fn disconnect(&mut self) {
+        self.connections.drain(..).filter_map(|wire| wire.upgrade()).for_each(|wire| wire.trip());
+    }
+}
+
+impl Peers {
+    /// Begins with what this node had saved, or was given when it joined.
+    pub fn new(directory: Arc<Directory>, (addresses, arrivals): (Addresses, Arrivals)) -> Arc<Peers> {
+        let mut peers = BTreeMap::<NodeId, Peer>::new();
+        addresses.into_iter().for_each(|(id, address)| peers.entry(id).or_default().address = Some(address));
+        arrivals.into_iter().for_each(|(id, arrived)| peers.entry(id).or_default().arrived = Some(arrived));
+        Arc::new(Peers {
+            directory,
+            peers: Mutex::new(peers),
+            refusals: Mutex::default(),
+            expulsion: watch::Sender::new(None),
+        })
+    }
+
+    /// Where to dial the member.
+    pub fn address(&self, member: &Member) -> String {
+        let learnt = self.peers.lock().get(&member.id).and_then(|peer| peer.address.clone());
+        learnt.unwrap_or_else(|| member.address.clone())
+    }
+
+    /// Every address that this node has learnt.
+    pub fn addresses(&self) -> Addresses {
+        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.address.clone()?))).collect()
+    }
+
+    /// Every arrival that this node has learnt of.
+    pub fn arrivals(&self) -> Arrivals {
+        self.peers.lock().iter().filter_map(|(&id, peer)| Some((id, peer.arrived?))).collect()
+    }
+
+    /// Takes note of the arrivals that an admitted node of the region `witness` knows of.
+    ///
+    /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
+    /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
+    pub fn hear_of_arrivals(&self, me: RegionId, witness: RegionId, arrivals: &Arrivals) {
+        for (id, peer) in self.peers.lock().iter_mut().filter(|(id, _)| ![me, id.region].contains(&witness)) {
+            let Some(&arrival) = arrivals.get(id) else { continue };
+            peer.reported.insert(witness, arrival);
+            let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
+            if witnesses + 1 >= MAJORITY && peer.arrived.is_some_and(|known| arrival.is_move_from(known)) {
+                peer.arrived = Some(arrival);
+            }
+        }
+    }
+
+    pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
+        self.peers.lock().get(&id)?.arrived
+    }
+
+    /// The members that did not answer at their known addresses, with the addresses that they gave.
+    pub fn missing(&self) -> Vec<(Member, Vec<String>)> {
+        let (map, peers) = (self.directory.map(), self.peers.lock());
+        let missing = peers.iter().filter(|(id, peer)| peer.is_missing && !map.is_retired(**id));
+        missing.filter_map(|(&id, peer)| Some((map.member(id)?.clone(), peer.advertised.clone()))).collect()
+    }
+
+    /// Notes that the member did not answer at its known address.
+    pub(super) fn miss(&self, id: NodeId) {
+        self.peers.lock().entry(id).or_default().is_missing = true;
+    }
+
+    /// Ends a search. A member that is still being dialed in vain goes missing again at once.
+    pub fn forget_missing(&self) {
+        self.peers.lock().values_mut().for_each(|peer| peer.is_missing = false);
+    }
+
+    /// The member that has this name, if there is one. Certificates ignore case, so this does too.
+    pub fn named(&self, name: &str) -> Result<Option<Member>, Refusal> {
+        match self.directory.map().members().find(|member| member.name.eq_ignore_ascii_case(name)) {
+            Some(member) if member.role == Role::Retired => {
+                Err(Refusal::Retired { name: member.name.clone() })
+            }
+            member => Ok(member.cloned()),
+        }
+    }
+
+    /// The member that a process claims to be, if the map agrees about its name and its number.
+    pub(super) fn member(&self, peer: &Identity) -> Result<Member, Refusal> {
+        let claimed = peer.membership.map(|membership| membership.id);
+        let member = self.named(&peer.name)?.filter(|member| Some(member.id) == claimed);
+        member.ok_or_else(|| Refusal::Unknown { name: peer.name.clone() })
+    }
+
+    pub(super) fn is_bound(&self, id: NodeId, process: u64) -> bool {
+        self.peers.lock().get(&id).is_some_and(|peer| peer.process == Some(process))
+    }
+
+    pub(super) fn probing(&self, id: NodeId) -> Arc<tokio::sync::Mutex<()>> {
+        self.peers.lock().entry(id).or_default().probing.clone()
+    }
+
+    /// Takes this process for the member from now on, and ends the connections to any other.
+    /// `reached_at` is the address at which this node has just dialed it, if it has.
+    pub(super) fn bind(&self, member: &Member, identity: &Identity, reached_at: Option<&str>) {
+        let mut peers = self.peers.lock();
+        let peer = peers.entry(member.id).or_default();
+        let before = peer.address.clone().unwrap_or_else(|| member.address.clone());
+        let mut after = None;
+        if peer.process.replace(identity.process) != Some(identity.process) {
+            peer.disconnect();
+            peer.advertised = identity.addresses.clone();
+            after = identity.addresses.first().map(String::as_str);
+        } else if peer.is_missing {
+            after = reached_at;
+        }
+        if reached_at.is_some() {
+            (peer.is_missing, peer.arrived) = (false, identity.membership.map(|it| it.arrival));
+        }
+        if let Some(address) = after.filter(|&address| address != before) {
+            tracing::info!(peer = member.name, before, address, "a node has a new address");
+            peer.address = Some(address.into());
+        }
+    }
+
+    /// Keeps the means to end a new connection. Fails if the process has lost its place meanwhile.
+    pub(super) fn track(&self, identity: &Identity, wire: &Arc<Tripwire>) -> Result<(), Refusal> {
+        let mut peers = self.peers.lock();
+        // The map is read under the lock, so either this sees a retirement or `enforce` sees the connection.
+        let member = self.member(identity)?;
+        let peer = peers.entry(member.id).or_default();
+        if peer.process != Some(identity.process) {
+            let address = peer.address.clone().unwrap_or(member.address);
+            return Err(Refusal::Duplicate { name: member.name, address });
+        }
+        peer.connections.retain(|wire| wire.strong_count() > 0);
+        peer.connections.push(Arc::downgrade(wire));
+        Ok(())
+    }
+
+    /// Ends every connection to a node that this map retires.
+    pub fn enforce(&self, map: &ClusterMap) {
+        let mut peers = self.peers.lock();
+        peers.iter_mut().filter(|(id, _)| map.is_retired(**id)).for_each(|(_, peer)| peer.disconnect());
+    }
+
+    /// Notes whether a peer has admitted this node. One peer's word is enough for a retirement. That
+    /// this process is a copy takes a majority of the regions, since a peer that was cut off from the
+    /// original may have taken the copy for it.
+    pub(super) fn note_verdict(&self, from: NodeId, verdict: Option<&Refusal>) {
+        let mut refusals = self.refusals.lock();
+        let Some(refusal) = verdict else { return drop(refusals.remove(&from)) };
+        refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
+        refusals.insert(from, (Instant::now(), refusal.clone()));
+        let as_a_copy = refusals.iter().filter(|(_, (_, why))| matches!(why, Refusal::Duplicate { .. }));
+        let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.region).collect();
+        match refusal {
+            Refusal::Retired { .. } => self.expel(refusal.clone()),
+            Refusal::Duplicate { .. } if regions.len() >= MAJORITY => self.expel(refusal.clone()),
+            _ => {}
+        }
+    }
+
+    /// A recent refusal from a peer, in words for an operator who asks why this node is not ready.
+    pub fn complaint(&self) -> Option<String> {
+        let refusals = self.refusals.lock();
+        let (&peer, (_, why)) = refusals.iter().find(|(_, (at, _))| at.elapsed() < REFUSAL_LASTS)?;
+        Some(format!("{} refuses this node: {why}", self.directory.name(peer)))
+    }
+
+    /// Decides that this process must stop serving.
+    pub fn expel(&self, why: Refusal) {
+        self.expulsion.send_if_modified(|expulsion| expulsion.is_none() && expulsion.replace(why).is_none());
+    }
+
+    /// Returns when this process must stop serving, with the reason.
+    pub async fn expelled(&self) -> Refusal {
+        let mut expulsion = self.expulsion.subscribe();
+        let why = expulsion.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
+        why.expect("the sender lives as long as `self`")
+    }
+}

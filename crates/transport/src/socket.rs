@@ -1,0 +1,125 @@
+//! TCP, as we want it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{Handle, Id};
+use tokio_socks::tcp::Socks5Stream;
+
+use crate::Congestion;
+
+/// A socket that registers itself with whichever runtime uses it, so that a connection can move to a worker after
+/// its handshake. It must not be moved while a read or a write is waiting, which would never be woken.
+pub struct MovableSocket {
+    /// `None` if a move has failed.
+    socket: Option<TcpStream>,
+    runtime: Id,
+}
+
+impl MovableSocket {
+    /// `runtime` is the one that the socket is registered with now.
+    pub fn new(socket: TcpStream, runtime: Id) -> MovableSocket {
+        MovableSocket { socket: Some(socket), runtime }
+    }
+
+    fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        let current = Handle::current().id();
+        if std::mem::replace(&mut self.runtime, current) != current
+            && let Some(socket) = self.socket.take()
+        {
+            self.socket = Some(TcpStream::from_std(socket.into_std()?)?);
+        }
+        self.socket.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())
+    }
+}
+
+impl AsyncRead for MovableSocket {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.here()?.poll_read(cx, into)
+    }
+}
+
+impl AsyncWrite for MovableSocket {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.here()?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        pieces: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.here()?.poll_write_vectored(cx, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.here()?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        self.here()?.poll_shutdown(cx)
+    }
+}
+
+pub async fn connect(address: &str, proxy: Option<SocketAddr>) -> io::Result<TcpStream> {
+    let Some(proxy) = proxy else { return tune(TcpStream::connect(address).await?) };
+    let socket = tune(TcpStream::connect(proxy).await?)?;
+    Ok(Socks5Stream::connect_with_socket(socket, address).await.map_err(io::Error::other)?.into_inner())
+}
+
+/// The kernel finds out when the other end of an idle connection has vanished.
+pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
+    socket.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    Ok(socket)
+}
+
+/// Whether the other end has closed, even if what it sent before is still unread.
+pub fn has_hung_up(socket: &TcpStream) -> bool {
+    let mut events = [PollFd::new(socket, PollFlags::RDHUP)];
+    poll(&mut events, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+}
+
+/// A kernel that lacks the algorithm keeps its default, and so does loopback, which loses nothing.
+pub fn set_congestion(socket: &SockRef, algorithm: Congestion) {
+    let remote = socket.peer_addr().ok().and_then(|address| address.as_socket());
+    if remote.is_some_and(|address| !address.ip().is_loopback()) {
+        let _ = socket.set_tcp_congestion(match algorithm {
+            Congestion::Bbr => b"bbr",
+            Congestion::Cubic => b"cubic",
+        });
+    }
+}
+
+/// What the kernel knows of a connection's path.
+pub struct Reading {
+    /// Packets that were sent again, in all.
+    pub resent: u32,
+    pub round_trip: Duration,
+}
+
+#[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
+pub fn read_path(socket: &OwnedFd) -> Option<Reading> {
+    // SAFETY: it holds only integers.
+    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+    let mut size = size_of_val(&info) as libc::socklen_t;
+    // SAFETY: the socket is open, and the kernel writes at most `size` bytes.
+    let status = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
+    };
+    let round_trip = Duration::from_micros(info.tcpi_rtt.into());
+    (status == 0).then_some(Reading { resent: info.tcpi_total_retrans, round_trip })
+}

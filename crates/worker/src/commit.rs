@@ -1,0 +1,129 @@
+//! Commits at this node's own replicas, and what large ones cost their projects.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quorate_admission::{Class, Limit, Priority, Rejected, Request};
+use quorate_entity::Outcome;
+use quorate_protocol::{Answer, Tenant};
+use tokio::time::sleep;
+
+use crate::{AttemptError, CommitRequest, Worker, count_refusal};
+
+/// A commit costs as much as this many bytes, on top of its own.
+pub(crate) const FIXED_COST: u64 = 8 << 10;
+/// What a commit holds in the protocol beside its body.
+const FIXED_BYTES: usize = 2 << 10;
+/// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
+const ABORT_JITTER: Duration = Duration::from_millis(40);
+/// An instant refusal would only bring the commit of a project that is over its share back sooner.
+const REFUSE_AFTER: Duration = Duration::from_millis(150);
+
+/// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.
+const NANOS_PER_BYTE: u64 = 200;
+/// What all replicas together spend on one group of a commit that has many.
+const MICROS_PER_GROUP: u64 = 2000;
+/// Each small commit pays for this much of a large one, so that a busy project's few large writes never wait.
+const BYTES_EARNED_BY_A_SMALL_COMMIT: usize = 2 << 10;
+
+fn cost_of(bytes: usize) -> Duration {
+    Duration::from_nanos(bytes as u64 * NANOS_PER_BYTE)
+}
+
+impl Worker {
+    /// Puts a transaction in its group's log at this node's replica, on whichever worker owns the group, and returns
+    /// the encoded outcome. It may be dropped at any time, after which the transaction may still commit.
+    pub async fn commit(&self, request: CommitRequest) -> Result<Bytes, AttemptError> {
+        match self.options().owner_of(self.options().partition_of(request.group)) {
+            owner if owner == self.index() => self.commit_to_own_group(request).await,
+            owner => {
+                let commit =
+                    move |worker: Rc<Worker>| async move { worker.commit_to_own_group(request).await };
+                self.workers.call(owner, commit).await
+            }
+        }
+    }
+
+    async fn commit_to_own_group(&self, request: CommitRequest) -> Result<Bytes, AttemptError> {
+        let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
+        let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());
+        if let Some(rejected) = self.over_share(tenant).filter(|_| group != quorate_cluster::SYSTEM_GROUP) {
+            sleep(REFUSE_AFTER).await;
+            return Err(count_refusal(rejected).into());
+        }
+        self.check_in_service()?;
+        // A large commit was paced as it came in. Its full cost would keep hundreds of small ones out.
+        let large = self.options().protocol.large_entry;
+        let small = Request::new(Class::Commit, tenant)
+            .holding(FIXED_BYTES + if bytes > large { 0 } else { bytes })
+            .costing(bytes.min(large) as u64 + if is_prepaid { 0 } else { FIXED_COST })
+            .with(if is_prepaid { Priority::Prepaid } else { Priority::Normal });
+        let mut permit = admission.admit(small).await?;
+        if bytes > large {
+            permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
+        }
+        let driver = self.driver(self.options().partition_of(group));
+        match driver.ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn)).await {
+            Answer::Decided(outcome) => {
+                let outcome = self.shorten(tenant, outcome, max_result_bytes.max(large));
+                if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {
+                    driver.act(|host, now| host.note_conflict(now, group));
+                    sleep(ABORT_JITTER.mul_f64(rand::random())).await;
+                }
+                Ok(outcome)
+            }
+            refusal => Err(self.explain(group, refusal)),
+        }
+    }
+
+    /// A chosen entry must be applied and answered, so the only way to bound what a project's entries cost is to
+    /// refuse its next commits.
+    fn over_share(&self, tenant: Tenant) -> Option<Rejected> {
+        if self.admission().is_behind(Class::LongApply, tenant) {
+            return Some(Rejected::new(Class::LongApply, Limit::Quota));
+        }
+        let retry_after = self.admission().debt(Class::LargeOutcome, tenant)?;
+        Some(Rejected { class: Class::LargeOutcome, limit: Limit::Quota, retry_after })
+    }
+
+    /// Cuts an outcome's results to the `room` that its request has paid for. A rollback of a few bytes gets an
+    /// outcome that can have megabytes, and every replica has read that, so the project is charged for the excess.
+    fn shorten(&self, tenant: Tenant, outcome: Bytes, room: usize) -> Bytes {
+        let Some(shorter) = Outcome::shorten(&outcome, room) else { return outcome };
+        // Many calls can share one outcome, and must not keep their project waiting for minutes.
+        if self.admission().debt(Class::LargeOutcome, tenant).is_none() {
+            self.admission().charge(Class::LargeOutcome, tenant, cost_of(outcome.len() - shorter.len()));
+        }
+        shorter
+    }
+
+    /// Call it before a commit of `bytes` is stamped. A large one waits until its project is out of debt.
+    pub async fn pay_for_commit(
+        &self,
+        tenant: Tenant,
+        bytes: usize,
+        deadline: Instant,
+    ) -> Result<(), Rejected> {
+        let micros = |bytes| cost_of(bytes).as_micros() as u64;
+        if bytes <= self.options().protocol.large_entry {
+            self.admission().refund(Class::BulkWrite, tenant, micros(BYTES_EARNED_BY_A_SMALL_COMMIT));
+            return Ok(());
+        }
+        let request = Request::new(Class::BulkWrite, tenant).holding(bytes).costing(micros(bytes));
+        self.admission().admit(request.by(deadline)).await?;
+        // Every replica stores the commits of all regions. A flood would make each region overdraw at the same
+        // moment, so a commit that overdraws goes at a random point of the time that it takes to pay for it.
+        if let Some(debt) = self.admission().debt(Class::BulkWrite, tenant) {
+            sleep(debt.min(deadline.saturating_duration_since(Instant::now()) / 2).mul_f64(rand::random()))
+                .await;
+        }
+        Ok(())
+    }
+
+    /// Call it before each group of a commit that has many. It waits until the project is out of debt.
+    pub async fn pay_for_group(&self, tenant: Tenant, deadline: Instant) -> Result<(), Rejected> {
+        let request = Request::new(Class::BulkWrite, tenant).costing(MICROS_PER_GROUP).by(deadline);
+        self.admission().admit(request).await.map(drop)
+    }
+}

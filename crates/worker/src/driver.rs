@@ -1,0 +1,250 @@
+//! One partition's protocol state, and the carrying out of its effects.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use quorate_protocol::{
+    Answer, Batch, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Partition, REGIONS, RegionSet, Saved,
+    Seq, Settings, Shard, Ticket,
+};
+use quorate_transport::session::Session;
+use rustc_hash::FxHashMap;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::{Notify, oneshot};
+
+use crate::shared::Shared;
+use crate::signal::Signal;
+use crate::{Admission, Permit};
+
+/// The clock that leases depend on. Unlike [`std::time::Instant`], it goes on while the machine is suspended.
+pub fn uptime() -> Instant {
+    let time = clock_gettime(ClockId::Boottime);
+    Instant(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
+}
+
+/// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
+/// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.
+pub struct Driver {
+    partition: Partition,
+    shared: Arc<Shared>,
+    admission: Admission,
+    state: RefCell<State>,
+    /// Tells the worker that it has something to do at the end of this turn.
+    end_of_turn: Rc<Signal>,
+    synced: Notify,
+}
+
+struct State {
+    host: Host,
+    sessions: FxHashMap<NodeId, Arc<Session>>,
+    /// The requests that the host has yet to answer, and what admission control has given them.
+    waiting: FxHashMap<Ticket, (oneshot::Sender<Answer>, Option<Permit>)>,
+    last_ticket: u64,
+    /// The jobs that could not be done from memory.
+    jobs: Vec<Job>,
+    /// How many shards have been deleted.
+    deletions: u32,
+}
+
+/// What a partition has for other threads at the end of a turn.
+pub(crate) struct Pending {
+    pub batch: Option<Batch>,
+    pub jobs: Vec<Job>,
+    /// When the host next needs a turn, even if nothing happens.
+    pub deadline: Instant,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        partition: Partition,
+        saved: Saved,
+        shared: Arc<Shared>,
+        admission: Admission,
+        end_of_turn: Rc<Signal>,
+    ) -> Rc<Driver> {
+        let (options, whole) = (&shared.options, &shared.options.protocol);
+        let settings = Settings {
+            cached_groups: options.share(whole.cached_groups),
+            // Groups are not spread quite evenly.
+            busy_groups: options.share(2 * whole.busy_groups).min(whole.busy_groups),
+            catch_up_budget: whole.catch_up_budget.div_ceil(options.partitions.into()),
+            ..whole.clone()
+        };
+        let state = State {
+            host: Host::new(settings, options.me, saved, rand::random(), uptime()),
+            sessions: FxHashMap::default(),
+            waiting: FxHashMap::default(),
+            last_ticket: 0,
+            jobs: Vec::new(),
+            deletions: 0,
+        };
+        end_of_turn.raise();
+        Rc::new(Driver {
+            partition,
+            shared,
+            admission,
+            state: RefCell::new(state),
+            end_of_turn,
+            synced: Notify::new(),
+        })
+    }
+
+    /// The partition that this drives.
+    pub fn partition(&self) -> Partition {
+        self.partition
+    }
+
+    /// Whether the shard belongs to this partition, whether or not this node holds it.
+    pub fn covers(&self, shard: Shard) -> bool {
+        shard.partition(self.shared.options.partitions) == self.partition
+    }
+
+    /// Looks at the host.
+    pub fn look<R>(&self, look: impl FnOnce(&Host, Instant) -> R) -> R {
+        look(&self.state.borrow().host, uptime())
+    }
+
+    /// Tells the host something, and carries out what comes of it.
+    pub fn act<R>(&self, act: impl FnOnce(&mut Host, Instant) -> R) -> R {
+        self.step(|state, now| act(&mut state.host, now))
+    }
+
+    /// Gives the host a request, and waits for its answer. The request goes on if its caller leaves, so it keeps
+    /// its `permit` until it is answered.
+    pub(crate) async fn ask(
+        &self,
+        permit: Option<Permit>,
+        request: impl FnOnce(&mut Host, Instant, Ticket),
+    ) -> Answer {
+        if self.shared.failure.has_happened() {
+            return Answer::Elsewhere;
+        }
+        let answer = self.step(|state, now| {
+            state.last_ticket += 1;
+            let ticket = Ticket(state.last_ticket);
+            request(&mut state.host, now, ticket);
+            self.run_cached_jobs(state);
+            let at_once = state.host.output().answers.pop_if(|(answered, _)| *answered == ticket);
+            at_once.map(|(_, answer)| answer).ok_or_else(|| {
+                let (sender, receiver) = oneshot::channel();
+                state.waiting.insert(ticket, (sender, permit));
+                receiver
+            })
+        });
+        match answer {
+            Ok(answer) => answer,
+            Err(later) => later.await.unwrap_or(Answer::Unavailable { silent: RegionSet::NONE }),
+        }
+    }
+
+    pub(crate) fn link_up(&self, session: &Arc<Session>) {
+        self.step(|state, now| {
+            state.sessions.insert(session.peer, session.clone());
+            state.host.link_up(now, session.peer);
+        });
+    }
+
+    pub(crate) fn link_down(&self, peer: NodeId) {
+        self.step(|state, now| {
+            state.sessions.remove(&peer);
+            state.host.link_down(now, peer);
+        });
+    }
+
+    /// Messages of a session that has ended are dropped.
+    pub(crate) fn receive(&self, session: &Arc<Session>, messages: impl Iterator<Item = Message>) {
+        self.step(|state, now| {
+            if state.sessions.get(&session.peer).is_some_and(|live| Arc::ptr_eq(live, session)) {
+                messages.for_each(|message| state.host.receive(now, session.peer, message));
+            }
+        });
+    }
+
+    /// The batch with that number is durable, and the freshness counter says so.
+    pub(crate) fn synced(&self, seq: Seq) {
+        self.act(|host, now| host.synced(now, seq));
+        self.synced.notify_waiters();
+    }
+
+    /// Ends when this partition's freshness counter covers all that has been written to the store so far.
+    pub(crate) async fn advance_counter(&self) {
+        let seq = self.act(|host, now| host.advance_stamp(now));
+        while !self.look(|host, _| host.has_synced(seq)) {
+            self.synced.notified().await;
+        }
+    }
+
+    /// Deletes this node's copy of a shard, unless the host refuses.
+    pub fn delete_shard(&self, shard: Shard) {
+        self.step(|state, now| state.deletions += u32::from(state.host.release(now, shard)));
+    }
+
+    /// If this is the same after a view was taken as before the host allowed the read, the view does not show a
+    /// shard that has been deleted.
+    pub(crate) fn deletions(&self) -> u32 {
+        self.state.borrow().deletions
+    }
+
+    /// Bytes that wait to be sent, to the region that completes the least congested majority.
+    pub(crate) fn majority_backlog(&self) -> usize {
+        let mut backlogs = [None; REGIONS];
+        for session in self.state.borrow().sessions.values() {
+            let backlog = &mut backlogs[session.peer.region.index()];
+            *backlog = Some(session.stream.backlog()).max(*backlog);
+        }
+        backlogs.sort_unstable();
+        backlogs.into_iter().flatten().nth(MAJORITY - 2).unwrap_or(0)
+    }
+
+    /// Gives up on the requests that are waiting, after the disk has failed.
+    pub(crate) fn abandon_requests(&self) {
+        self.state.borrow_mut().waiting.clear();
+    }
+
+    /// Ticks the host if that is due, and takes what it has for the disk.
+    pub(crate) fn end_turn(&self) -> Pending {
+        if self.look(|host, now| host.deadline() <= now) {
+            self.act(Host::tick);
+        }
+        let State { host, jobs, .. } = &mut *self.state.borrow_mut();
+        Pending { batch: host.take_batch(), jobs: std::mem::take(jobs), deadline: host.deadline() }
+    }
+
+    /// The clock is read after the event has arrived, as the host requires.
+    fn step<R>(&self, act: impl FnOnce(&mut State, Instant) -> R) -> R {
+        let state = &mut *self.state.borrow_mut();
+        let result = act(state, uptime());
+        self.run_cached_jobs(state);
+        let output = state.host.output();
+        for (peer, lane, message) in output.messages.drain(..) {
+            match (state.sessions.get(&peer), lane) {
+                (Some(session), Lane::Stream) => session.send_stream(message),
+                (Some(session), Lane::Bulk) => session.send_bulk(message),
+                (None, _) => {}
+            }
+        }
+        for (ticket, answer) in output.answers.drain(..) {
+            if let Some((waiter, _permit)) = state.waiting.remove(&ticket) {
+                _ = waiter.send(answer);
+            }
+        }
+        self.end_of_turn.raise();
+        result
+    }
+
+    /// Does the host's jobs on the spot if memory is enough for them, and keeps the others for a pool.
+    fn run_cached_jobs(&self, state: &mut State) {
+        while !state.host.output().jobs.is_empty() {
+            let jobs = std::mem::take(&mut state.host.output().jobs);
+            for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
+                // A project needs this node's votes even if none of its clients is in this region.
+                self.admission.note_project(job.tenant());
+                match job.try_run(&self.shared.store.cached()) {
+                    Ok(done) => state.host.done(uptime(), done),
+                    Err(job) => state.jobs.push(job),
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! The protocol's jobs that need the disk: a worker sends them to a pool in batches, and gets their results by mail.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use quorate_admission::{Class, Request};
+use quorate_protocol::{Job, Partition, Tenant};
+use tokio::task::spawn_local;
+
+use crate::Worker;
+use crate::cpu::thread_time;
+
+/// Small jobs that share one trip to a pool, and one write to the store. A client of any of them waits for all.
+const MAX_TOGETHER: usize = 16;
+/// Most applies are at replicas where nobody waits for them. They may wait this long for company.
+const MAX_DELAY: Duration = Duration::from_millis(4);
+
+/// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
+const MIN_SURCHARGE: f64 = 2.0;
+/// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
+/// charged once more for each so much time that it takes, up to the most.
+const SURCHARGE_STEP: Duration = Duration::from_millis(25);
+const MAX_SURCHARGE: f64 = 8.0;
+
+/// The small jobs of one partition that nobody waits for, and the time by which they must be sent.
+#[derive(Default)]
+pub struct Deferred {
+    jobs: Vec<Job>,
+    pub due: Option<quorate_protocol::Instant>,
+}
+
+impl Worker {
+    /// Sends a partition's new jobs on their way, and its deferred ones if they are due.
+    pub(crate) fn dispatch(self: &Rc<Self>, partition: Partition, jobs: Vec<Job>, deferred: &mut Deferred) {
+        let (mut urgent, mut background) = (Vec::new(), Vec::new());
+        for job in jobs {
+            match job.long_for() {
+                Some(tenant) => drop(spawn_local(self.clone().run_long_job(partition, tenant, job))),
+                None if !job.is_load() && !job.is_small_write() => self.send_to_pool(partition, vec![job]),
+                None if job.is_background() => background.push(job),
+                None if job.can_wait() => deferred.jobs.push(job),
+                None => urgent.push(job),
+            }
+        }
+        let now = crate::uptime();
+        deferred.due = (!deferred.jobs.is_empty()).then(|| deferred.due.unwrap_or(now + MAX_DELAY));
+        let is_due = deferred.due.is_some_and(|due| due <= now) || deferred.jobs.len() >= MAX_TOGETHER;
+        let waited = if is_due || !urgent.is_empty() { std::mem::take(deferred).jobs } else { Vec::new() };
+        for mut jobs in [urgent, waited, background].map(Vec::into_iter) {
+            while jobs.len() > 0 {
+                self.send_to_pool(partition, jobs.by_ref().take(MAX_TOGETHER).collect());
+            }
+        }
+    }
+
+    fn send_to_pool(&self, partition: Partition, jobs: Vec<Job>) {
+        let (is_background, queued) = (jobs[0].is_background(), Instant::now());
+        let (shared, workers, index) = (self.shared.clone(), self.workers.clone(), self.index());
+        let pool = if is_background { &self.shared.pools.bulk } else { &self.shared.pools.jobs };
+        pool.spawn(move || {
+            let waited = (!is_background).then(|| queued.elapsed());
+            match (!shared.failure.has_happened()).then(|| Job::run_together(jobs, &*shared.store)) {
+                Some(Ok(done)) => workers.post(index, move |worker| {
+                    waited.into_iter().for_each(|waited| worker.meters.borrow_mut().jobs.observe(waited));
+                    worker
+                        .driver(partition)
+                        .act(|host, now| done.into_iter().for_each(|it| host.done(now, it)));
+                }),
+                Some(Err(error)) => shared.failure.report(error),
+                None => {}
+            }
+        });
+    }
+
+    /// Projects take turns at expensive applies. So an expensive transaction delays its own group, and a flood
+    /// of them delays its own project, and neither delays anybody else.
+    async fn run_long_job(self: Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
+        let _permit = self.admission().admit(Request::new(Class::LongApply, tenant)).await;
+        let shared = self.shared.clone();
+        let run = move || {
+            let began = thread_time();
+            let done = (!shared.failure.has_happened()).then(|| job.run(&*shared.store));
+            (done, thread_time().saturating_sub(began))
+        };
+        let (done, took) = self.shared.pools.long_jobs.run(run).await;
+        let surcharge = (MIN_SURCHARGE + took.div_duration_f64(SURCHARGE_STEP)).min(MAX_SURCHARGE);
+        self.admission().charge(Class::LongApply, tenant, took.mul_f64(surcharge));
+        match done {
+            Some(Ok(done)) => self.driver(partition).act(|host, now| host.done(now, done)),
+            Some(Err(error)) => self.shared.failure.report(error),
+            None => {}
+        }
+    }
+}

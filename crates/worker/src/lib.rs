@@ -1,0 +1,54 @@
+//! A node's workers.
+//!
+//! A *worker* is one thread with its own event loop. It owns some of the node's partitions outright: their protocol
+//! state, their links to other regions, and the snapshots of their open transactions. It also serves some of the
+//! clients' connections. A worker runs each event to completion, and never waits for a disk or for another thread.
+//! Its state is behind `Rc` and `RefCell`, so the compiler keeps every other thread out.
+//!
+//! One *turn* of the event loop goes like this:
+//!
+//! 1. The worker reads all its sockets and its `mailbox`. Each message, [`read`](Worker::read) and
+//!    [`commit`](Worker::commit) goes to the `driver` of its partition, which gives it to the protocol.
+//! 2. When nothing else is ready, it hands what has accumulated to other threads in batches: votes to the
+//!    `group_commit` thread, work that needs the disk to a background `pool`, and requests to other workers.
+//! 3. It writes to each socket once, and rests for what is left of its `batch_window`.
+//!
+//! [`Admission`] decides how much of the clients' work starts in a turn. Other threads reach a worker only through
+//! [`Workers`] or a [`PerWorker`], which send it a closure.
+
+#![warn(missing_docs)]
+
+mod admission;
+mod batch_window;
+mod commit;
+mod counter;
+mod cpu;
+mod driver;
+mod event_loop;
+mod failure;
+mod group_commit;
+mod jobs;
+mod links;
+mod mailbox;
+mod pool;
+mod read;
+mod request;
+mod shared;
+mod signal;
+mod snapshots;
+mod validate;
+mod worker;
+mod workers;
+
+pub use admission::{Admission, Permit, count_refusal};
+pub use counter::Counter;
+pub use driver::{Driver, uptime};
+pub use failure::Failure;
+pub use mailbox::PerWorker;
+pub use pool::Pool;
+pub use request::{
+    AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
+};
+pub use shared::Options;
+pub use worker::Worker;
+pub use workers::Workers;

@@ -1,0 +1,297 @@
+//! Keeping one session with each peer that shares one of a partition's shards.
+//!
+//! Either end may dial, and many attempts may be under way at once, so that none waits behind a
+//! dead one. The end with the lower region number picks the connection that becomes the session.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use quorate_protocol::{Message, NodeId};
+use quorate_transport::frame::{Connection, Inbox, Outbox, decode};
+use quorate_transport::handshake::Purpose;
+use quorate_transport::redundancy::Losses;
+use quorate_transport::session::{BULK_CONNECTIONS, Frame, Session};
+use quorate_transport::{Attempts, Copies, read_path};
+use tokio::task::{JoinSet, spawn_local};
+use tokio::time::{MissedTickBehavior, timeout};
+
+use crate::Driver;
+use crate::shared::Shared;
+use crate::validate::{validate, validate_in_background};
+
+/// Silence is counted in inspections, not in time, so that our own pause is not held against a peer.
+const INSPECT_EVERY: Duration = Duration::from_millis(200);
+/// TCP backs off while a path is dark, so after a second a new connection would be back sooner.
+const REPLACEABLE_AFTER: u32 = 5;
+const DEAD_AFTER: u32 = 15;
+
+/// The links of one partition.
+pub struct Links {
+    shared: Arc<Shared>,
+    driver: Rc<Driver>,
+    live: RefCell<BTreeMap<NodeId, Link>>,
+    /// Why each peer last could not be dialed, so that the log says it once.
+    complaints: RefCell<BTreeMap<NodeId, String>>,
+}
+
+struct Link {
+    session: Arc<Session>,
+    /// Dropping them closes the connections.
+    tasks: JoinSet<()>,
+    bulk_attached: usize,
+    silent_for: u32,
+    told_wanted: bool,
+    /// The stream's.
+    socket: Option<OwnedFd>,
+    losses: Losses,
+}
+
+impl Links {
+    pub fn new(shared: Arc<Shared>, driver: Rc<Driver>) -> Rc<Links> {
+        Rc::new(Links { shared, driver, live: RefCell::default(), complaints: RefCell::default() })
+    }
+
+    /// Dials the peers that the partition needs, and ends the sessions that are dead or not needed. It never returns.
+    pub async fn maintain(self: Rc<Self>) {
+        let mut inspections = tokio::time::interval(INSPECT_EVERY);
+        inspections.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut attempts = BTreeMap::<NodeId, Arc<Attempts>>::new();
+        loop {
+            inspections.tick().await;
+            let halted = self.shared.failure.has_happened();
+            let wanted = if halted { BTreeSet::new() } else { self.driver.look(|host, _| host.peers()) };
+            let mut live = self.live.borrow_mut();
+            live.retain(|peer, link| {
+                link.decide_on_copies(self.shared.options.copies);
+                let end = if halted {
+                    Some("this node's disk failed")
+                } else {
+                    link.inspect(wanted.contains(peer))
+                };
+                end.inspect(|why| self.close(link, why)).is_none()
+            });
+            attempts.retain(|peer, _| wanted.contains(peer));
+            for peer in wanted.into_iter().filter(|peer| live.get(peer).is_none_or(Link::is_replaceable)) {
+                spawn_local(self.clone().dial(peer, attempts.entry(peer).or_default().clone()));
+            }
+        }
+    }
+
+    async fn dial(self: Rc<Self>, peer: NodeId, attempts: Arc<Attempts>) {
+        let Some(member) = self.shared.directory.member(peer) else { return };
+        match self.shared.transport.redial(&member, Purpose::Stream(self.driver.partition()), &attempts).await
+        {
+            Ok(Some(dialed)) => self.offer(peer, dialed.connection, true).await,
+            Ok(None) => {}
+            Err(_) if self.is_linked(peer) => {}
+            Err(error) => {
+                let error = error.to_string();
+                if self.complaints.borrow_mut().insert(peer, error.clone()).as_ref() != Some(&error) {
+                    tracing::warn!(
+                        peer = member.name,
+                        address = self.shared.transport.address(&member),
+                        error,
+                        "cannot link, and will keep trying"
+                    );
+                }
+            }
+        }
+    }
+
+    fn is_linked(&self, peer: NodeId) -> bool {
+        self.live.borrow().get(&peer).is_some_and(|link| !link.is_replaceable())
+    }
+
+    /// Makes this connection the stream of a new session, unless there is one that works.
+    pub async fn offer(self: Rc<Self>, peer: NodeId, mut connection: Connection, dialed: bool) {
+        let we_pick = self.shared.options.me.region < peer.region;
+        let id = match we_pick {
+            true => rand::random(),
+            false => match timeout(INSPECT_EVERY * DEAD_AFTER, connection.inbox.next()).await {
+                Ok(Ok(id)) => id,
+                _ => return,
+            },
+        };
+        let mut live = self.live.borrow_mut();
+        if peer.region == self.shared.options.me.region
+            || self.shared.failure.has_happened()
+            || live.get(&peer).is_some_and(|link| !link.is_replaceable())
+        {
+            return;
+        }
+        if let Some(old) = live.remove(&peer) {
+            self.close(&old, "a new connection answered first");
+        }
+        let session = Arc::new(Session::new(id, peer));
+        if we_pick {
+            session.stream.send(&id);
+        }
+        self.driver.link_up(&session);
+        self.complaints.borrow_mut().remove(&peer);
+        tracing::info!(
+            peer = self.shared.directory.name(peer),
+            partition = self.driver.partition().0,
+            "link up"
+        );
+
+        let mut link = Link {
+            session,
+            tasks: JoinSet::new(),
+            bulk_attached: 0,
+            silent_for: 0,
+            told_wanted: true,
+            socket: connection.socket.take(),
+            losses: Losses::default(),
+        };
+        let session = link.session.clone();
+        link.tasks.spawn_local(async move { session.copy_stream().await });
+        self.run(&mut link, connection, None);
+        for _ in (0..BULK_CONNECTIONS).filter(|_| dialed) {
+            let dial = self.clone().dial_bulk(link.session.clone());
+            self.spawn(&mut link, dial);
+        }
+        live.insert(peer, link);
+    }
+
+    async fn dial_bulk(self: Rc<Self>, session: Arc<Session>) -> io::Result<()> {
+        let member = self
+            .shared
+            .directory
+            .member(session.peer)
+            .ok_or(io::Error::other("the peer is not in the map"))?;
+        let dialed = self
+            .shared
+            .transport
+            .dial(&member, Purpose::Bulk { partition: self.driver.partition(), session: session.id })
+            .await?;
+        self.attach_bulk(session.peer, session.id, dialed.connection).await;
+        Ok(())
+    }
+
+    /// It may have overtaken the start of its session. If that never comes, the connection is
+    /// closed, which ends the session at the peer.
+    pub async fn attach_bulk(self: Rc<Self>, peer: NodeId, session: u64, connection: Connection) {
+        for _ in 0..20 * REPLACEABLE_AFTER {
+            if let Some(link) = self.live.borrow_mut().get_mut(&peer)
+                && link.session.id == session
+                && link.bulk_attached < BULK_CONNECTIONS
+            {
+                self.run(link, connection, Some(link.bulk_attached));
+                link.bulk_attached += 1;
+                return;
+            }
+            tokio::time::sleep(INSPECT_EVERY / 20).await;
+        }
+    }
+
+    fn run(self: &Rc<Self>, link: &mut Link, connection: Connection, bulk: Option<usize>) {
+        let Connection { mut inbox, writer, .. } = connection;
+        inbox.allow_messages();
+        let session = link.session.clone();
+        self.spawn(link, listen(self.clone(), session.clone(), inbox, bulk.is_none()));
+        self.spawn(link, async move {
+            let outbox: &Outbox = bulk.map_or(&session.stream, |index| &session.bulk[index]);
+            outbox.pump(writer).await
+        });
+    }
+
+    /// If the task fails, the whole session ends, since a link may lose nothing.
+    fn spawn(self: &Rc<Self>, link: &mut Link, task: impl Future<Output = io::Result<()>> + 'static) {
+        let (links, session) = (self.clone(), link.session.clone());
+        link.tasks.spawn_local(async move {
+            let Err(error) = task.await else { return };
+            let mut live = links.live.borrow_mut();
+            if let Some(link) = live.get(&session.peer).filter(|link| Arc::ptr_eq(&link.session, &session)) {
+                links.close(link, &error.to_string());
+                live.remove(&session.peer);
+            }
+        });
+    }
+
+    fn close(&self, link: &Link, why: &str) {
+        self.driver.link_down(link.session.peer);
+        tracing::info!(
+            peer = self.shared.directory.name(link.session.peer),
+            partition = self.driver.partition().0,
+            why,
+            "link down"
+        );
+    }
+}
+
+impl Link {
+    fn is_replaceable(&self) -> bool {
+        self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
+    }
+
+    fn decide_on_copies(&mut self, copies: Copies) {
+        let wanted = match copies {
+            Copies::OnLoss => {
+                self.socket.as_ref().and_then(read_path).is_some_and(|path| self.losses.call_for_copies(path))
+            }
+            Copies::Always => true,
+            Copies::Never => false,
+        };
+        self.session.copying.send_if_modified(|copying| std::mem::replace(copying, wanted) != wanted);
+    }
+
+    /// Returns why the session must end, if it must.
+    fn inspect(&mut self, wanted: bool) -> Option<&'static str> {
+        let session = &self.session;
+        self.silent_for = if session.heard.swap(false, Relaxed) { 0 } else { self.silent_for + 1 };
+        if !session.spoke.swap(false, Relaxed) || wanted != self.told_wanted {
+            session.stream.send(&Frame::Beat { wanted });
+            self.told_wanted = wanted;
+        }
+        if self.silent_for >= DEAD_AFTER {
+            Some("the peer went silent")
+        } else if session.overflowed() {
+            Some("the peer does not keep up")
+        } else if !wanted && !session.wanted_by_peer.load(Relaxed) {
+            Some("no shard is shared any more")
+        } else {
+            None
+        }
+    }
+}
+
+/// All that one read brings goes to the protocol at once.
+async fn listen(
+    links: Rc<Links>,
+    session: Arc<Session>,
+    mut inbox: Inbox,
+    is_stream: bool,
+) -> io::Result<()> {
+    let deliver = |messages: std::vec::Drain<Message>| {
+        if messages.len() > 0 {
+            links.driver.receive(&session, messages);
+        }
+    };
+    let (mut messages, mut copies) = (Vec::new(), Vec::new());
+    loop {
+        while let Some(frame) = inbox.pop()? {
+            match decode(&frame)? {
+                Frame::Message(message) if is_stream => messages.push(validate(session.peer, message)),
+                Frame::Message(message) => messages
+                    .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await),
+                Frame::Beat { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
+                Frame::Copy(copy) => copies.push(copy.map(|message| validate(session.peer, message))),
+            }
+        }
+        if is_stream || !copies.is_empty() {
+            let mut merge = session.merge.lock();
+            messages.extract_if(.., |_| is_stream).for_each(|message| merge.add_original(message));
+            copies.drain(..).for_each(|copy| merge.add_copy(copy));
+            deliver(merge.drain());
+        }
+        deliver(messages.drain(..));
+        inbox.fill_in_turns().await?;
+        session.heard.fetch_or(is_stream, Relaxed);
+    }
+}

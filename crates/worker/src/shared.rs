@@ -1,0 +1,107 @@
+//! All that a node's workers have in common. An ordinary request only reads it.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorate_admission::Load;
+use quorate_cluster::Directory;
+use quorate_protocol::{GroupId, NodeId, Partition, Settings};
+use quorate_storage::Store;
+use quorate_transport::Copies;
+use quorate_transport::handshake::Transport;
+
+use crate::admission::Desk;
+use crate::group_commit::GroupCommit;
+use crate::{Failure, Pool};
+
+/// Quick work that has waited this long is worth another thread.
+const PATIENCE: Duration = Duration::from_micros(400);
+
+/// How a node's workers are set up.
+pub struct Options {
+    /// The node's own number.
+    pub me: NodeId,
+    /// The number of partitions, which is the same on all nodes.
+    pub partitions: u16,
+    /// The protocol's settings, with the limits of the whole node. Each partition gets its share of those.
+    pub protocol: Settings,
+    /// The settings of admission control. They include the number of workers, which is at most `partitions`.
+    pub admission: quorate_admission::Settings,
+    /// Whether the reads of read-write transactions skip the barrier.
+    pub optimistic_reads: bool,
+    /// When links send copies of their votes.
+    pub copies: Copies,
+    /// The shortest and the longest batch window.
+    pub batch_window: RangeInclusive<Duration>,
+}
+
+impl Options {
+    /// The partition that holds a group.
+    pub fn partition_of(&self, group: GroupId) -> Partition {
+        group.shard(self.protocol.shards).partition(self.partitions)
+    }
+
+    /// The number of the worker that owns a partition. Nothing on the disk or in a message depends on it.
+    pub fn owner_of(&self, partition: Partition) -> usize {
+        partition.index() % self.admission.workers
+    }
+
+    /// One partition's share of a limit that is meant for the whole node.
+    pub(crate) fn share(&self, of_node: usize) -> usize {
+        of_node.div_ceil(self.partitions.into())
+    }
+}
+
+pub struct Shared {
+    pub options: Options,
+    pub store: Arc<Store>,
+    pub directory: Arc<Directory>,
+    pub transport: Arc<Transport>,
+    pub pools: Pools,
+    pub group_commit: GroupCommit,
+    pub failure: Failure,
+    /// The node's replicas take no new work, because it is about to stop.
+    pub is_stopping: AtomicBool,
+    /// The admission classes that are counted for the whole node.
+    pub admission: Arc<Desk>,
+    /// What each worker last measured.
+    pub loads: Vec<Mutex<Load>>,
+    /// [`Load::cpu`], in percent.
+    pub cpu_percent: AtomicU32,
+}
+
+/// The background pools. They are apart so that no kind of work waits behind a slower kind.
+pub struct Pools {
+    /// Short reads that are not cached.
+    pub reads: Pool,
+    /// The protocol's jobs that a client may be waiting for: loading groups and applying entries.
+    pub jobs: Pool,
+    /// The same for catch-up and recovery.
+    pub bulk: Pool,
+    /// Expensive applies. They keep the usual priority, because other writes to the store can wait for theirs.
+    pub long_jobs: Pool,
+    /// Clients' other expensive work, at a low priority.
+    pub expensive: Pool,
+}
+
+impl Pools {
+    pub fn new(workers: usize) -> Pools {
+        Pools {
+            reads: Pool::new("quorate-read", (4 * workers).max(16), PATIENCE, 0),
+            jobs: Pool::new("quorate-job", workers.max(4), 3 * PATIENCE, 0),
+            bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * PATIENCE, 0),
+            // Admission control limits how many of these run at once.
+            long_jobs: Pool::new("quorate-long", usize::MAX, Duration::ZERO, 0),
+            expensive: Pool::new("quorate-low", 32, Duration::ZERO, 10),
+        }
+    }
+
+    /// See [`Pool::check`].
+    pub fn check(&self) {
+        let Pools { reads, jobs, bulk, long_jobs, expensive } = self;
+        [reads, jobs, bulk, long_jobs, expensive].into_iter().for_each(Pool::check);
+    }
+}

@@ -1,0 +1,76 @@
+//! The snapshots that open transactions read from.
+
+use std::time::{Duration, Instant};
+
+use quorate_protocol::{GroupId, Tenant};
+use quorate_storage::View;
+use rustc_hash::FxHashMap;
+
+/// Datastore's limits on a transaction's life.
+const MAX_AGE: Duration = Duration::from_secs(270);
+const MAX_IDLE: Duration = Duration::from_secs(60);
+/// Beyond this some are dropped, so that abandoned transactions keep no new ones out.
+const MAX_SNAPSHOTS: usize = 65_536;
+
+/// The snapshots of one worker's groups.
+#[derive(Default)]
+pub struct Snapshots(FxHashMap<u64, Snapshot>);
+
+struct Snapshot {
+    view: View,
+    tenant: Tenant,
+    taken: Instant,
+    used: Instant,
+}
+
+impl Snapshots {
+    /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
+    pub fn keep(&mut self, view: View, tenant: Tenant) -> u64 {
+        let (number, now) = (rand::random(), Instant::now());
+        if self.0.len() >= MAX_SNAPSHOTS {
+            for number in to_drop(self.0.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
+                self.0.remove(&number);
+            }
+        }
+        self.0.insert(number, Snapshot { view, tenant, taken: now, used: now });
+        number
+    }
+
+    pub fn view(&mut self, number: u64, group: GroupId) -> Option<View> {
+        let snapshot = self.0.get_mut(&number).filter(|snapshot| snapshot.view.group() == group)?;
+        snapshot.used = Instant::now();
+        Some(snapshot.view.clone())
+    }
+
+    pub fn remove(&mut self, number: u64) {
+        self.0.remove(&number);
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.0.retain(|_, snapshot| now <= snapshot.taken + MAX_AGE && now <= snapshot.used + MAX_IDLE);
+    }
+}
+
+/// Chooses a quarter of the snapshots to drop. Each comes from the project that then holds most, and is
+/// the one that it has not used for longest.
+fn to_drop(snapshots: impl Iterator<Item = (u64, Tenant, Instant)>) -> Vec<u64> {
+    let mut snapshots: Vec<_> = snapshots.collect();
+    snapshots.sort_unstable_by_key(|&(_, _, used)| std::cmp::Reverse(used));
+    let mut counts = FxHashMap::<Tenant, usize>::default();
+    let rank = |(id, tenant, _)| (*counts.entry(tenant).and_modify(|count| *count += 1).or_default(), id);
+    let mut ranked: Vec<(usize, u64)> = snapshots.into_iter().map(rank).collect();
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked.iter().rev().take(ranked.len().div_ceil(4)).map(|&(_, id)| id).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_project_with_most_snapshots_loses_its_oldest_and_others_keep_theirs() {
+        let start = Instant::now();
+        let snapshot = |id| (id, Tenant(u64::from(id < 10)), start + Duration::from_secs(id));
+        assert_eq!(to_drop((0..100).map(snapshot)), Vec::from_iter(10..35));
+    }
+}

@@ -1,0 +1,38 @@
+//! Refusing a peer's garbage before the protocol takes its word for a group's state.
+//!
+//! A row that does not decode would take this node's replicas out of service whenever it was read. So a
+//! page with one is delivered as "nothing to send", and the protocol asks another peer.
+
+use quorate_protocol::{Fetched, Message, NodeId};
+
+use crate::Pool;
+
+/// For the stream, whose pages are small.
+pub fn validate(peer: NodeId, mut message: Message) -> Message {
+    let Message::Supply { goods, .. } = &mut message else { return message };
+    let mut refused = None;
+    for (group, goods) in goods {
+        if let Fetched::Page { page, .. } = goods
+            && let Err(error) = quorate_storage::vet_page(page)
+        {
+            *goods = Fetched::Nothing;
+            refused = Some((*group, error));
+        }
+    }
+    if let Some((group, error)) = refused {
+        tracing::warn!(?peer, %group, %error, "refused a peer's copy of a group, and will ask another; run `quorate verify`");
+    }
+    message
+}
+
+/// For the bulk connections. A megabyte of pages would hold up every socket, so it goes to another thread.
+pub async fn validate_in_background(pool: &Pool, peer: NodeId, message: Message) -> Message {
+    match &message {
+        Message::Supply { goods, .. }
+            if goods.iter().any(|(_, goods)| matches!(goods, Fetched::Page { .. })) =>
+        {
+            pool.run(move || validate(peer, message)).await
+        }
+        _ => message,
+    }
+}

@@ -1,0 +1,305 @@
+//! One worker: what it owns, and what it does at the end of each turn.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use quorate_admission::{CatchUpWindows, Class, Load, Rejected, Request, StandingDelay};
+use quorate_protocol::{Answer, GroupId, Partition, RegionId, Saved, Stop};
+use tokio::task::{spawn_local, yield_now};
+use tokio::time::{sleep, timeout};
+
+use crate::admission::Desk;
+use crate::cpu::thread_time;
+use crate::driver::Pending;
+use crate::jobs::Deferred;
+use crate::links::Links;
+use crate::shared::Shared;
+use crate::signal::Signal;
+use crate::snapshots::Snapshots;
+use crate::{Admission, AttemptError, Driver, Options, PerWorker, batch_window, count_refusal, uptime};
+
+/// How often waiting requests are looked at, limits are adjusted, and snapshots are expired.
+pub(crate) const TICK: Duration = Duration::from_millis(5);
+pub(crate) const ADJUST_EVERY: Duration = Duration::from_millis(50);
+const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+const READS_MATTER_FOR: Duration = Duration::from_secs(1);
+/// The nominal speed of a link, by which its backlog is turned into a delay.
+const LINK_BYTES_PER_SECOND: f64 = 40e6;
+/// A sync costs several times what a packet does.
+const WINDOWS_PER_SYNC: u32 = 2;
+
+/// One worker's state. Only its own thread can use it.
+pub struct Worker {
+    index: usize,
+    pub(crate) shared: Arc<Shared>,
+    pub(crate) workers: PerWorker<Worker>,
+    /// For each partition, its driver and its links, if this worker owns it.
+    partitions: Vec<Option<(Rc<Driver>, Rc<Links>)>>,
+    admission: Admission,
+    pub(crate) snapshots: RefCell<Snapshots>,
+    pub(crate) meters: RefCell<Meters>,
+}
+
+/// What a worker measures in order to adjust its limits and its batch window.
+pub(crate) struct Meters {
+    turns: StandingDelay,
+    pub jobs: StandingDelay,
+    pub syncs: StandingDelay,
+    pub has_read: bool,
+    last_read: Option<Instant>,
+    ticked: Instant,
+    /// When the limits were last adjusted, and the thread's processor time then.
+    adjusted: (Instant, Duration),
+    expired: Instant,
+    was_overloaded: bool,
+}
+
+impl Worker {
+    /// Makes the worker of this thread, and sets it going.
+    pub(crate) fn start(
+        index: usize,
+        shared: Arc<Shared>,
+        workers: PerWorker<Worker>,
+        saved: Vec<(Partition, Saved)>,
+    ) -> Rc<Worker> {
+        let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
+        let admission =
+            Admission { own: Desk::new(&shared.options.admission), node: shared.admission.clone() };
+        let mut partitions = vec![None; shared.options.partitions.into()];
+        for (partition, saved) in saved {
+            let driver =
+                Driver::new(partition, saved, shared.clone(), admission.clone(), end_of_turn.clone());
+            let links = Links::new(shared.clone(), driver.clone());
+            spawn_local(links.clone().maintain());
+            partitions[partition.index()] = Some((driver, links));
+        }
+        let (turns, jobs, syncs) = Default::default();
+        let meters = Meters {
+            turns,
+            jobs,
+            syncs,
+            has_read: false,
+            last_read: None,
+            ticked: now,
+            adjusted: (now, thread_time()),
+            expired: now,
+            was_overloaded: false,
+        };
+        let (snapshots, meters) = (RefCell::default(), RefCell::new(meters));
+        let worker = Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters });
+        worker.set_windows();
+        spawn_local(worker.clone().run(end_of_turn));
+        spawn_local(worker.clone().admit_in_turns());
+        worker
+    }
+
+    /// This worker's number.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// The first of the partitions that this worker owns. It stands for the worker where other nodes can see it.
+    pub fn first_partition(&self) -> Partition {
+        Partition(self.index as u16)
+    }
+
+    /// How the node's workers are set up.
+    pub fn options(&self) -> &Options {
+        &self.shared.options
+    }
+
+    /// This worker's admission control.
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    /// The drivers of the partitions that this worker owns.
+    pub fn drivers(&self) -> impl Iterator<Item = &Rc<Driver>> {
+        self.partitions.iter().flatten().map(|(driver, _)| driver)
+    }
+
+    pub(crate) fn driver(&self, partition: Partition) -> &Rc<Driver> {
+        &self.partitions[partition.index()].as_ref().expect("this worker owns the partition").0
+    }
+
+    pub(crate) fn links(&self, partition: Partition) -> Rc<Links> {
+        self.partitions[partition.index()].as_ref().expect("this worker owns the partition").1.clone()
+    }
+
+    /// The round trip to a region, if one of this worker's links can hear it.
+    pub fn round_trip(&self, region: RegionId) -> Option<Duration> {
+        self.drivers().filter_map(|driver| driver.look(|host, now| host.round_trip(now, region))).min()
+    }
+
+    /// Does a client's expensive work on a thread of low priority, once its class admits it, and charges its project
+    /// for the time. `work` is given a function that says whether the returned future has been dropped.
+    pub async fn run_in_background<T: Send + 'static>(
+        &self,
+        request: Request,
+        work: impl FnOnce(&dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Result<T, Rejected> {
+        let permit = self.admission.admit(request).await?;
+        let ((sender, result), admission) = (tokio::sync::oneshot::channel(), self.admission.clone());
+        self.shared.pools.expensive.spawn(move || {
+            let began = thread_time();
+            let result = work(&|| sender.is_closed());
+            admission.charge(request.class, request.tenant, thread_time().saturating_sub(began));
+            // The work counts as in progress until its result is taken, so that results cannot pile up.
+            _ = sender.send((result, permit));
+        });
+        Ok(result.await.expect("a pool does all its work").0)
+    }
+
+    /// Does a further step of a large request that has been admitted, on a thread of low priority.
+    pub async fn continue_in_background<T: Send + 'static>(
+        &self,
+        step: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.shared.pools.expensive.run(step).await
+    }
+
+    /// Fails if the node's replicas take no new work.
+    pub(crate) fn check_in_service(&self) -> Result<(), AttemptError> {
+        if self.shared.is_stopping.load(Relaxed) { Err(AttemptError::Elsewhere) } else { Ok(()) }
+    }
+
+    /// What an answer of the protocol means that is neither a go-ahead nor an outcome.
+    pub(crate) fn explain(&self, group: GroupId, refusal: Answer) -> AttemptError {
+        let driver = self.driver(self.options().partition_of(group));
+        match refusal {
+            Answer::Elsewhere => match driver.look(|host, _| host.stop(group)) {
+                Some(Stop::Undecided(_)) => AttemptError::Stopped,
+                _ => AttemptError::Elsewhere,
+            },
+            Answer::Shed => {
+                count_refusal(Rejected::new(Class::Commit, quorate_admission::Limit::GroupQueue)).into()
+            }
+            Answer::Unavailable { silent } => AttemptError::Undecided { silent },
+            Answer::Readable | Answer::Decided(_) => {
+                unreachable!("a read was taken for a commit, or the reverse")
+            }
+        }
+    }
+
+    /// Ends turns until the disk fails, and then only keeps admission control going.
+    async fn run(self: Rc<Self>, end_of_turn: Rc<Signal>) {
+        tokio::select! {
+            biased;
+            () = self.end_turns(&end_of_turn) => {}
+            _ = self.shared.failure.wait() => {}
+        }
+        loop {
+            self.drivers().for_each(|driver| driver.abandon_requests());
+            self.housekeep();
+            sleep(ADJUST_EVERY).await;
+        }
+    }
+
+    /// Runs after all else that was ready, whenever a partition has been active or its deadline has come. Hands
+    /// the partitions' votes to the store, and their jobs to the pools.
+    async fn end_turns(self: &Rc<Self>, end_of_turn: &Signal) {
+        let mut deferred: Vec<Deferred> = self.drivers().map(|_| Deferred::default()).collect();
+        let (mut alarm, mut alarm_at) = (pin!(sleep(Duration::ZERO)), None);
+        while !self.shared.failure.has_happened() {
+            let (mut next, mut must_sync) = (None::<quorate_protocol::Instant>, false);
+            for (driver, deferred) in self.drivers().zip(&mut deferred) {
+                let Pending { batch, jobs, deadline } = driver.end_turn();
+                must_sync |= batch.map(|batch| self.shared.store.append(driver.partition(), batch)).is_some();
+                self.dispatch(driver.partition(), jobs, deferred);
+                next = [next, Some(deadline), deferred.due].into_iter().flatten().min();
+            }
+            if must_sync {
+                self.shared.group_commit.request(WINDOWS_PER_SYNC * batch_window::length());
+            }
+            end_of_turn.lower();
+            self.housekeep();
+            if let Some(next) = next.filter(|_| std::mem::replace(&mut alarm_at, next) != next) {
+                alarm.as_mut().reset(tokio::time::Instant::now() + next.since(uptime()));
+            }
+            tokio::select! {
+                biased;
+                () = end_of_turn.raised() => {}
+                () = &mut alarm => alarm_at = None,
+            }
+        }
+    }
+
+    /// Once a turn's share of clients' work has started, this lets the worker look at its sockets before any more
+    /// does. So however many calls wait, votes and pings never stand behind more than one turn of them.
+    async fn admit_in_turns(self: Rc<Self>) {
+        let desk = &self.admission.own;
+        loop {
+            if desk.look(|controller| Class::ALL.iter().any(|&class| controller.wants_turn(class))) {
+                let began = Instant::now();
+                yield_now().await;
+                self.meters.borrow_mut().turns.observe(began.elapsed());
+                desk.act(|controller, now| controller.next_turn(now, now - began));
+            } else if desk.look(|controller| controller.has_waiters()) {
+                _ = timeout(TICK, desk.needs_attention.notified()).await;
+            } else {
+                desk.needs_attention.notified().await;
+            }
+            self.housekeep();
+        }
+    }
+
+    /// Does what is due of the worker's periodic work. It needs no timer, so an idle worker is not woken for it.
+    fn housekeep(&self) {
+        let (now, meters) = (Instant::now(), &mut *self.meters.borrow_mut());
+        if now >= meters.ticked + TICK / 2 {
+            meters.ticked = now;
+            self.admission.own.act(|controller, now| controller.tick(now));
+            self.shared.pools.check();
+        }
+        if now >= meters.adjusted.0 + ADJUST_EVERY {
+            self.adjust(meters, now);
+        }
+        if now >= meters.expired + EXPIRE_EVERY {
+            meters.expired = now;
+            self.snapshots.borrow_mut().expire(now);
+        }
+    }
+
+    fn adjust(&self, meters: &mut Meters, now: Instant) {
+        let (then, used_before) = std::mem::replace(&mut meters.adjusted, (now, thread_time()));
+        let busy = meters.adjusted.1.saturating_sub(used_before).div_duration_f64(now - then);
+        let cpu = f64::from(self.shared.cpu_percent.load(Relaxed)) / 100.0;
+        batch_window::adjust(busy, cpu, &self.options().batch_window);
+
+        meters.last_read = if std::mem::take(&mut meters.has_read) { Some(now) } else { meters.last_read };
+        let backlog = self.drivers().map(|driver| driver.majority_backlog()).max().unwrap_or(0);
+        let load = Load {
+            turn: meters.turns.take(),
+            jobs: meters.jobs.take(),
+            sync: meters.syncs.take(),
+            links: Duration::from_secs_f64(backlog as f64 / LINK_BYTES_PER_SECOND),
+            cpu,
+            has_readers: meters.last_read.is_some_and(|read| now < read + READS_MATTER_FOR),
+            is_catching_up: self.drivers().any(|driver| driver.look(|host, _| host.is_catching_up())),
+        };
+        *self.shared.loads[self.index].lock() = load;
+        let before = self.admission.own.look(|controller| controller.catch_up_windows());
+        self.admission.own.act(|controller, now| controller.adjust(now, &load));
+        if self.admission.own.look(|controller| controller.catch_up_windows()) != before {
+            self.set_windows();
+        }
+        let is_overloaded = self.admission.is_overloaded();
+        match (std::mem::replace(&mut meters.was_overloaded, is_overloaded), is_overloaded) {
+            (false, true) => {
+                tracing::warn!(worker = self.index, ?load, "overloaded: holding calls or commits back")
+            }
+            (true, false) => tracing::info!(worker = self.index, "no longer overloaded"),
+            _ => {}
+        }
+    }
+
+    fn set_windows(&self) {
+        let CatchUpWindows { catch_up, demand } = self.admission.own.look(|it| it.catch_up_windows());
+        let [catch_up, demand] = [catch_up, demand].map(|window| self.options().share(window));
+        self.drivers().for_each(|driver| driver.act(|host, _| host.set_windows(catch_up, demand)));
+    }
+}

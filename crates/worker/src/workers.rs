@@ -1,0 +1,204 @@
+//! All the workers of a node, as the node's other threads see them.
+
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use quorate_admission::Load;
+use quorate_cluster::Directory;
+use quorate_protocol::{NodeId, Partition, Report, Saved, Shard};
+use quorate_storage::Store;
+use quorate_transport::frame::Connection;
+use quorate_transport::handshake::Transport;
+use tokio::task::spawn_local;
+use tokio::time::timeout;
+
+use crate::admission::Desk;
+use crate::cpu::CpuMeter;
+use crate::group_commit::GroupCommit;
+use crate::shared::{Pools, Shared};
+use crate::worker::{ADJUST_EVERY, TICK};
+use crate::{Admission, Counter, Driver, Failure, Options, PerWorker, Worker, event_loop};
+
+const MEASURE_CPU_EVERY: Duration = Duration::from_millis(500);
+
+/// A handle to a node's workers, which any thread may use. The workers last as long as the process.
+#[derive(Clone)]
+pub struct Workers {
+    each: PerWorker<Worker>,
+    shared: Arc<Shared>,
+    admission: Admission,
+}
+
+impl Workers {
+    /// Starts the workers, each with what its partitions have `saved`. It must be called on a runtime, which then
+    /// looks after the admission classes that the workers share.
+    pub fn start(
+        options: Options,
+        (store, saved): (Arc<Store>, Vec<Saved>),
+        counter: Counter,
+        directory: Arc<Directory>,
+        transport: Arc<Transport>,
+    ) -> io::Result<Workers> {
+        let (workers, (group_commit, sync_requests)) = (options.admission.workers, GroupCommit::new());
+        assert!((1..=saved.len()).contains(&workers), "every worker has a partition");
+        let shared = Arc::new(Shared {
+            pools: Pools::new(workers),
+            admission: Desk::new(&options.admission),
+            loads: (0..workers).map(|_| Default::default()).collect(),
+            failure: Failure::default(),
+            is_stopping: false.into(),
+            cpu_percent: 0.into(),
+            options,
+            store,
+            directory,
+            transport,
+            group_commit,
+        });
+        let each = PerWorker::vacant(event_loop::start(workers)?);
+        let mut saved: Vec<_> = Partition::all(shared.options.partitions).zip(saved).collect();
+        for index in 0..workers {
+            let own =
+                saved.extract_if(.., |(partition, _)| shared.options.owner_of(*partition) == index).collect();
+            let (shared, handle) = (shared.clone(), each.clone());
+            each.install(index, move || Worker::start(index, shared, handle, own));
+        }
+        let admission = Admission { own: shared.admission.clone(), node: shared.admission.clone() };
+        let workers = Workers { each, shared, admission };
+        let Workers { each, shared, .. } = workers.clone();
+        sync_requests.serve(shared.store.clone(), counter, move |synced, took| match synced {
+            Ok(stamps) => stamps.into_iter().for_each(|(partition, stamp)| {
+                each.post(shared.options.owner_of(partition), move |worker| {
+                    worker.meters.borrow_mut().syncs.observe(took);
+                    worker.driver(partition).synced(stamp.seq);
+                })
+            }),
+            Err(error) => shared.failure.report(error),
+        })?;
+        tokio::spawn(tend_shared_classes(workers.shared.clone()));
+        Ok(workers)
+    }
+
+    /// The means of running code on each worker, and of giving each more state of its own.
+    pub fn each(&self) -> &PerWorker<Worker> {
+        &self.each
+    }
+
+    /// How the workers are set up.
+    pub fn options(&self) -> &Options {
+        &self.shared.options
+    }
+
+    /// Whether the disk has failed.
+    pub fn failure(&self) -> &Failure {
+        &self.shared.failure
+    }
+
+    /// Admission control for threads that are not workers. They may use only the classes of the whole node.
+    pub fn admission(&self) -> &Admission {
+        &self.admission
+    }
+
+    /// Acts on the partition that a shard belongs to.
+    pub async fn on_shard<R: Send + 'static>(
+        &self,
+        shard: Shard,
+        act: impl FnOnce(&Driver) -> R + Send + 'static,
+    ) -> R {
+        let partition = shard.partition(self.options().partitions);
+        let act = move |worker: Rc<Worker>| async move { act(worker.driver(partition)) };
+        self.each.call(self.options().owner_of(partition), act).await
+    }
+
+    /// Acts on every partition, and returns the results in no particular order.
+    pub async fn on_all<R: Send + 'static>(
+        &self,
+        act: impl Fn(&Driver) -> R + Clone + Send + 'static,
+    ) -> Vec<R> {
+        let act = move |worker: Rc<Worker>| async move { Vec::from_iter(worker.drivers().map(|it| act(it))) };
+        self.each.call_all(act).await.into_iter().flatten().collect()
+    }
+
+    /// Hands a connection that has passed the handshake to a partition's links: as a stream, or as a bulk
+    /// connection of a session.
+    pub fn accept_link(
+        &self,
+        partition: Partition,
+        peer: NodeId,
+        session: Option<u64>,
+        connection: Connection,
+    ) {
+        if partition.0 < self.options().partitions {
+            self.each.post(self.options().owner_of(partition), move |worker| {
+                let links = worker.links(partition);
+                match session {
+                    None => spawn_local(links.offer(peer, connection, false)),
+                    Some(session) => spawn_local(links.attach_bulk(peer, session, connection)),
+                };
+            });
+        }
+    }
+
+    /// What the protocol says of all partitions together.
+    pub async fn report(&self) -> Report {
+        let report = |driver: &Driver| {
+            driver.act(|host, now| {
+                host.tick(now);
+                host.report(now)
+            })
+        };
+        Report::merge(self.on_all(report).await)
+    }
+
+    /// Ends when the freshness counter covers all that has been written to the store so far. Every partition's
+    /// stamp is advanced, so a disk that lacks any of it is known to be old by all of them.
+    pub async fn advance_counter(&self) -> quorate_storage::Result<()> {
+        let advance = |worker: Rc<Worker>| async move {
+            for driver in worker.drivers() {
+                driver.advance_counter().await;
+            }
+        };
+        tokio::select! {
+            _ = self.each.call_all(advance) => Ok(()),
+            error = self.failure().wait() => Err(error),
+        }
+    }
+
+    /// Before a graceful stop: the replicas take no new work, give up their leases, and let the peers take
+    /// their groups over at once.
+    pub async fn resign(&self) {
+        self.shared.is_stopping.store(true, Relaxed);
+        self.on_all(|driver| driver.act(|host, now| host.resign(now))).await;
+    }
+
+    /// Whether [`Workers::resign`] has been called.
+    pub fn is_stopping(&self) -> bool {
+        self.shared.is_stopping.load(Relaxed)
+    }
+}
+
+/// Does for the admission classes of the whole node what each worker does for its own, and measures the cores.
+async fn tend_shared_classes(shared: Arc<Shared>) {
+    let (desk, mut meter) = (&shared.admission, CpuMeter::new());
+    let [mut adjusted, mut measured] = [Instant::now(); 2];
+    loop {
+        let is_in_use = desk.publish_marks() || desk.look(|controller| controller.has_waiters());
+        match is_in_use {
+            true => tokio::time::sleep(2 * TICK).await,
+            false => _ = timeout(MEASURE_CPU_EVERY, desk.needs_attention.notified()).await,
+        }
+        let now = Instant::now();
+        if now >= measured + MEASURE_CPU_EVERY {
+            measured = now;
+            shared.cpu_percent.store((100.0 * meter.pressure()) as u32, Relaxed);
+        }
+        desk.act(|controller, now| controller.tick(now));
+        if now >= adjusted + ADJUST_EVERY {
+            adjusted = now;
+            let load = shared.loads.iter().fold(Load::default(), |worst, load| worst.worse(*load.lock()));
+            desk.act(|controller, now| controller.adjust(now, &load));
+        }
+    }
+}
