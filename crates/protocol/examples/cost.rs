@@ -277,7 +277,7 @@ fn main() {
             cluster.run(5000, |cluster| (0..200).for_each(|_| cluster.read(anybody(cluster))))
         })
     });
-    cluster.measure("catch-up", "stale group, with the writes' messages", |cluster| {
+    cluster.measure("catch-up", "stale group", |cluster| {
         cluster.run(1000, |_| {});
         cluster.set_links(4, false);
         let mut users = (0..USERS).filter(|user| user % 5 != 4);
@@ -285,6 +285,7 @@ fn main() {
             users.by_ref().take(20).for_each(|user| cluster.write(user, user as usize % REGIONS));
         });
         cluster.set_links(4, true);
+        (cluster.messages, cluster.bytes, cluster.ticks) = (0, 0, 0);
         timed(USERS / 5 * 4, || {
             cluster.run(1000, |_| {});
             while cluster.machines[4].host.stale_groups() > 0 {

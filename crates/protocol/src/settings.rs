@@ -49,8 +49,10 @@ pub struct Settings {
     /// An entry of more bytes than this travels on the bulk lane.
     pub large_entry: usize,
     /// How many bytes of unreleased entries a replica holds in one group before it declines to vote. A leader
-    /// keeps half of this in flight. The groups that are catching up hold about eight times this between them.
+    /// keeps half of this in flight.
     pub held_bytes: usize,
+    /// About how many such bytes the host holds in all the groups that are catching up.
+    pub held_bytes_in_all: usize,
     /// How many groups one page of a summary or an inventory may have.
     pub page: usize,
     /// How many bytes a second this host may fetch in the background.
@@ -78,6 +80,7 @@ impl Default for Settings {
             queue: 2048,
             large_entry: 64 << 10,
             held_bytes: 16 << 20,
+            held_bytes_in_all: 256 << 20,
             page: 4096,
             catch_up_budget: 75_000_000,
             catch_up_window: 8192,

@@ -101,8 +101,10 @@ impl Host {
                 self.digests.sent.push_back((self.env.now, digest));
             }
             let count = replica.peers().count().max(1);
-            let (skipped, told) =
-                if is_background { (usize::from(group.0[15]) % count, 1) } else { (0, count) };
+            // Each peer gets whole ranges of ids. If neighbours went to different peers, all four would read
+            // every block.
+            let range = usize::from(u16::from_be_bytes([group.0[0], group.0[1]]) >> 2);
+            let (skipped, told) = if is_background { (range % count, 1) } else { (0, count) };
             for peer in replica.peers().skip(skipped).take(told) {
                 messages.entry(peer).or_default().push(digest);
             }

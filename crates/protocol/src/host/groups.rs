@@ -21,8 +21,6 @@ const MAX_POLLED: usize = 1024;
 /// A host that is full still takes on this many groups in each poll. Otherwise nodes that are full of
 /// different groups could wait for each other for ever.
 const OVER_LIMIT_PER_POLL: usize = 4;
-/// The groups that are catching up may together hold as many entries as this many full ones.
-const FULL_GROUPS: usize = 8;
 /// How many groups' memory is kept for use again.
 const MAX_SPARE: usize = 256;
 const HOT_REPORTED: usize = 10;
@@ -276,7 +274,7 @@ impl Host {
     /// Each group bounds the entries that it holds, but a region that returns may have many large groups to fetch.
     pub(super) fn measure_held_entries(&mut self) {
         let held: usize = self.groups.busy.values().map(|busy| busy.group.bytes_held_behind_gap()).sum();
-        self.env.is_short_of_memory = held > FULL_GROUPS * self.env.settings.held_bytes;
+        self.env.is_short_of_memory = held > self.env.settings.held_bytes_in_all;
     }
 
     pub(super) fn age_cache(&mut self) {

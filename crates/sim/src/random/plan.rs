@@ -32,6 +32,9 @@ impl Plan {
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
         }
+        if seed.is_multiple_of(11) {
+            settings.held_bytes_in_all = 0;
+        }
         let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
         let setup = Setup {
             settings,
@@ -68,6 +71,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         queue: random.one_of(&[2, 8, usual.queue, usual.queue]),
         large_entry: random.one_of(&[0, 150, usual.large_entry, usual.large_entry]),
         held_bytes: usual.held_bytes,
+        held_bytes_in_all: usual.held_bytes_in_all,
         page: random.one_of(&[1, 32, usual.page]),
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
