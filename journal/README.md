@@ -18,6 +18,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [summaries-without-an-index](summaries-without-an-index.md) | How a seat learns which groups it has missed |
 | [coming-back](coming-back.md) | Catching up millions of groups without hurting clients |
 | [returning-to-a-full-load](returning-to-a-full-load.md) | Five reasons why a region that came back failed its clients |
+| [a-large-group-that-is-behind](a-large-group-that-is-behind.md) | Promises that blocked links, and a bound on what a lagging replica holds |
+| [what-a-deleted-group-leaves](what-a-deleted-group-leaves.md) | Why its small record is never reclaimed |
 | [replicas-that-differ](replicas-that-differ.md) | Noticing a wrong execution within seconds, and repairing it without losing a write |
 | [takeover-in-one-round-trip](takeover-in-one-round-trip.md) | Skipping Prepare breaks the model, and one for a whole shard does not pay |
 

@@ -84,7 +84,7 @@ Test: `a_commit_is_measured_with_its_keys_filled_in`.
 
 None of these was reproduced, and none loses data or gives a wrong answer.
 
-- A seat that is slow to apply may hold votes in 1,024 slots of a group, whatever their size.
+- A seat that is slow to apply may hold votes in 1,024 slots of a group, whatever their size. ([Since bounded.](a-large-group-that-is-behind.md))
 - Only a request's top-level fields are counted before it is decoded. An array of millions of empty
   values takes some fifty times its size in memory until it is refused.
 - A read with a transaction id that no node knows puts a cancellation in the group's log, if its token may write.

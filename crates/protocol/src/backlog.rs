@@ -89,6 +89,13 @@ impl Backlog {
         self.allowance = (self.allowance - bytes as i64).max(lowest);
     }
 
+    /// Adds to the budget the size of an entry that has come live, and that must be fetched again because there
+    /// was no room for it. Otherwise a group that is written faster than the budget would never catch up.
+    /// Script: catch_up/a_group_that_is_written_faster_than_the_budget_catches_up
+    pub fn credit(&mut self, bytes: usize) {
+        self.allowance = self.allowance.saturating_add(bytes as i64);
+    }
+
     /// Drops the fetches of each peer that has answered none for too long, so that their groups ask another
     /// peer.
     /// Script: catch_up/a_stuck_transfer_goes_to_another_peer

@@ -128,6 +128,7 @@ impl Learner {
         let instance = if is_full && !is_exempt() { None } else { self.instance(slot) };
         let Some(instance) = instance else {
             env.count(Event::VoteDeclined);
+            env.backlog.credit(entry.size());
             self.learn_of(slot);
             self.declined = self.declined.max(slot);
             return false;
