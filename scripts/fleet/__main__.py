@@ -86,6 +86,7 @@ def main(words):
         case "start":
             meter.start(plan)
             side_by_side(lambda one: one.start(options.set, options.memory_mib, options.cgroup), nodes)
+            side_by_side(generator.Generator.wait_for_servers, generators)
         case "preload":
             side_by_side(lambda one: one.preload(flags), generators)
         case "rest":

@@ -2,7 +2,9 @@
 
 import os
 import subprocess
+import time
 
+from node import LONGEST_START_SECONDS
 from plan import Failure
 
 
@@ -11,15 +13,29 @@ class Generator:
         self.plan, self.member = plan, member
         # The first run after the preload is checked more strictly than later ones can be.
         self.has_run = plan.data / f"generator-{member.name}-has-run"
+        # Without its users, a run would take every answer for a wrong one.
+        self.has_preloaded = plan.data / f"generator-{member.name}-has-preloaded"
+
+    def wait_for_servers(self):
+        """Waits until the servers of this generator's region are ready."""
+        give_up = time.monotonic() + LONGEST_START_SECONDS
+        for server in self.plan.all("server"):
+            while server.region == self.member.region and self.plan.get(server, "/readyz") is None:
+                if time.monotonic() > give_up:
+                    raise Failure(f"{server.name} at {server.endpoint} has not become ready")
+                time.sleep(0.2)
 
     def preload(self, flags):
         if self.has_run.exists():
             raise Failure("a run has changed these users, so they cannot be preloaded again. Make a new plan")
         self.bench(f"preload.{self.plan.seed}.{self.member.name}", ["--stage", "preload", *flags])
+        self.plan.data.mkdir(parents=True, exist_ok=True)
+        self.has_preloaded.touch()
 
     def run(self, name, start, flags):
+        if not self.has_preloaded.exists():
+            raise Failure(f"the generator {self.member.name} has not finished a preload, so it sent no load")
         stage = "later-run" if self.has_run.exists() else "first-run"
-        self.plan.data.mkdir(parents=True, exist_ok=True)
         self.has_run.touch()
         stem = f"{name}.{self.plan.seed}.{start}.{self.member.name}"
         part = self.plan.results / f"{stem}.part"

@@ -59,7 +59,7 @@ def usage(node):
 
 
 def state(node):
-    metrics = (node.get("/metrics") or "").splitlines()
+    metrics = (node.plan.get(node.member, "/metrics") or "").splitlines()
     stale = [float(line.split()[-1]) for line in metrics if line.startswith("quorate_stale_groups")]
     try:
         disk_bytes = sum(512 * path.stat().st_blocks for path in node.files())

@@ -3,11 +3,8 @@
 import contextlib
 import os
 import re
-import ssl
 import subprocess
 import time
-import urllib.request
-from http.client import HTTPException
 from pathlib import Path
 
 from plan import Failure
@@ -53,7 +50,7 @@ class Node:
         if is_new and not creates_at_start and self.member == self.plan.all("server")[0]:
             create = ["cluster", "create", "--config", self.config, "--wait", str(LONGEST_START_SECONDS)]
             subprocess.run([self.plan.server, *create], check=True)
-        while self.get("/readyz") is None:
+        while self.plan.get(self.member, "/readyz") is None:
             if not self.process.pid() or time.monotonic() - began > LONGEST_START_SECONDS:
                 raise Failure(f"{self.name} has not become ready. See {self.log}")
             time.sleep(0.05)
@@ -110,16 +107,3 @@ class Node:
         self.process.stop(kill)
         with contextlib.suppress(FileNotFoundError):
             Path(self.cgroup_record.read_text()).rmdir()
-
-    def get(self, path):
-        """The body of a page on the node's client port, or None unless the node answers with success."""
-        scheme, headers, handlers = "http", {}, [urllib.request.ProxyHandler({})]
-        if self.plan.token:
-            scheme, headers = "https", {"Authorization": f"Bearer {self.plan.token}"}
-            handlers.append(urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.plan.authority)))
-        request = urllib.request.Request(f"{scheme}://{self.member.endpoint}{path}", headers=headers)
-        try:
-            with urllib.request.build_opener(*handlers).open(request, timeout=2) as answer:
-                return answer.read().decode()
-        except (OSError, HTTPException):
-            return None

@@ -4,9 +4,12 @@ import json
 import random
 import shutil
 import socket
+import ssl
 import subprocess
+import urllib.request
 from collections import Counter
 from dataclasses import asdict, dataclass
+from http.client import HTTPException
 from pathlib import Path
 
 INDEXES = Path(__file__).resolve().parents[2] / "crates/bench/index.yaml"
@@ -108,6 +111,19 @@ class Plan:
 
     def local(self, role):
         return [member for member in self.all(role) if member.is_local()]
+
+    def get(self, server, path):
+        """The body of a page on a server's client port, or None unless its node answers with success."""
+        scheme, headers, handlers = "http", {}, [urllib.request.ProxyHandler({})]
+        if self.token:
+            scheme, headers = "https", {"Authorization": f"Bearer {self.token}"}
+            handlers.append(urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.authority)))
+        request = urllib.request.Request(f"{scheme}://{server.endpoint}{path}", headers=headers)
+        try:
+            with urllib.request.build_opener(*handlers).open(request, timeout=2) as answer:
+                return answer.read().decode()
+        except (OSError, HTTPException):
+            return None
 
     def wipe(self):
         if self.data.exists():
