@@ -85,7 +85,7 @@ fn read_damaged_log(damage: &[u8]) {
     let entry = |group: GroupId, slot: Slot| {
         let mut txn = replica::txn(group.0[0].into(), ReadSet::default(), Vec::new());
         txn.body = layout::encode(&slot).into();
-        Entry { txns: [txn].into(), readers: None }
+        Entry { txns: [txn].into(), lease_regions: None }
     };
     let mut states = BTreeMap::from([1, 2].map(|byte| (GroupId([byte; 16]), State::default())));
     let log = Log::open(folder.path()).unwrap();

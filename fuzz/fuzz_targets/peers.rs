@@ -39,9 +39,9 @@ fn node(place: usize) -> NodeId {
 impl Cluster {
     fn new() -> Cluster {
         let host = |place: usize| {
-            let seats = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node)))];
+            let replicas = vec![(Shard(0), ReplicaRecord::founding([0, 1, 2, 3, 4].map(node)))];
             // The last has no proof that its disk is fresh, and so recovers.
-            let saved = Saved { seats, counter: (place < 4).then(Stamp::default), ..Saved::default() };
+            let saved = Saved { replicas, counter: (place < 4).then(Stamp::default), ..Saved::default() };
             let settings = Settings { shards: 1, large_entry: 200, page: 1, ..Settings::default() };
             let mut host = Host::new(settings, node(place), saved, place as u64, Instant(0));
             (0..5).filter(|&peer| peer != place).for_each(|peer| host.link_up(Instant(0), node(peer)));
@@ -145,7 +145,7 @@ fn claims_far_slot(message: &Message) -> bool {
         Message::Group(_, GroupMessage::Vote { slot, .. } | GroupMessage::Accept { slot, .. }) => *slot > FAR,
         Message::Group(_, GroupMessage::Promise { applied, votes, .. }) => *applied > FAR || any_far(votes),
         Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
-            groups.iter().any(|(_, stored)| stored.pledge.highest > FAR || any_far(&stored.votes))
+            groups.iter().any(|(_, stored)| stored.acceptor.highest > FAR || any_far(&stored.votes))
         }
         _ => false,
     }
@@ -159,7 +159,7 @@ impl Heads {
     fn write(&mut self, record: Record) {
         let groups = self.0.get_mut();
         match record {
-            Record::AcceptorState(group, pledge) => groups.entry(group).or_default().pledge = pledge,
+            Record::AcceptorState(group, acceptor) => groups.entry(group).or_default().acceptor = acceptor,
             Record::Vote(group, vote) => {
                 let votes = &mut groups.entry(group).or_default().votes;
                 votes.retain(|old| old.slot != vote.slot);
@@ -191,7 +191,7 @@ impl Disk for Heads {
     ) -> Result<(), Infallible> {
         let groups = self.0.borrow();
         let mut groups = groups.range(first..).take_while(|(group, _)| **group <= last);
-        let _ = groups.try_for_each(|(group, stored)| visit(*group, stored.pledge, stored.head));
+        let _ = groups.try_for_each(|(group, stored)| visit(*group, stored.acceptor, stored.head));
         Ok(())
     }
 

@@ -39,6 +39,6 @@ impl Census {
     /// Whether a node that the map names for the seat, and has not retired, is in good standing there.
     pub fn is_good(&self, map: &ClusterMap, shard: Shard, seat: RegionId) -> bool {
         let mut occupants = map.occupants(shard, seat).filter(|&node| !map.is_retired(node));
-        occupants.any(|node| self.seat(node, shard).is_some_and(|seat| seat.standing == ReplicaStatus::Good))
+        occupants.any(|node| self.seat(node, shard).is_some_and(|seat| seat.status == ReplicaStatus::Good))
     }
 }

@@ -50,7 +50,7 @@ impl ClusterMap {
             Some(seat) if seat.is_obsolete => Step::Discard,
             // A node that has been away may not know yet that it was superseded, so its own word is not enough.
             Some(seat) if has_claim && seat.is_confirmed => Step::Arrive,
-            Some(seat) if seat.standing == ReplicaStatus::Good => Step::Stay,
+            Some(seat) if seat.status == ReplicaStatus::Good => Step::Stay,
             // Also when the seat is moving away, since a move waits for a healthy shard.
             _ if place.holder == me.number && (seat.is_none() || !is_rightful) => Step::Resume,
             Some(_) if !is_rightful && self.heir(shard, me.region) != me => Step::Leave,
@@ -75,7 +75,7 @@ impl ClusterMap {
             seat.and_then(|seat| seat.handover?.predecessor()).filter(|_| place.incoming == Some(me.number));
         let occupant = by_table.or(predecessor).unwrap_or(holder);
         if occupant == me {
-            seat.is_none_or(|seat| seat.standing != ReplicaStatus::Superseded).then_some(Mandate::Resume)
+            seat.is_none_or(|seat| seat.status != ReplicaStatus::Superseded).then_some(Mandate::Resume)
         } else if self.is_retired(occupant) {
             Some(Mandate::Replace(occupant))
         } else if occupant != holder || self.lacks_a_holder(shard) {

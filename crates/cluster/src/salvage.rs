@@ -59,9 +59,9 @@ impl ClusterMap {
                         .filter(|(node, _)| census.0[node].has_damaged_store)
                         .map(|(node, _)| name(node))
                         .collect(),
-                    intact: names(|seat| seat.standing == ReplicaStatus::Good),
+                    intact: names(|seat| seat.status == ReplicaStatus::Good),
                     unproven: names(|seat| {
-                        seat.standing == ReplicaStatus::Recovering { blank: false }
+                        seat.status == ReplicaStatus::Recovering { blank: false }
                             || seat.handover.is_some_and(Handover::has_votes)
                     }),
                 });

@@ -28,7 +28,7 @@ pub fn enrol(map: &mut ClusterMap, seats: &[RegionId], numbers: std::ops::Range<
 /// The census in which every member but the silent ones is in good standing in the seats that it holds.
 pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
     let good = ReplicaState {
-        standing: ReplicaStatus::Good,
+        status: ReplicaStatus::Good,
         handover: None,
         occupant: None,
         is_confirmed: true,

@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use quorate_protocol::{NodeId, REGIONS, ReaderPolicy, RegionId, Settings};
+use quorate_protocol::{LeasePolicy, NodeId, REGIONS, RegionId, Settings};
 use quorate_transport::{Congestion, Copies, Shape, TlsFiles, check_address, check_name};
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ pub struct Config {
     pub client_hosts: Vec<String>,
     pub peer_listen: SocketAddr,
     #[serde(default)]
-    pub readers: ReaderPolicy,
+    pub readers: LeasePolicy,
     #[serde(default)]
     pub optimistic_reads: bool,
     #[serde(default = "number::<600>")]
@@ -230,7 +230,7 @@ impl Config {
             pipeline: self.pipeline.map_or(usual.pipeline, |slots| slots as u64),
             batch: self.batch.unwrap_or(usual.batch),
             shards: self.cluster.shards,
-            readers: self.readers,
+            lease_policy: self.readers,
             cached_groups: self.cached_groups,
             catch_up_budget: (self.catch_up_mbit as u64).saturating_mul(125_000),
             ..usual

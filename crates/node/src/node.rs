@@ -214,7 +214,7 @@ impl Node {
 
     /// The status of this node's replica of a shard, if it has one.
     pub async fn replica_status(&self, shard: Shard) -> Option<ReplicaStatus> {
-        self.workers.on_shard(shard, move |driver| driver.look(|host, _| host.standing(shard))).await
+        self.workers.on_shard(shard, move |driver| driver.look(|host, _| host.status(shard))).await
     }
 
     /// Whether any replica is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.
@@ -222,7 +222,7 @@ impl Node {
         let shards = self.config.cluster.shards;
         let has_good_replica = move |driver: &quorate_worker::Driver| {
             driver.look(|host, _| {
-                (0..shards).any(|shard| host.standing(Shard(shard)) == Some(ReplicaStatus::Good))
+                (0..shards).any(|shard| host.status(Shard(shard)) == Some(ReplicaStatus::Good))
             })
         };
         self.workers.on_all(has_good_replica).await.contains(&true)

@@ -30,13 +30,13 @@ pub async fn keep_logging(workers: Workers, directory: Arc<Directory>) {
 }
 
 fn log(notices: Vec<Notice>, directory: &Directory) {
-    let mut standings: Vec<(ReplicaStatus, Vec<Shard>)> = Vec::new();
+    let mut changes: Vec<(ReplicaStatus, Vec<Shard>)> = Vec::new();
     for notice in notices {
         match notice {
-            Notice::ReplicaStatus { shard, standing } => {
-                match standings.iter_mut().find(|(seen, _)| *seen == standing) {
+            Notice::ReplicaStatus { shard, status } => {
+                match changes.iter_mut().find(|(seen, _)| *seen == status) {
                     Some((_, shards)) => shards.push(shard),
-                    None => standings.push((standing, vec![shard])),
+                    None => changes.push((status, vec![shard])),
                 }
             }
             Notice::Stop { group, stop: Some(why) } => {
@@ -48,7 +48,7 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
             Notice::Health { peer, healthy } => {
                 tracing::info!(peer = directory.name(peer), healthy, "a peer's health changed");
             }
-            Notice::Shunned { peer, millis } => {
+            Notice::GrantsSuspended { peer, millis } => {
                 tracing::warn!(
                     peer = directory.name(peer),
                     millis,
@@ -57,12 +57,12 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
             }
         }
     }
-    for (standing, shards) in standings {
+    for (status, shards) in changes {
         tracing::info!(
-            ?standing,
+            ?status,
             count = shards.len(),
             shards = ranges(shards),
-            "seats changed their standing"
+            "replicas changed their status"
         );
     }
 }

@@ -36,8 +36,8 @@ impl Disk for Heads {
     type Error = Infallible;
 
     fn load(&self, group: GroupId) -> Result<Stored, Infallible> {
-        let (pledge, head) = self.groups.borrow().get(&group).copied().unwrap_or_default();
-        Ok(Stored { pledge, head, votes: Vec::new() })
+        let (acceptor, head) = self.groups.borrow().get(&group).copied().unwrap_or_default();
+        Ok(Stored { acceptor, head, votes: Vec::new() })
     }
 
     fn scan(
@@ -78,7 +78,7 @@ impl Disk for Heads {
     }
 
     fn entry(&self, _: GroupId, slot: Slot) -> Result<Option<Entry>, Infallible> {
-        Ok(Some(Entry { txns: [transaction(slot.0)].into(), readers: None }))
+        Ok(Some(Entry { txns: [transaction(slot.0)].into(), lease_regions: None }))
     }
 
     fn export(&self, group: GroupId, _: Option<&Bytes>) -> Result<Option<Page>, Infallible> {
@@ -134,8 +134,8 @@ impl Cluster {
     fn new() -> Cluster {
         let machine = |region| {
             let record = ReplicaRecord::founding(std::array::from_fn(node));
-            let seats = (0..SHARDS).map(|shard| (Shard(shard), record.clone())).collect();
-            let saved = Saved { counter: Some(Stamp::default()), seats, ..Saved::default() };
+            let replicas = (0..SHARDS).map(|shard| (Shard(shard), record.clone())).collect();
+            let saved = Saved { counter: Some(Stamp::default()), replicas, ..Saved::default() };
             let settings = Settings { shards: SHARDS, ..Settings::default() };
             let host = Host::new(settings, node(region), saved, region as u64, Instant(0));
             Machine { host, disk: Heads::default(), syncing: None, inbox: Default::default() }

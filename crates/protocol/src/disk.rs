@@ -34,14 +34,17 @@ pub struct Head {
     pub applied: Slot,
     /// The group's lease regions: those that may answer its current reads under a lease, with no message to
     /// another region.
-    pub readers: RegionSet,
+    pub lease_regions: RegionSet,
 }
 
 impl Head {
     /// The head once the entry of the next slot has been applied.
     #[must_use]
     pub fn after(self, entry: &Entry) -> Head {
-        Head { applied: self.applied.next(), readers: entry.readers.unwrap_or(self.readers) }
+        Head {
+            applied: self.applied.next(),
+            lease_regions: entry.lease_regions.unwrap_or(self.lease_regions),
+        }
     }
 }
 
@@ -64,7 +67,7 @@ pub struct Vote {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
     /// The replica's promise, and what it knows of its own votes.
-    pub pledge: AcceptorState,
+    pub acceptor: AcceptorState,
     /// How far the log has been applied.
     pub head: Head,
     /// The replica's votes in the slots after `head.applied`, in order.
@@ -146,7 +149,7 @@ pub struct Cursor {
 pub struct ReplicaRecord {
     /// Whether the replica may vote. A node that starts without a fresh counter changes `Good` to
     /// `Recovering`.
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     /// This node's part in a move of the replica that has not ended.
     pub handover: Option<Handover>,
     /// Every holder that this node has set out to displace since it began to move in, oldest first. The last
@@ -169,13 +172,13 @@ impl ReplicaRecord {
     /// start.
     pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        ReplicaRecord { standing: ReplicaStatus::Good, table, ..ReplicaRecord::blank() }
+        ReplicaRecord { status: ReplicaStatus::Good, table, ..ReplicaRecord::blank() }
     }
 
     /// The record of a replica that has nothing of its shard yet.
     pub(crate) fn blank() -> ReplicaRecord {
         ReplicaRecord {
-            standing: ReplicaStatus::Recovering { blank: true },
+            status: ReplicaStatus::Recovering { blank: true },
             handover: None,
             displaced: Vec::new(),
             has_lost_writes: false,
@@ -236,7 +239,7 @@ pub struct Saved {
     /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
     /// The record of each shard that the disk has a replica of.
-    pub seats: Vec<(Shard, ReplicaRecord)>,
+    pub replicas: Vec<(Shard, ReplicaRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.
     pub unsettled: Vec<(GroupId, Slot)>,
     /// The groups that this replica does not serve, each with the reason.

@@ -40,7 +40,7 @@ pub struct Entry {
     /// The transactions, in the order in which they are decided.
     pub txns: Arc<[Txn]>,
     /// The group's lease regions from the next slot on, if they change.
-    pub readers: Option<RegionSet>,
+    pub lease_regions: Option<RegionSet>,
 }
 
 impl Entry {

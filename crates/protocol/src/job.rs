@@ -68,7 +68,7 @@ pub(crate) enum Work {
         page: Box<Page>,
         background: bool,
     },
-    Supply {
+    FetchReply {
         peer: NodeId,
         items: Vec<FetchItem>,
         background: bool,
@@ -241,7 +241,7 @@ impl Job {
             Work::Load { background, .. }
             | Work::Install { background, .. }
             | Work::ApplyAtLength { background, .. }
-            | Work::Supply { background, .. } => background,
+            | Work::FetchReply { background, .. } => background,
             Work::Apply { .. } => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
@@ -347,7 +347,7 @@ impl Job {
                 disk.install(group, &page)?;
                 Finished::Written(Written::installed(group, &page))
             }
-            Work::Supply { peer, items, background } => {
+            Work::FetchReply { peer, items, background } => {
                 let needs = items.iter().map(|item| item.need).collect();
                 Finished::FetchAnswered { peer, needs, fetched: answer_fetch(disk, items)?, background }
             }
@@ -386,7 +386,7 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
 /// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
-    let Stored { pledge: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
+    let Stored { acceptor: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
         disk.load(item.group)?;
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {
@@ -423,14 +423,14 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
 fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMessage, D::Error> {
     let since = if let Scope::Summary { since } = request.scope { since } else { None };
     let (mut found, mut scanned, mut next) = (Vec::new(), 0, None);
-    disk.scan(request.from, last, &mut |group, pledge, head| {
+    disk.scan(request.from, last, &mut |group, acceptor, head| {
         if found.len() >= request.limit.max(1) as usize || scanned >= MAX_SCANNED {
             next = Some(group);
             return ControlFlow::Break(());
         }
         scanned += 1;
-        if since.is_none_or(|since| pledge.touched > since) {
-            found.push((group, pledge, head));
+        if since.is_none_or(|since| acceptor.touched > since) {
+            found.push((group, acceptor, head));
         }
         ControlFlow::Continue(())
     })?;
@@ -441,9 +441,12 @@ fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMe
     Ok(ShardMessage::Listing { token: request.token, items, next })
 }
 
-fn summarize((group, pledge, head): (GroupId, AcceptorState, Head)) -> Option<(GroupId, Slot)> {
-    let slot =
-        if Rule::SummaryCoversApplied.is_off() { pledge.highest } else { pledge.highest.max(head.applied) };
+fn summarize((group, acceptor, head): (GroupId, AcceptorState, Head)) -> Option<(GroupId, Slot)> {
+    let slot = if Rule::SummaryCoversApplied.is_off() {
+        acceptor.highest
+    } else {
+        acceptor.highest.max(head.applied)
+    };
     (slot > Slot(0)).then_some((group, slot))
 }
 
@@ -454,15 +457,15 @@ fn with_votes<D: Disk>(
     next: &mut Option<GroupId>,
 ) -> Result<Vec<(GroupId, Stored)>, D::Error> {
     let (mut items, mut bytes) = (Vec::with_capacity(found.len()), 0);
-    for (group, pledge, head) in found {
+    for (group, acceptor, head) in found {
         if bytes >= REPLY_BYTES {
             *next = Some(group);
             break;
         }
-        let stored = if pledge.highest > head.applied {
+        let stored = if acceptor.highest > head.applied {
             disk.load(group)?
         } else {
-            Stored { pledge, head, votes: Vec::new() }
+            Stored { acceptor, head, votes: Vec::new() }
         };
         bytes += stored.votes.iter().map(|vote| vote.entry.size()).sum::<usize>();
         items.push((group, stored));
@@ -475,9 +478,9 @@ fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
         Items::Summary(items) => {
             Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
         }
-        Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, pledge, head| {
+        Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, acceptor, head| {
             theirs.head.applied > head.applied
-                || theirs.pledge.promise > pledge.promise
+                || theirs.acceptor.promise > acceptor.promise
                 || !theirs.votes.is_empty()
         })?),
     })
@@ -492,9 +495,9 @@ fn keep_news<D: Disk, T>(
 ) -> Result<Vec<(GroupId, T)>, D::Error> {
     let (Some(&(first, _)), Some(&(last, _))) = (items.first(), items.last()) else { return Ok(items) };
     let (mut items, mut news) = (items.into_iter().peekable(), Vec::new());
-    disk.scan(first, last, &mut |group, pledge, head| {
+    disk.scan(first, last, &mut |group, acceptor, head| {
         while let Some((id, item)) = items.next_if(|(id, _)| *id <= group) {
-            if id < group || is_news(&item, pledge, head) {
+            if id < group || is_news(&item, acceptor, head) {
                 news.push((id, item));
             }
         }

@@ -7,7 +7,7 @@ use crate::dense_map::DenseMap;
 use crate::lease::Lease;
 use crate::rules::Rule;
 use crate::{
-    Health, Instant, MAJORITY, Message, NodeId, Notice, Ping, Pong, REGIONS, ReaderPolicy, RegionId,
+    Health, Instant, LeasePolicy, MAJORITY, Message, NodeId, Notice, Ping, Pong, REGIONS, RegionId,
     RegionSet, Seq,
 };
 
@@ -283,7 +283,7 @@ impl Env {
         });
         let suspended =
             reported || self.links.get(peer).is_some_and(|link| link.lease.is_suspended(self.now));
-        self.settings.readers != ReaderPolicy::None && self.is_healthy(peer) && !suspended
+        self.settings.lease_policy != LeasePolicy::None && self.is_healthy(peer) && !suspended
     }
 
     fn health(&self) -> Health {
@@ -314,14 +314,14 @@ impl Env {
     /// Losing its lease slows every read at the peer. So if only this link is bad and few slots wait, the
     /// grants go on, and the peer's region is dropped from those groups' lease regions instead.
     pub fn suspend_grants(&mut self, peer: NodeId) {
-        let can_drop = self.settings.readers == ReaderPolicy::Adaptive && self.is_cut_from(peer);
+        let can_drop = self.settings.lease_policy == LeasePolicy::Adaptive && self.is_cut_from(peer);
         let link = self.links.all.get_or_insert_with(peer, Link::default);
         link.waits += 1;
         if can_drop && link.waits * TOLERATED_ONE_IN < self.links.proposed {
             return;
         }
         if let Some(penalty) = link.lease.suspend_grants(self.now) {
-            self.out.notices.push(Notice::Shunned { peer, millis: penalty.as_millis() as u64 });
+            self.out.notices.push(Notice::GrantsSuspended { peer, millis: penalty.as_millis() as u64 });
         }
     }
 

@@ -23,7 +23,7 @@ pub enum Message {
     /// final.
     Fetch { items: Vec<FetchItem>, background: bool },
     /// Answers every item of one `Fetch`.
-    Supply { goods: Vec<(GroupId, Fetched)>, background: bool },
+    FetchReply { fetched: Vec<(GroupId, Fetched)>, background: bool },
     /// The digests of groups in which the sender has just applied entries, for the listener to compare.
     Digests(Vec<SlotDigest>),
     /// Asks for the listener's history of a group, and shows the sender's.
@@ -91,7 +91,7 @@ pub enum ShardMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Claim {
     /// Whether the sender may vote.
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     /// The sender's part in a move of its region's replica.
     pub handover: Option<Handover>,
     /// As in [`ReplicaRecord::displaced`](crate::ReplicaRecord::displaced).
@@ -184,7 +184,7 @@ pub enum GroupMessage {
         serial: u32,
         /// How much longer the client will wait. Peers that pass the transaction back and forth must not
         /// renew that.
-        patience_ms: u32,
+        timeout_ms: u32,
     },
     /// Answers `Forward`.
     Outcome { id: TxnId, outcome: Bytes },

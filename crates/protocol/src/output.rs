@@ -48,11 +48,11 @@ pub enum Answer {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Notice {
     /// The status of this node's replica of a shard has changed.
-    ReplicaStatus { shard: Shard, standing: ReplicaStatus },
+    ReplicaStatus { shard: Shard, status: ReplicaStatus },
     /// A peer has become, or stopped being, quick enough to lead and to hold a lease.
     Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
-    Shunned { peer: NodeId, millis: u64 },
+    GrantsSuspended { peer: NodeId, millis: u64 },
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
     Stop { group: GroupId, stop: Option<Stop> },
 }

@@ -13,7 +13,7 @@ pub struct Report {
     /// The link to each peer that is up, or was lately.
     pub links: Vec<LinkReport>,
     /// Each of the host's replicas.
-    pub seats: Vec<ReplicaReport>,
+    pub replicas: Vec<ReplicaReport>,
     /// The few hot groups with the most waiting transactions, the busiest first.
     pub hot: Vec<HotGroup>,
     /// How many groups are busy or cached.
@@ -44,10 +44,10 @@ impl Report {
                 let merged = links.entry(link.peer).or_insert_with(|| link.clone());
                 merged.up &= link.up;
                 merged.healthy &= link.healthy;
-                merged.shunned |= link.shunned;
+                merged.grants_suspended |= link.grants_suspended;
                 merged.round_trip = merged.round_trip.into_iter().chain(link.round_trip).min();
             }
-            all.seats.extend(part.seats);
+            all.replicas.extend(part.replicas);
             all.hot.extend(part.hot);
             all.stopped.extend(part.stopped);
             all.groups_in_memory += part.groups_in_memory;
@@ -57,7 +57,7 @@ impl Report {
             part.events.into_iter().for_each(|(name, count)| *all.events.entry(name).or_default() += count);
         }
         all.links = links.into_values().collect();
-        all.seats.sort_by_key(|replica| replica.shard);
+        all.replicas.sort_by_key(|replica| replica.shard);
         all.hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
         all.hot.truncate(Report::MAX_LISTED);
         all.stopped.sort_by_key(|&(group, _)| group);
@@ -78,7 +78,7 @@ pub struct LinkReport {
     /// The estimated round trip, if the peer can be heard.
     pub round_trip: Option<Duration>,
     /// Whether this node has suspended its grants to the peer.
-    pub shunned: bool,
+    pub grants_suspended: bool,
 }
 
 /// The state of one replica, for operators.
@@ -87,7 +87,7 @@ pub struct ReplicaReport {
     /// The shard that it is a replica of.
     pub shard: Shard,
     /// Whether it may vote.
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     /// Whether it holds a lease.
     pub leased: bool,
     /// The regions whose streams it has with no gap.
@@ -104,7 +104,7 @@ pub struct ReplicaReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaState {
     /// Whether the node believes that it may vote.
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     /// The node's part in a move of the replica that has not ended.
     pub handover: Option<Handover>,
     /// The newest holder of the replica that the node has heard of, which may be another node.
@@ -130,7 +130,7 @@ pub struct HotGroup {
     /// The region that leads the group.
     pub leader: RegionId,
     /// The group's lease regions.
-    pub readers: RegionSet,
+    pub lease_regions: RegionSet,
 }
 
 macro_rules! events {

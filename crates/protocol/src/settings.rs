@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 /// another region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum ReaderPolicy {
+pub enum LeasePolicy {
     /// The regions that read the group often enough to be worth waiting for.
     #[default]
     Adaptive,
@@ -24,7 +24,7 @@ pub struct Settings {
     /// The number of shards, which is fixed when the cluster is created.
     pub shards: u16,
     /// How each group's lease regions are chosen.
-    pub readers: ReaderPolicy,
+    pub lease_policy: LeasePolicy,
     /// How long a grant lasts, and so the longest that a write waits for a lease region. At most 1 s.
     pub lease: Duration,
     /// The time between pings on a link, while no barrier needs one sooner.
@@ -35,7 +35,7 @@ pub struct Settings {
     /// A peer whose newest pong answers a ping older than this is unhealthy, as is a disk this slow.
     pub suspect_after: Duration,
     /// A read or a commit that has waited this long is answered `Unavailable`.
-    pub patience: Duration,
+    pub request_timeout: Duration,
     /// How many idle groups stay in memory, with what is known of who uses them.
     pub cached_groups: usize,
     /// With this many groups under way, a node takes on no more for its peers.
@@ -67,12 +67,12 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             shards: 256,
-            readers: ReaderPolicy::default(),
+            lease_policy: LeasePolicy::default(),
             lease: Duration::from_millis(500),
             ping_every: Duration::from_millis(50),
             idle_ping_factor: 2,
             suspect_after: Duration::from_millis(350),
-            patience: Duration::from_secs(4),
+            request_timeout: Duration::from_secs(4),
             cached_groups: 131_072,
             busy_groups: 24_576,
             pipeline: 64,

@@ -16,7 +16,7 @@ use crate::rows::{Rows, decided, is_expensive};
 
 #[derive(Clone, Debug, Default)]
 pub struct Group {
-    pub pledge: AcceptorState,
+    pub acceptor: AcceptorState,
     pub head: Head,
     pub rows: Rows,
     pub votes: BTreeMap<Slot, Vote>,
@@ -115,7 +115,9 @@ impl Image {
 
     fn record(&mut self, record: &Record, shards: u16) {
         match record {
-            Record::AcceptorState(group, pledge) => self.groups.entry(*group).or_default().pledge = *pledge,
+            Record::AcceptorState(group, acceptor) => {
+                self.groups.entry(*group).or_default().acceptor = *acceptor
+            }
             Record::Vote(group, vote) => {
                 self.groups.entry(*group).or_default().votes.insert(vote.slot, vote.clone());
             }
@@ -160,7 +162,7 @@ impl Image {
         Saved {
             stamp: self.stamp,
             counter,
-            seats: self.replicas.clone().into_iter().collect(),
+            replicas: self.replicas.clone().into_iter().collect(),
             stopped: self.stopped.clone().into_iter().collect(),
             unsettled: self.groups.iter().filter_map(unsettled).collect(),
         }
@@ -281,9 +283,9 @@ impl Disk for Lent<'_> {
 
     fn load(&self, group: GroupId) -> Result<Stored, Infallible> {
         let stored = |group: &Group| Stored {
-            pledge: group.pledge,
+            acceptor: group.acceptor,
             head: group.head,
-            votes: group.undecided().filter(|vote| vote.slot <= group.pledge.highest).cloned().collect(),
+            votes: group.undecided().filter(|vote| vote.slot <= group.acceptor.highest).cloned().collect(),
         };
         Ok(self.0.borrow().visible.groups.get(&group).map(stored).unwrap_or_default())
     }
@@ -296,7 +298,7 @@ impl Disk for Lent<'_> {
     ) -> Result<(), Infallible> {
         let drive = self.0.borrow();
         let mut groups = drive.visible.groups.range(first..).take_while(|(id, _)| **id <= last);
-        let _ = groups.try_for_each(|(id, group)| visit(*id, group.pledge, group.head));
+        let _ = groups.try_for_each(|(id, group)| visit(*id, group.acceptor, group.head));
         Ok(())
     }
 

@@ -66,7 +66,8 @@ impl Oracle {
                 );
                 continue;
             }
-            log.entries.push((entry.clone(), entry.readers.unwrap_or(log.lease_regions_after(log.end()))));
+            log.entries
+                .push((entry.clone(), entry.lease_regions.unwrap_or(log.lease_regions_after(log.end()))));
             for txn in decided(entry) {
                 let (write, copy) = Write::of(txn);
                 assert!(
@@ -78,7 +79,7 @@ impl Oracle {
             }
         }
         assert!(
-            head.readers == log.lease_regions_after(head.applied),
+            head.lease_regions == log.lease_regions_after(head.applied),
             "agreement: {node} has the wrong readers"
         );
     }
@@ -88,7 +89,7 @@ impl Oracle {
         let log = self.logs.entry(group).or_default();
         let is_prefix = head.applied <= log.end()
             && rows.0 == log.rows.as_of(head.applied)
-            && head.readers == log.lease_regions_after(head.applied);
+            && head.lease_regions == log.lease_regions_after(head.applied);
         assert!(is_prefix, "snapshot: {node} shows a state that is not that of {:?}", head.applied);
     }
 

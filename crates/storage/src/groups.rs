@@ -22,7 +22,7 @@ pub fn load(engine: &Engine, group: GroupId, reach: Reach) -> Result<Stored> {
             Ok(())
         })?;
     }
-    Ok(Stored { pledge, head, votes })
+    Ok(Stored { acceptor: pledge, head, votes })
 }
 
 pub fn scan(

@@ -38,7 +38,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, format: Format) -> Result<(Engine,
     let of_shard = |shard: Shard| shard.partition(format.partitions).index();
     let of_group = |group: GroupId| of_shard(group.shard(format.shards));
     for (shard, record) in seats(&engine)? {
-        saved[of_shard(shard)].seats.push((shard, record));
+        saved[of_shard(shard)].replicas.push((shard, record));
     }
     for (group, slot) in drop_applied_votes(&engine, &mut tidy)? {
         saved[of_group(group)].unsettled.push((group, slot));

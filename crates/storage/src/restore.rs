@@ -127,7 +127,7 @@ fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, ReplicaR
             let table = std::array::from_fn(|seat| chosen.1.table[seat].max(newer.table[seat]));
             // A copy from before a salvage has another history, which the newer table would disguise.
             let salvages = |seat: &ReplicaRecord| seat.salvage.map(|salvage| salvage.number);
-            if newer.standing != (ReplicaStatus::Recovering { blank: true })
+            if newer.status != (ReplicaStatus::Recovering { blank: true })
                 || salvages(&newer) > salvages(&chosen.1)
             {
                 *chosen = (source, newer);
@@ -138,8 +138,8 @@ fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, ReplicaR
     }
     for (_, seat) in seats.values_mut() {
         seat.cursors = Default::default();
-        if seat.standing == ReplicaStatus::Good {
-            seat.standing = ReplicaStatus::Recovering { blank: false };
+        if seat.status == ReplicaStatus::Good {
+            seat.status = ReplicaStatus::Recovering { blank: false };
         }
     }
     Ok(seats)

@@ -69,6 +69,7 @@ impl Driver {
             // Groups are not spread quite evenly.
             busy_groups: options.share(2 * whole.busy_groups).min(whole.busy_groups),
             catch_up_budget: whole.catch_up_budget.div_ceil(options.partitions.into()),
+            held_bytes_in_all: options.share(whole.held_bytes_in_all).max(whole.held_bytes),
             ..whole.clone()
         };
         let state = State {
@@ -177,7 +178,7 @@ impl Driver {
 
     /// Deletes this node's copy of a shard, unless the host refuses.
     pub fn delete_shard(&self, shard: Shard) {
-        self.step(|state, now| state.deletions += u32::from(state.host.release(now, shard)));
+        self.step(|state, now| state.deletions += u32::from(state.host.delete_shard(now, shard)));
     }
 
     /// If this is the same after a view was taken as before the host allowed the read, the view does not show a

@@ -148,7 +148,7 @@ impl Worker {
     /// An empty group is a committed prefix too, but hardly what a user of a blank replica expects.
     fn holds_data(&self, driver: &Driver, group: GroupId) -> bool {
         let shard = group.shard(self.options().protocol.shards);
-        let (status, stop) = driver.look(|host, _| (host.standing(shard), host.stop(group)));
+        let (status, stop) = driver.look(|host, _| (host.status(shard), host.stop(group)));
         !self.shared.failure.has_happened()
             && stop.is_none()
             && matches!(status, Some(ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false }))

@@ -9,13 +9,13 @@ use crate::Pool;
 
 /// For the stream, whose pages are small.
 pub fn validate(peer: NodeId, mut message: Message) -> Message {
-    let Message::Supply { goods, .. } = &mut message else { return message };
+    let Message::FetchReply { fetched, .. } = &mut message else { return message };
     let mut refused = None;
-    for (group, goods) in goods {
-        if let Fetched::Page { page, .. } = goods
+    for (group, fetched) in fetched {
+        if let Fetched::Page { page, .. } = fetched
             && let Err(error) = quorate_storage::vet_page(page)
         {
-            *goods = Fetched::Nothing;
+            *fetched = Fetched::Nothing;
             refused = Some((*group, error));
         }
     }
@@ -28,8 +28,8 @@ pub fn validate(peer: NodeId, mut message: Message) -> Message {
 /// For the bulk connections. A megabyte of pages would hold up every socket, so it goes to another thread.
 pub async fn validate_in_background(pool: &Pool, peer: NodeId, message: Message) -> Message {
     match &message {
-        Message::Supply { goods, .. }
-            if goods.iter().any(|(_, goods)| matches!(goods, Fetched::Page { .. })) =>
+        Message::FetchReply { fetched, .. }
+            if fetched.iter().any(|(_, fetched)| matches!(fetched, Fetched::Page { .. })) =>
         {
             pool.run(move || validate(peer, message)).await
         }

@@ -101,13 +101,13 @@ pub async fn of_replica(node: &Arc<Node>, group: GroupId, limit: usize) -> Answe
         Ok((stored, newest.map(|(slot, entry)| summarise(&names, slot, &entry)).collect()))
     })
     .await?;
-    let promise = stored.pledge.promise;
+    let promise = stored.acceptor.promise;
     let log = ReplicaLog {
         applied: stored.head.applied.0,
         voted: stored.votes.iter().map(|vote| vote.slot.0).collect(),
         promised: owner(node, promise).map(|region| (promise.round, region)),
     };
-    Ok(Held { log, promise, readers: stored.head.readers, slots })
+    Ok(Held { log, promise, readers: stored.head.lease_regions, slots })
 }
 
 fn owner(node: &Node, ballot: Ballot) -> Option<String> {
@@ -127,6 +127,6 @@ fn summarise(node: &Node, slot: Slot, entry: &Entry) -> LoggedSlot {
             .map(|txn| format!("{:032x}", u128::from_be_bytes(txn.id.0)))
             .collect(),
         bytes: entry.size(),
-        new_readers: entry.readers.map(|readers| regions(node, readers)),
+        new_readers: entry.lease_regions.map(|readers| regions(node, readers)),
     }
 }

@@ -140,14 +140,14 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let mut report = node.workers().report().await;
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
-    if stale_groups(&report) > 0 || report.seats.iter().any(|seat| seat.standing != ReplicaStatus::Good) {
+    if stale_groups(&report) > 0 || report.replicas.iter().any(|seat| seat.status != ReplicaStatus::Good) {
         tokio::time::sleep(SAMPLE).await;
         let earlier = std::mem::replace(&mut report, node.workers().report().await);
         catch_up = CatchUp::between(&earlier, &report);
     }
-    let seats = |of: fn(ReplicaStatus) -> bool| report.seats.iter().filter(|seat| of(seat.standing)).count();
+    let seats = |of: fn(ReplicaStatus) -> bool| report.replicas.iter().filter(|seat| of(seat.status)).count();
     let mut waiting_for = BTreeMap::new();
-    for what in report.seats.iter().filter_map(|seat| seat.waiting_for.clone()) {
+    for what in report.replicas.iter().filter_map(|seat| seat.waiting_for.clone()) {
         *waiting_for.entry(what).or_default() += 1;
     }
     let store = node.store().clone();
@@ -160,7 +160,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         good_seats: seats(|standing| standing == ReplicaStatus::Good),
         recovering_seats: seats(|standing| matches!(standing, ReplicaStatus::Recovering { .. })),
         superseded_seats: seats(|standing| standing == ReplicaStatus::Superseded),
-        leased_seats: report.seats.iter().filter(|seat| seat.leased).count(),
+        leased_seats: report.replicas.iter().filter(|seat| seat.leased).count(),
         waiting_for,
         stale_groups: stale_groups(&report),
         stopped_groups: super::diverged::stopped_groups(node, &report),
@@ -179,12 +179,12 @@ fn hot(node: &Node, hot: &HotGroup) -> Hot {
         group: hot.group.to_string(),
         root: root.ok().flatten().as_ref().map(quorate_entity::describe),
         waiting: hot.waiting,
-        readers: hot.readers.iter().map(|seat| region_of(node, seat)).collect(),
+        readers: hot.lease_regions.iter().map(|seat| region_of(node, seat)).collect(),
     }
 }
 
 fn stale_groups(report: &Report) -> usize {
-    report.seats.iter().map(|seat| seat.stale_groups).sum()
+    report.replicas.iter().map(|seat| seat.stale_groups).sum()
 }
 
 impl CatchUp {

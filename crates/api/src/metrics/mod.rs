@@ -59,15 +59,15 @@ impl Page {
     }
 
     fn seats(&mut self, report: &Report) {
-        let count = |is: fn(&ReplicaReport) -> bool| report.seats.iter().filter(|seat| is(seat)).count();
+        let count = |is: fn(&ReplicaReport) -> bool| report.replicas.iter().filter(|seat| is(seat)).count();
         let standings = [
-            ("good", count(|seat| seat.standing == ReplicaStatus::Good)),
-            ("recovering", count(|seat| matches!(seat.standing, ReplicaStatus::Recovering { .. }))),
-            ("superseded", count(|seat| seat.standing == ReplicaStatus::Superseded)),
+            ("good", count(|seat| seat.status == ReplicaStatus::Good)),
+            ("recovering", count(|seat| matches!(seat.status, ReplicaStatus::Recovering { .. }))),
+            ("superseded", count(|seat| seat.status == ReplicaStatus::Superseded)),
         ];
         self.by("seats", "This node's seats, one for each of its shards.", "standing", standings);
         self.one("leased_seats", "Seats that may answer current reads locally.", count(|seat| seat.leased));
-        let stale: usize = report.seats.iter().map(|seat| seat.stale_groups).sum();
+        let stale: usize = report.replicas.iter().map(|seat| seat.stale_groups).sum();
         self.one("stale_groups", "Groups that this node knows itself to be behind on.", stale);
         self.one("catch_up_bytes_total", "Fetched from other regions to catch up.", report.fetched_bytes);
     }
@@ -110,7 +110,7 @@ impl Page {
             "shunned_peers",
             "Those denied a lease for holding up a write.",
             by,
-            count(|link| link.shunned),
+            count(|link| link.grants_suspended),
         );
 
         let round_trip = |seat| links(seat).filter(|link| link.up).filter_map(|link| link.round_trip).min();

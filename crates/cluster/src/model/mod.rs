@@ -186,7 +186,7 @@ impl Membership {
         let mut map = self.map(state);
         let mut seat = state.seats.state(me);
         if let Some(seat) = seat.as_mut().filter(|_| self.bug == Some(Bug::TrustsItsOwnStanding)) {
-            seat.is_confirmed = seat.standing == ReplicaStatus::Good;
+            seat.is_confirmed = seat.status == ReplicaStatus::Good;
         }
         let (step, contact) = (map.step(SHARD, me, seat.as_ref()), map.contacts(SHARD)[me.region.index()]);
         match step {
@@ -223,9 +223,9 @@ impl Membership {
     fn is_at_rest(&self, state: &State) -> bool {
         self.admitted(state).all(|node| {
             let place = state.places[node.region.index()];
-            let standing = state.seats.state(node).map(|seat| seat.standing);
+            let status = state.seats.state(node).map(|seat| seat.status);
             place.is_settled_at(place.wanted)
-                && standing == (place.holder == node.number).then_some(ReplicaStatus::Good)
+                && status == (place.holder == node.number).then_some(ReplicaStatus::Good)
         })
     }
 

@@ -16,7 +16,7 @@ const BLANK: ReplicaStatus = ReplicaStatus::Recovering { blank: true };
 /// What one node's disk has of the shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Copy {
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     handover: Option<Handover>,
     occupant: Option<Holder>,
     pub has_write: bool,
@@ -46,7 +46,7 @@ impl Copy {
     pub fn first(seat: RegionId) -> Copy {
         let occupant =
             Some(Holder { incarnation: Incarnation::default(), node: NodeId { region: seat, number: 0 } });
-        Copy { standing: ReplicaStatus::Good, handover: None, occupant, has_write: false }
+        Copy { status: ReplicaStatus::Good, handover: None, occupant, has_write: false }
     }
 
     fn predecessor(&self) -> Option<NodeId> {
@@ -84,7 +84,7 @@ impl RegionSet {
 
     /// Whether the node that the table names is in good standing, running or not.
     pub fn is_filled(&self, seat: RegionId) -> bool {
-        self.machine(self.occupant(seat)).copy.is_some_and(|copy| copy.standing == ReplicaStatus::Good)
+        self.machine(self.occupant(seat)).copy.is_some_and(|copy| copy.status == ReplicaStatus::Good)
     }
 
     /// The copy of a running node that has heard the latest news of its seat.
@@ -95,16 +95,16 @@ impl RegionSet {
 
     fn good_peers(&self, me: NodeId) -> Vec<Copy> {
         let peers = me.region.others().filter_map(|seat| self.linked(self.occupant(seat)));
-        peers.filter(|copy| copy.standing == ReplicaStatus::Good).collect()
+        peers.filter(|copy| copy.status == ReplicaStatus::Good).collect()
     }
 
-    /// What `Host::seat` would say.
+    /// What `Host::replica` would say.
     pub fn state(&self, node: NodeId) -> Option<ReplicaState> {
-        let Copy { standing, handover, occupant, .. } = self.machine(node).copy?;
-        let is_good = standing == ReplicaStatus::Good && self.linked(node).is_some();
+        let Copy { status, handover, occupant, .. } = self.machine(node).copy?;
+        let is_good = status == ReplicaStatus::Good && self.linked(node).is_some();
         let is_confirmed = is_good && self.good_peers(node).len() + 1 >= MAJORITY;
         Some(ReplicaState {
-            standing,
+            status,
             handover,
             occupant,
             is_confirmed,
@@ -117,17 +117,16 @@ impl RegionSet {
     pub fn stop(&mut self, node: NodeId, loses_power: bool) {
         let machine = self.machine_mut(node);
         (machine.is_up, machine.is_fencing, machine.mandate) = (false, false, Mandate::Resume);
-        if let Some(copy) =
-            machine.copy.as_mut().filter(|it| loses_power && it.standing == ReplicaStatus::Good)
+        if let Some(copy) = machine.copy.as_mut().filter(|it| loses_power && it.status == ReplicaStatus::Good)
         {
-            copy.standing = ReplicaStatus::Recovering { blank: false };
+            copy.status = ReplicaStatus::Recovering { blank: false };
         }
     }
 
     /// `Host::acquire`. `contact` is the node that the map names for this seat.
     pub fn acquire(&mut self, me: NodeId, contact: NodeId, mandate: Mandate) {
         let machine = self.machine_mut(me);
-        let blank = Copy { standing: BLANK, handover: None, occupant: None, has_write: false };
+        let blank = Copy { status: BLANK, handover: None, occupant: None, has_write: false };
         let copy = machine.copy.get_or_insert(blank);
         let keeps_handover = match (mandate, copy.predecessor()) {
             (Mandate::Replace(_), _) => false,
@@ -138,8 +137,8 @@ impl RegionSet {
         copy.handover = copy.handover.filter(|_| keeps_handover);
         if mandate != Mandate::Resume {
             machine.mandate = mandate;
-            if copy.standing == ReplicaStatus::Superseded {
-                copy.standing = BLANK;
+            if copy.status == ReplicaStatus::Superseded {
+                copy.status = BLANK;
             }
         }
         self.hear(me);
@@ -158,14 +157,13 @@ impl RegionSet {
         let Some(copy) = machine.copy.as_mut().filter(|_| machine.is_up) else { return };
         let is_news = copy.occupant.replace(newest) != Some(newest);
         if newest.node == me {
-            if is_news && copy.standing == ReplicaStatus::Superseded {
-                (copy.standing, copy.handover) = (BLANK, None);
+            if is_news && copy.status == ReplicaStatus::Superseded {
+                (copy.status, copy.handover) = (BLANK, None);
             }
-        } else if machine.mandate.displaces() != Some(newest.node)
-            && copy.standing != ReplicaStatus::Superseded
+        } else if machine.mandate.displaces() != Some(newest.node) && copy.status != ReplicaStatus::Superseded
         {
-            copy.handover = if copy.standing == BLANK { copy.handover } else { Some(Handover::Left) };
-            (copy.standing, machine.mandate, machine.is_fencing) =
+            copy.handover = if copy.status == BLANK { copy.handover } else { Some(Handover::Left) };
+            (copy.status, machine.mandate, machine.is_fencing) =
                 (ReplicaStatus::Superseded, Mandate::Resume, false);
         }
     }
@@ -173,7 +171,7 @@ impl RegionSet {
     /// Takes the next step of a node's recovery, if it can. Returns whether the seat is now in good standing.
     pub fn recover(&mut self, me: NodeId) -> bool {
         let Some(mut copy) =
-            self.linked(me).filter(|it| matches!(it.standing, ReplicaStatus::Recovering { .. }))
+            self.linked(me).filter(|it| matches!(it.status, ReplicaStatus::Recovering { .. }))
         else {
             return false;
         };
@@ -181,7 +179,7 @@ impl RegionSet {
         if occupant == me {
             let Some(has_write) = self.copy_from_peers(me, copy) else { return false };
             copy = Copy {
-                standing: ReplicaStatus::Good,
+                status: ReplicaStatus::Good,
                 handover: None,
                 has_write: copy.has_write || has_write,
                 ..copy
@@ -208,7 +206,7 @@ impl RegionSet {
 
     fn may_fence(&self, me: NodeId, mandate: Mandate) -> bool {
         let good = self.good_peers(me).len();
-        let answers = |node| self.linked(node).is_some_and(|copy| copy.standing != ReplicaStatus::Superseded);
+        let answers = |node| self.linked(node).is_some_and(|copy| copy.status != ReplicaStatus::Superseded);
         match mandate {
             Mandate::Resume => false,
             Mandate::Move(_) => good == REGIONS - 1,
@@ -227,11 +225,11 @@ impl RegionSet {
         } else if own.predecessor().is_some() {
             return None;
         }
-        let (mut has_write, mut empty) = (false, usize::from(own.standing == BLANK));
+        let (mut has_write, mut empty) = (false, usize::from(own.status == BLANK));
         for seat in me.region.others() {
             let mut chain = vec![self.occupant(seat)];
-            let mut copy = self.linked(chain[0]).filter(|copy| copy.standing != ReplicaStatus::Superseded)?;
-            let mut is_whole = copy.standing != BLANK;
+            let mut copy = self.linked(chain[0]).filter(|copy| copy.status != ReplicaStatus::Superseded)?;
+            let mut is_whole = copy.status != BLANK;
             has_write |= copy.has_write;
             while let Some(node) = copy.predecessor() {
                 copy = self.linked(node)?;

@@ -92,7 +92,7 @@ pub fn found_replicas(
     let founders = &map.creation.tickets;
     let Some(enlisted) = founders[me.region.index()].get(usize::from(me.number)) else { return Ok(()) };
     let (shards, partitions) = (map.shards().count() as u16, saved.len() as u16);
-    let is_unwritten = |saved: &Saved| saved.stamp == Stamp::default() && saved.seats.is_empty();
+    let is_unwritten = |saved: &Saved| saved.stamp == Stamp::default() && saved.replicas.is_empty();
     // A crash may have left only some of the partitions founded.
     let unwritten = Partition::all(partitions).zip(saved).filter(|(_, saved)| is_unwritten(saved));
     let mut founded = 0;
@@ -101,15 +101,15 @@ pub fn found_replicas(
             let holder = |region: RegionId| first_holder(shard, shards, founders[region.index()].len());
             let holders = RegionId::ALL.map(|region| NodeId { region, number: holder(region) });
             if holders.contains(&me) {
-                saved.seats.push((shard, ReplicaRecord::founding(holders)));
+                saved.replicas.push((shard, ReplicaRecord::founding(holders)));
             }
         }
         saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
         saved.counter = (*enlisted == ticket).then_some(saved.stamp);
         let records =
-            saved.seats.iter().map(|(shard, replica)| Record::Replica(*shard, replica.clone())).collect();
+            saved.replicas.iter().map(|(shard, replica)| Record::Replica(*shard, replica.clone())).collect();
         store.append(partition, Batch { records, stamp: saved.stamp });
-        founded += saved.seats.len();
+        founded += saved.replicas.len();
     }
     let stamps = store.sync()?;
     if *enlisted == ticket && !stamps.is_empty() {

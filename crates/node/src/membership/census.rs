@@ -20,7 +20,7 @@ impl Membership {
     pub(super) async fn holdings(&self) -> Option<Holdings> {
         let shards = self.node.config.cluster.shards;
         let held = move |driver: &Driver| -> Vec<_> {
-            let of = |host: &Host, shard| Some((shard, host.seat(shard)?, host.table(shard)?));
+            let of = |host: &Host, shard| Some((shard, host.replica(shard)?, host.table(shard)?));
             driver.look(|host, _| (0..shards).filter_map(|shard| of(host, Shard(shard))).collect())
         };
         let mut holdings = Holdings::default();

@@ -53,7 +53,7 @@ impl Membership {
         let take = move |driver: &Driver| {
             driver.act(|host, now| {
                 for shard in map.shards().filter(|&shard| driver.covers(shard)) {
-                    if let Step::Take(mandate) = map.step(shard, me, host.seat(shard).as_ref()) {
+                    if let Step::Take(mandate) = map.step(shard, me, host.replica(shard).as_ref()) {
                         host.acquire(now, shard, map.contacts(shard), mandate);
                     }
                 }
@@ -72,7 +72,7 @@ impl Membership {
             let Some(&successor) = census.seat(holder(shard), shard) else { continue };
             let delete = move |driver: &Driver| {
                 if driver
-                    .look(|host, _| host.seat(shard))
+                    .look(|host, _| host.replica(shard))
                     .is_some_and(|own| has_been_succeeded(&own, &successor))
                 {
                     driver.delete_shard(shard);
@@ -90,7 +90,7 @@ impl Membership {
             return;
         }
         let acquire = move |host: &mut Host, now| {
-            let replica = host.seat(shard);
+            let replica = host.replica(shard);
             let mandate = match map.mandate(shard, me, replica.as_ref()) {
                 Some(replace @ Mandate::Replace(_)) => replace,
                 // An empty replica finds out whether the peers' tables name it already.
@@ -108,7 +108,7 @@ fn take_easy_steps(driver: &Driver, map: &ClusterMap, me: NodeId) -> Vec<(Shard,
     let mut steps = Vec::new();
     driver.act(|host, now| {
         for shard in map.shards().filter(|&shard| driver.covers(shard)) {
-            let replica = host.seat(shard);
+            let replica = host.replica(shard);
             match map.step(shard, me, replica.as_ref()) {
                 Step::Stay => {}
                 Step::Resume => host.acquire(now, shard, map.contacts(shard), Mandate::Resume),

@@ -33,15 +33,14 @@ impl Membership {
     }
 
     async fn check_replicas(&self) -> Result<(), String> {
-        let replicas = self.node.workers.report().await.seats;
+        let replicas = self.node.workers.report().await.replicas;
         let replicas: HashMap<Shard, _> =
             replicas.into_iter().map(|replica| (replica.shard, replica)).collect();
         let map = self.map();
         for shard in
             map.shards().filter(|&shard| map.place(shard, self.id.region).is_settled_at(self.id.number))
         {
-            let Some(replica) =
-                replicas.get(&shard).filter(|replica| replica.standing == ReplicaStatus::Good)
+            let Some(replica) = replicas.get(&shard).filter(|replica| replica.status == ReplicaStatus::Good)
             else {
                 let why = replicas.get(&shard).and_then(|replica| replica.waiting_for.as_deref());
                 return Err(format!("shard {} is recovering: {}", shard.0, why.unwrap_or("copying")));

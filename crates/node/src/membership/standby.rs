@@ -43,9 +43,7 @@ struct Testimony {
 impl Testimony {
     fn gather(map: &ClusterMap, census: &Census, shard: Shard, displaced: NodeId) -> Testimony {
         let remembers = |node| {
-            census
-                .seat(node, shard)
-                .is_some_and(|it| it.standing != ReplicaStatus::Recovering { blank: true })
+            census.seat(node, shard).is_some_and(|it| it.status != ReplicaStatus::Recovering { blank: true })
         };
         let others = || displaced.region.others();
         let tables = census.0.values().filter_map(|holdings| holdings.tables.get(&shard));
@@ -141,5 +139,5 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
 }
 
 fn own_incarnation(saved: &[Saved], shard: Shard, seat: RegionId) -> Option<Holder> {
-    saved.iter().flat_map(|it| &it.seats).find(|(it, _)| *it == shard)?.1.table[seat.index()]
+    saved.iter().flat_map(|it| &it.replicas).find(|(it, _)| *it == shard)?.1.table[seat.index()]
 }

@@ -17,7 +17,7 @@ const STALLED_DISK: Duration = Duration::from_secs(2);
 impl Group {
     pub(super) fn on_prepare(&mut self, cx: &mut Cx, peer: NodeId, ballot: Ballot, released: Slot) {
         self.hear_ballot(cx, ballot);
-        if ballot < self.state.pledge.promise {
+        if ballot < self.state.acceptor.promise {
             return self.refuse(cx, peer);
         }
         self.promise(ballot);
@@ -61,7 +61,7 @@ impl Group {
             return cx.tell(peer, self.id, GroupMessage::Decided { slot: self.learner.released.applied });
         }
         let has_room = self.learner.hold(cx.env, slot, ballot, &entry);
-        if ballot < self.state.pledge.promise {
+        if ballot < self.state.acceptor.promise {
             return self.refuse(cx, peer);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
@@ -72,7 +72,7 @@ impl Group {
 
     /// Casts a vote, or repeats one. A leader's vote asks the replicas in `asking` for theirs.
     pub(super) fn vote(&mut self, cx: &mut Cx, vote: Vote, asking: Option<RegionSet>) {
-        assert!(vote.ballot >= self.state.pledge.promise, "a vote must keep the promise");
+        assert!(vote.ballot >= self.state.acceptor.promise, "a vote must keep the promise");
         let own = OwnVote {
             group: self.id,
             slot: vote.slot,
@@ -92,11 +92,11 @@ impl Group {
     /// too. A copied vote is reported in promises. Like any vote that is only on the disk, it counts towards
     /// no majority.
     pub(super) fn merge_copy(&mut self, cx: &mut Cx, theirs: Stored) {
-        let before = self.state.pledge;
+        let before = self.state.acceptor;
         self.learner.learn_of(theirs.head.applied);
         if !Rule::CopyPromises.is_off() {
-            self.hear_ballot(cx, theirs.pledge.promise);
-            self.promise(theirs.pledge.promise);
+            self.hear_ballot(cx, theirs.acceptor.promise);
+            self.promise(theirs.acceptor.promise);
         }
         for vote in theirs.votes.into_iter().filter(|_| !Rule::CopyVotes.is_off()) {
             if vote.slot > self.applied() && self.learner.own_ballot(vote.slot) < Some(vote.ballot) {
@@ -105,7 +105,7 @@ impl Group {
                 self.record_vote(cx, vote);
             }
         }
-        if self.state.pledge != before {
+        if self.state.acceptor != before {
             self.save_acceptor_state(cx);
         }
     }
@@ -114,35 +114,35 @@ impl Group {
     /// leader after the group is next loaded.
     pub(super) fn adopt_promise(&mut self, cx: &mut Cx, ballot: Ballot) {
         self.hear_ballot(cx, ballot);
-        if ballot > self.state.pledge.promise && cx.replica.is_good() {
+        if ballot > self.state.acceptor.promise && cx.replica.is_good() {
             self.promise(ballot);
             self.save_acceptor_state(cx);
         }
     }
 
     pub(super) fn promise(&mut self, ballot: Ballot) {
-        if ballot > self.state.pledge.promise {
-            self.state.pledge.promise = ballot;
-            self.state.pledge.leading = false;
+        if ballot > self.state.acceptor.promise {
+            self.state.acceptor.promise = ballot;
+            self.state.acceptor.leading = false;
         }
     }
 
     fn record_vote(&mut self, cx: &mut Cx, vote: Vote) {
-        let pledge = &mut self.state.pledge;
-        pledge.highest = pledge.highest.max(vote.slot);
-        pledge.touched = cx.env.writer.open();
-        cx.replica.touched = pledge.touched;
+        let acceptor = &mut self.state.acceptor;
+        acceptor.highest = acceptor.highest.max(vote.slot);
+        acceptor.touched = cx.env.writer.open();
+        cx.replica.touched = acceptor.touched;
         self.learner.hold_own(&vote);
         cx.env.writer.write(cx.now(), Record::Vote(self.id, vote));
     }
 
     pub(super) fn save_acceptor_state(&mut self, cx: &mut Cx) {
         self.state.written = cx.env.writer.open();
-        cx.env.writer.write(cx.now(), Record::AcceptorState(self.id, self.state.pledge));
+        cx.env.writer.write(cx.now(), Record::AcceptorState(self.id, self.state.acceptor));
     }
 
     /// A refusal binds this replica to nothing, so it need not wait for the disk.
     fn refuse(&self, cx: &mut Cx, peer: NodeId) {
-        cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.pledge.promise });
+        cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.acceptor.promise });
     }
 }

@@ -202,7 +202,7 @@ impl Learner {
     pub fn last_relevant(&self, applied: Slot, region: RegionId, footprint: &Footprint) -> Slot {
         let is_harmless = |tally: &Tally| match &tally.entry {
             Some(entry) => {
-                entry.readers.is_none_or(|readers| readers.contains(region))
+                entry.lease_regions.is_none_or(|lease_regions| lease_regions.contains(region))
                     && !entry.txns.iter().any(|txn| txn.writes.overlaps(footprint))
             }
             None => Rule::SkipNeedsEveryEntry.is_off(),
@@ -242,7 +242,7 @@ impl Learner {
 impl Group {
     pub(super) fn release(&mut self, cx: &mut Cx) {
         while let Some((ballot, entry)) = self.try_release(cx) {
-            let was_lease_region = self.learner.released.readers.contains(cx.region());
+            let was_lease_region = self.learner.released.lease_regions.contains(cx.region());
             self.learner.push_released(entry);
             self.note_progress(cx);
             // A lease region that refused the slot, because it was taking the group over, has now learnt it
@@ -261,14 +261,16 @@ impl Group {
     /// The next slot is released once a majority has voted for it at one ballot, and each lease region has
     /// either voted with them or can no longer hold a lease that knows nothing of it.
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
-        let Head { applied, readers } = self.learner.released;
+        let Head { applied, lease_regions } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
         tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
-            let readers =
-                entry.readers.filter(|_| Rule::LeaseRegionsOfEarlierSlots.is_off()).unwrap_or(readers);
+            let lease_regions = entry
+                .lease_regions
+                .filter(|_| Rule::LeaseRegionsOfEarlierSlots.is_off())
+                .unwrap_or(lease_regions);
             let mut absent =
-                readers.without(cx.region()).iter().filter(|&region| !tally.voters.contains(region));
+                lease_regions.without(cx.region()).iter().filter(|&region| !tally.voters.contains(region));
             if !absent.clone().all(|lease_region| tally.has_outlasted(lease_region, cx.now()))
                 && !Rule::WaitOut.is_off()
             {
@@ -296,7 +298,7 @@ impl Group {
     /// If the next slot has a majority and waits for lease regions whose votes are unlikely to get here,
     /// returns its ballot and those regions.
     pub(super) fn silent_lease_regions(&self, cx: &Cx) -> Option<(Ballot, RegionSet)> {
-        let Head { applied, readers } = self.learner.released;
+        let Head { applied, lease_regions } = self.learner.released;
         let tally = self
             .learner
             .slots
@@ -306,7 +308,7 @@ impl Group {
             .find(|tally| tally.waiting_since.is_some())?;
         let is_silent =
             |&region: &RegionId| !tally.voters.contains(region) && cx.healthy_peer(region).is_none();
-        let silent: RegionSet = readers.without(cx.region()).iter().filter(is_silent).collect();
+        let silent: RegionSet = lease_regions.without(cx.region()).iter().filter(is_silent).collect();
         (silent != RegionSet::NONE).then_some((tally.ballot, silent))
     }
 
@@ -351,7 +353,7 @@ impl Group {
         } else if self.is_background(cx) {
             cx.env.apply_in_bulk(advance);
         } else {
-            let can_wait = !self.has_clients() && !head.readers.contains(cx.region());
+            let can_wait = !self.has_clients() && !head.lease_regions.contains(cx.region());
             cx.env.start(Work::Apply { advance, can_wait });
         }
     }

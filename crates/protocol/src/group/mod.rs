@@ -66,7 +66,7 @@ impl Input {
 /// The whole state of a group in which nothing is under way.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct IdleGroup {
-    pledge: AcceptorState,
+    acceptor: AcceptorState,
     head: Head,
     /// The highest ballot that has been heard of. Its region is taken to lead.
     leader: Ballot,
@@ -78,9 +78,9 @@ pub(crate) struct IdleGroup {
 
 impl IdleGroup {
     /// The state of a group that has just been read from the disk.
-    pub fn loaded(&Stored { pledge, head, .. }: &Stored) -> IdleGroup {
+    pub fn loaded(&Stored { acceptor, head, .. }: &Stored) -> IdleGroup {
         let (usage, turns) = Default::default();
-        IdleGroup { pledge, head, leader: pledge.promise, usage, turns, written: Seq(0) }
+        IdleGroup { acceptor, head, leader: acceptor.promise, usage, turns, written: Seq(0) }
     }
 
     pub fn written(&self) -> Seq {
@@ -149,7 +149,7 @@ impl Group {
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
     pub fn restore_votes(&mut self, votes: &[Vote]) {
-        self.learner.learn_of(self.state.pledge.highest);
+        self.learner.learn_of(self.state.acceptor.highest);
         votes.iter().for_each(|vote| self.learner.hold_own(vote));
     }
 
@@ -198,7 +198,7 @@ impl Group {
     }
 
     fn is_leading(&self, cx: &Cx) -> bool {
-        let AcceptorState { promise, leading, .. } = self.state.pledge;
+        let AcceptorState { promise, leading, .. } = self.state.acceptor;
         let is_own = promise.incarnation == cx.replica.incarnation(cx.region())
             || Rule::RecoveryEndsLeadership.is_off();
         let has_prepared =
@@ -216,7 +216,7 @@ impl Group {
             Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
             Input::Commit(ticket, txn) => {
                 self.state.turns.note_try();
-                self.on_txn(cx, Requester::Client(ticket), txn, cx.env.settings.patience);
+                self.on_txn(cx, Requester::Client(ticket), txn, cx.env.settings.request_timeout);
             }
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
@@ -249,10 +249,10 @@ impl Group {
             GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
-            GroupMessage::Forward { txn, leader, serial, patience_ms } => {
+            GroupMessage::Forward { txn, leader, serial, timeout_ms } => {
                 self.hear_ballot(cx, leader);
-                let patience = Duration::from_millis(patience_ms.into()).min(cx.env.settings.patience);
-                self.on_txn(cx, Requester::Peer(peer, serial), txn, patience);
+                let timeout = Duration::from_millis(timeout_ms.into()).min(cx.env.settings.request_timeout);
+                self.on_txn(cx, Requester::Peer(peer, serial), txn, timeout);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
             GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),
@@ -292,7 +292,7 @@ impl Group {
     /// Does all that has become possible. It runs after every input, so it must be cheap when that is
     /// nothing.
     pub fn advance(&mut self, cx: &mut Cx, is_poll: bool) {
-        if cx.replica.standing == ReplicaStatus::Superseded {
+        if cx.replica.status == ReplicaStatus::Superseded {
             return;
         }
         let is_review = self.next_review <= cx.now();
@@ -357,7 +357,7 @@ impl Group {
             group: self.id,
             waiting: self.queue.len(),
             leader: leader.region,
-            readers: head.readers,
+            lease_regions: head.lease_regions,
         })
     }
 }

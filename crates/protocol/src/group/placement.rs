@@ -11,7 +11,7 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::writer::AfterSync;
 use crate::{
-    Ballot, Freshness, GroupMessage, Instant, Lane, MAJORITY, Message, REGIONS, ReaderPolicy, RegionId,
+    Ballot, Freshness, GroupMessage, Instant, Lane, LeasePolicy, MAJORITY, Message, REGIONS, RegionId,
     RegionSet,
 };
 
@@ -71,7 +71,7 @@ impl Usage {
     pub fn try_count_read(&mut self, cx: &Cx) -> bool {
         let (reads, for_update) = &mut self.unreported;
         let is_quiet = !self.has_changed && 2 * (*reads + 1) + *for_update < REPORT_AT;
-        *reads += u8::from(is_quiet && cx.env.settings.readers == ReaderPolicy::Adaptive);
+        *reads += u8::from(is_quiet && cx.env.settings.lease_policy == LeasePolicy::Adaptive);
         is_quiet
     }
 
@@ -99,7 +99,7 @@ fn round_trips_of(cx: &Cx, region: RegionId) -> Option<[u16; REGIONS]> {
 impl Group {
     pub(super) fn note_read(&mut self, cx: &mut Cx, freshness: Freshness) {
         let leader = self.state.leader;
-        if cx.env.settings.readers != ReaderPolicy::Adaptive || leader.round == 0 {
+        if cx.env.settings.lease_policy != LeasePolicy::Adaptive || leader.round == 0 {
             return;
         }
         let (reads, for_update) = &mut self.state.usage.unreported;
@@ -141,7 +141,7 @@ impl Group {
     }
 
     pub(super) fn note_write(&mut self, cx: &Cx, origin: RegionId) {
-        let readers = self.planned_lease_regions();
+        let lease_regions = self.planned_lease_regions();
         let usage = &mut self.state.usage;
         // Retries come in bursts from one region, so a hot group's last few writes say little.
         if usage.writes.iter().sum::<u32>() >= 64 && cx.now().since(usage.halved) > HOT_WINDOW {
@@ -159,7 +159,7 @@ impl Group {
             let lost_ms = round_trips[region.index()].saturating_sub(majority_ms);
             // A region that is not yet a lease region builds up no debt in a calm group, so that a user who
             // travels there is served at once.
-            let lowest = if readers.contains(region) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
+            let lowest = if lease_regions.contains(region) || usage.is_hot(cx.now()) { -DEBT_MS } else { 0 };
             let credit = &mut usage.credit_ms[region.index()];
             *credit = credit.saturating_sub_unsigned(lost_ms).max(lowest);
         }
@@ -182,27 +182,27 @@ impl Group {
 
     /// The lease regions as they will be once all that this replica has proposed is released.
     fn planned_lease_regions(&self) -> RegionSet {
-        let ((slot, readers), released) = (self.proposer.last_lease_regions, self.learner.released);
-        if slot > released.applied { readers } else { released.readers }
+        let ((slot, lease_regions), released) = (self.proposer.last_lease_regions, self.learner.released);
+        if slot > released.applied { lease_regions } else { released.lease_regions }
     }
 
     pub(super) fn first_lease_regions(&self, cx: &Cx, origin: RegionId) -> RegionSet {
-        match cx.env.settings.readers {
-            ReaderPolicy::Adaptive => RegionSet::NONE.with(origin),
-            ReaderPolicy::All => RegionSet::ALL,
-            ReaderPolicy::None => RegionSet::NONE,
+        match cx.env.settings.lease_policy {
+            LeasePolicy::Adaptive => RegionSet::NONE.with(origin),
+            LeasePolicy::All => RegionSet::ALL,
+            LeasePolicy::None => RegionSet::NONE,
         }
     }
 
     fn wanted_lease_regions(&self, cx: &Cx) -> RegionSet {
-        if cx.env.settings.readers != ReaderPolicy::Adaptive {
+        if cx.env.settings.lease_policy != LeasePolicy::Adaptive {
             return self.first_lease_regions(cx, cx.region());
         }
-        let (usage, readers) = (&self.state.usage, self.planned_lease_regions());
-        let silent = SILENT * readers.count().saturating_sub(1).max(1) as u8;
+        let (usage, lease_regions) = (&self.state.usage, self.planned_lease_regions());
+        let silent = SILENT * lease_regions.count().saturating_sub(1).max(1) as u8;
         let is_wanted = |&region: &RegionId| {
             let credit = usage.credit_ms[region.index()];
-            let pays = if readers.contains(region) {
+            let pays = if lease_regions.contains(region) {
                 let is_cut_off = |node| !cx.env.is_reachable(node) && cx.env.is_cut_from(node);
                 credit > -DEBT_MS
                     && (region == cx.region() || !cx.replica.holder(region).is_some_and(is_cut_off))
@@ -218,16 +218,16 @@ impl Group {
     /// A calm group is led by the lease region that writes most.
     fn leader_for_user(&self, cx: &Cx) -> Option<RegionId> {
         let usage = &self.state.usage;
-        let readers = Some(self.planned_lease_regions())
-            .filter(|&readers| readers != RegionSet::NONE)
+        let lease_regions = Some(self.planned_lease_regions())
+            .filter(|&lease_regions| lease_regions != RegionSet::NONE)
             .unwrap_or(RegionSet::ALL);
         let writes = |region: RegionId| usage.writes[region.index()];
         let is_clearly_ahead =
             |region: RegionId| writes(region) >= 12 && writes(region) >= writes(cx.region()) * 3 / 2 + 4;
-        let others = readers.iter().filter(|&region| cx.healthy_peer(region).is_some());
+        let others = lease_regions.iter().filter(|&region| cx.healthy_peer(region).is_some());
         others
             .max_by_key(|&region| writes(region))
-            .filter(|&region| !readers.contains(cx.region()) || is_clearly_ahead(region))
+            .filter(|&region| !lease_regions.contains(cx.region()) || is_clearly_ahead(region))
     }
 
     /// A hot group is led by its main writer, or else from where its writers reach a majority soonest.
@@ -251,7 +251,8 @@ impl Group {
     /// Changes the lease regions, and once they are right, the leader.
     pub(super) fn place(&mut self, cx: &mut Cx) {
         let leader = self.state.leader;
-        let is_due = self.proposer.readers.is_none() && std::mem::take(&mut self.state.usage.has_changed);
+        let is_due =
+            self.proposer.lease_regions.is_none() && std::mem::take(&mut self.state.usage.has_changed);
         if !is_due || leader.round == 0 || leader.region != cx.region() {
             return;
         }
@@ -260,7 +261,7 @@ impl Group {
             if cx.env.changes_left > 0 && cx.env.is_well() {
                 cx.env.changes_left -= 1;
                 cx.env.count(Event::LeaseRegionsChanged);
-                self.proposer.readers = Some(wanted);
+                self.proposer.lease_regions = Some(wanted);
                 self.state.usage.has_changed = true;
             }
             return;

@@ -32,7 +32,7 @@ pub(super) struct Proposer {
     pub fill_to: Slot,
     pub asked_to_fill: Option<Instant>,
     /// Lease regions to put in the next entry.
-    pub readers: Option<RegionSet>,
+    pub lease_regions: Option<RegionSet>,
     /// The last slot in which this replica proposed lease regions, and the regions that it proposed.
     pub last_lease_regions: (Slot, RegionSet),
     last_proposal: Instant,
@@ -126,11 +126,11 @@ impl Proposer {
     }
 
     pub fn has_work(&self, released: Slot) -> bool {
-        self.fill_to > released || self.readers.is_some()
+        self.fill_to > released || self.lease_regions.is_some()
     }
 
     pub fn outbid(&mut self, cx: &mut Cx) {
-        self.readers = None;
+        self.lease_regions = None;
         self.last_lease_regions = Default::default();
         self.asked_to_fill = None;
         if self.campaign.take().is_some() {
@@ -248,7 +248,7 @@ impl Group {
                 }
             }
         }
-        if is_needed || cx.now().since(campaign.began) < cx.env.settings.patience {
+        if is_needed || cx.now().since(campaign.began) < cx.env.settings.request_timeout {
             self.proposer.campaign = Some(campaign);
         }
     }
@@ -267,10 +267,10 @@ impl Group {
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
             votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
-        let pledge = &mut self.state.pledge;
-        let last = likeliest.keys().copied().fold(decided.max(pledge.highest), Slot::max);
-        pledge.leading = true;
-        pledge.highest = last;
+        let acceptor = &mut self.state.acceptor;
+        let last = likeliest.keys().copied().fold(decided.max(acceptor.highest), Slot::max);
+        acceptor.leading = true;
+        acceptor.highest = last;
         self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.sent = Sent::now(cx);
@@ -288,7 +288,7 @@ impl Group {
         // be asked for again only a second later.
         let max_bytes = cx.env.settings.held_bytes / 2;
         loop {
-            let last = self.state.pledge.highest.max(self.learner.released.applied);
+            let last = self.state.acceptor.highest.max(self.learner.released.applied);
             let in_flight = last.since(self.applied());
             let is_filling = self.proposer.fill_to > last;
             let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
@@ -299,28 +299,32 @@ impl Group {
                 return;
             }
             let (txns, origin) = self.take_batch(cx);
-            let readers = self
+            let lease_regions = self
                 .proposer
-                .readers
+                .lease_regions
                 .take()
                 .or_else(|| (last == Slot(0)).then(|| self.first_lease_regions(cx, origin)));
-            if txns.is_empty() && readers.is_none() && !is_filling {
+            if txns.is_empty() && lease_regions.is_none() && !is_filling {
                 return;
             }
-            cx.env.count(if txns.is_empty() && readers.is_none() { Event::NoOp } else { Event::Proposed });
+            cx.env.count(if txns.is_empty() && lease_regions.is_none() {
+                Event::NoOp
+            } else {
+                Event::Proposed
+            });
             if last <= self.learner.released.applied {
                 self.proposer.sent = Sent::now(cx);
             }
             self.proposer.last_proposal = cx.now();
             cx.env.links.proposed += 1;
-            self.put(cx, last.next(), Entry { txns: txns.into(), readers });
+            self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions });
         }
     }
 
     fn put(&mut self, cx: &mut Cx, slot: Slot, entry: Entry) {
         let ballot = self.state.leader;
-        if let Some(readers) = entry.readers {
-            self.proposer.last_lease_regions = (slot, readers);
+        if let Some(lease_regions) = entry.lease_regions {
+            self.proposer.last_lease_regions = (slot, lease_regions);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
         self.vote(cx, Vote { slot, ballot, entry }, Some(RegionSet::ALL));

@@ -127,14 +127,14 @@ impl Requester {
 }
 
 impl Group {
-    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, patience: Duration) {
+    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, timeout: Duration) {
         if let Requester::Client(ticket) = requester
             && (!cx.replica.is_good() || self.catch_up.is_transferring())
         {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
-        let expires = cx.now() + patience;
+        let expires = cx.now() + timeout;
         let queue = &mut self.queue;
         if let Some(pending) = queue.pending.get_mut(&txn.id) {
             // The deadline stays as it is, or resends between peers could keep a transaction waiting for
@@ -244,7 +244,7 @@ impl Group {
 
     pub(super) fn forward(&mut self, cx: &mut Cx, peer: NodeId) {
         let leader = self.state.leader;
-        self.proposer.readers = None;
+        self.proposer.lease_regions = None;
         while let Some(pending) = self.queue.next_unsent(|_| true) {
             cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
@@ -259,7 +259,7 @@ impl Group {
                         txn: pending.txn.clone(),
                         leader,
                         serial: pending.serial,
-                        patience_ms: pending.expires.since(cx.now()).as_millis() as u32,
+                        timeout_ms: pending.expires.since(cx.now()).as_millis() as u32,
                     },
                 ),
             );

@@ -7,7 +7,7 @@ use super::{Group, IdleGroup};
 use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
-use crate::{Answer, Footprint, Freshness, Instant, NodeId, ReaderPolicy, Slot, Ticket};
+use crate::{Answer, Footprint, Freshness, Instant, LeasePolicy, NodeId, Slot, Ticket};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Reads {
@@ -55,11 +55,11 @@ impl IdleGroup {
     /// Answers a current read if it is under a lease and calls for nothing else. An idle group has applied
     /// every slot that it has heard of, so there is nothing to wait for.
     pub(super) fn try_read(&mut self, cx: &mut Cx, ticket: Ticket) -> bool {
-        let (leader, readers) = (self.leader, self.head.readers);
-        let has_right_leader =
-            readers.contains(leader.region) && leader.incarnation >= cx.replica.incarnation(leader.region);
-        let is_answered = readers.contains(cx.region())
-            && cx.env.settings.readers != ReaderPolicy::None
+        let (leader, lease_regions) = (self.leader, self.head.lease_regions);
+        let has_right_leader = lease_regions.contains(leader.region)
+            && leader.incarnation >= cx.replica.incarnation(leader.region);
+        let is_answered = lease_regions.contains(cx.region())
+            && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased(cx.env)
             && has_right_leader
             && self.usage.try_count_read(cx);
@@ -84,7 +84,7 @@ impl Group {
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
         self.note_read(cx, freshness);
-        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.patience };
+        let read = Read { ticket, footprint, expires: cx.now() + cx.env.settings.request_timeout };
         if freshness != Freshness::Current {
             self.prepare_ahead(cx);
             if self.reads.turn.is_none()
@@ -97,7 +97,7 @@ impl Group {
             self.lead_again(cx);
         }
         if self.is_lease_region(cx)
-            && cx.env.settings.readers != ReaderPolicy::None
+            && cx.env.settings.lease_policy != LeasePolicy::None
             && cx.replica.is_leased(cx.env)
         {
             cx.env.count(Event::LeaseRead);
@@ -110,7 +110,7 @@ impl Group {
     }
 
     fn is_lease_region(&self, cx: &Cx) -> bool {
-        self.state.head.readers.contains(cx.region())
+        self.state.head.lease_regions.contains(cx.region())
     }
 
     /// Makes a read wait for a barrier, and returns the round of pings that it needs.

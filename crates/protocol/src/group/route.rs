@@ -64,12 +64,12 @@ impl Group {
     /// us-east has its lease again, her next request there moves the lead back, so that her next write needs
     /// no detour.
     pub(super) fn lead_again(&mut self, cx: &mut Cx) {
-        let (leader, readers) = (self.state.leader, self.learner.released.readers);
+        let (leader, lease_regions) = (self.state.leader, self.learner.released.lease_regions);
         let is_lost = if leader.region == cx.region() {
             leader.incarnation < cx.replica.incarnation(cx.region())
         } else {
-            let is_stand_in = !readers.contains(leader.region) && !self.state.usage.is_hot(cx.now());
-            readers.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env)
+            let is_stand_in = !lease_regions.contains(leader.region) && !self.state.usage.is_hot(cx.now());
+            lease_regions.contains(cx.region()) && is_stand_in && cx.replica.is_leased(cx.env)
         };
         let is_settled = self.learner.heard <= self.learner.released.applied;
         if is_lost && is_settled && leader.round > 0 && cx.env.changes_left > 0 && self.is_fit_to_lead(cx) {
@@ -117,11 +117,11 @@ impl Group {
     pub(super) fn is_stalled(&self, cx: &Cx) -> bool {
         // The stall is no longer timed once the last client has given up, so the limit must be shorter than a
         // client's.
-        let stalled = STALLED.min(cx.env.settings.patience / 2);
+        let stalled = STALLED.min(cx.env.settings.request_timeout / 2);
         // Each region waits a little longer than the one before it, so that they do not all campaign at once.
-        let patience =
+        let timeout =
             stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.region().index() as u32;
-        cx.has_waited(self.progressed, patience)
+        cx.has_waited(self.progressed, timeout)
     }
 }
 

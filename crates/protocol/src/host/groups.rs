@@ -154,7 +154,7 @@ impl Host {
             if spare.len() < MAX_SPARE {
                 spare.push(group);
             }
-        } else if replica.standing == ReplicaStatus::Superseded && group.is_on_disk(env.writer.synced()) {
+        } else if replica.status == ReplicaStatus::Superseded && group.is_on_disk(env.writer.synced()) {
             entry.remove();
             cache.remove(id);
         } else {

@@ -97,9 +97,9 @@ impl Host {
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
         };
-        for (shard, mut record) in saved.seats {
-            if record.standing == ReplicaStatus::Good && !is_fresh {
-                record.standing = ReplicaStatus::Recovering { blank: false };
+        for (shard, mut record) in saved.replicas {
+            if record.status == ReplicaStatus::Good && !is_fresh {
+                record.status = ReplicaStatus::Recovering { blank: false };
             }
             record.has_lost_writes |= has_lost_writes;
             host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
@@ -167,8 +167,10 @@ impl Host {
             }),
             Message::Overrule(group) => self
                 .hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.region)))),
-            Message::Fetch { items, background } => self.env.start(Work::Supply { peer, items, background }),
-            Message::Supply { goods: fetched, background } => {
+            Message::Fetch { items, background } => {
+                self.env.start(Work::FetchReply { peer, items, background })
+            }
+            Message::FetchReply { fetched, background } => {
                 self.env.backlog.on_fetch_reply(now, peer, size_of_all(&fetched), background);
                 for (group, fetched) in fetched {
                     if self.groups.is_busy(group) {
@@ -290,7 +292,7 @@ impl Host {
                     fetched.withhold_if_stopped(self.env.disputes.stop(*group), need);
                 }
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };
-                self.env.send_on(lane, peer, Message::Supply { goods: fetched, background });
+                self.env.send_on(lane, peer, Message::FetchReply { fetched, background });
             }
             Finished::GroupsListed { peer, shard, life, listing } => {
                 self.with_replica(shard, |replica, env| replica.on_groups_listed(env, peer, life, listing));
@@ -370,11 +372,11 @@ impl Host {
             up: link.since.is_some(),
             healthy: self.env.is_healthy(peer),
             round_trip: link.round_trip().filter(|_| link.is_reachable(now)),
-            shunned: link.lease.is_suspended(now),
+            grants_suspended: link.lease.is_suspended(now),
         };
         Report {
             links: self.env.links.all.iter().map(link).collect(),
-            seats: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
+            replicas: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
             fetched_bytes: self.env.backlog.fetched_bytes,
             stopped_groups: self.env.disputes.differing().count(),
             damaged_groups: self.env.disputes.count_damaged(),

@@ -19,8 +19,8 @@ pub(super) const MIN_WINDOW: usize = 16;
 
 impl Host {
     /// The status of this node's replica of the shard, or `None` if it has none.
-    pub fn standing(&self, shard: Shard) -> Option<ReplicaStatus> {
-        self.replicas.get(shard).map(|replica| replica.standing)
+    pub fn status(&self, shard: Shard) -> Option<ReplicaStatus> {
+        self.replicas.get(shard).map(|replica| replica.status)
     }
 
     /// The holders of the shard's replicas as far as this node knows, or `None` if it has nothing of the
@@ -30,7 +30,7 @@ impl Host {
     }
 
     /// The state of this node's replica of the shard, or `None` if it has none.
-    pub fn seat(&self, shard: Shard) -> Option<ReplicaState> {
+    pub fn replica(&self, shard: Shard) -> Option<ReplicaState> {
         self.replicas.get(shard).map(|replica| replica.state(&self.env))
     }
 
@@ -70,9 +70,9 @@ impl Host {
 
     /// Deletes a shard that this node no longer holds, or gives up recovering it. Returns false if the
     /// replica is in good standing, and for the moment that the shard's last jobs take.
-    pub fn release(&mut self, now: Instant, shard: Shard) -> bool {
+    pub fn delete_shard(&mut self, now: Instant, shard: Shard) -> bool {
         self.begin(now);
-        match self.standing(shard) {
+        match self.status(shard) {
             None => return true,
             Some(ReplicaStatus::Good) => return false,
             Some(_) => self.with_replica(shard, Replica::leave),

@@ -126,10 +126,8 @@ impl Replica {
         while let Some(holder @ Holder { node, .. }) = next {
             let known = self.claims.get(&node).filter(|_| env.is_reachable(node));
             claim = known.ok_or(Obstacle::SilentPredecessor)?;
-            let has_stopped = matches!(
-                claim.standing,
-                ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }
-            );
+            let has_stopped =
+                matches!(claim.status, ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true });
             if !claim.has_votes() && !has_stopped {
                 // This node has yet to hear that it is superseded, and could still gain votes.
                 return Err(Obstacle::SilentPredecessor);

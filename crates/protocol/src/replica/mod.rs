@@ -31,7 +31,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub(crate) struct Replica {
     pub shard: Shard,
-    pub standing: ReplicaStatus,
+    pub status: ReplicaStatus,
     handover: Option<Handover>,
     /// As in [`ReplicaRecord::displaced`].
     displaced: Vec<Holder>,
@@ -78,7 +78,7 @@ impl Replica {
     pub fn new(env: &mut Env, shard: Shard, record: ReplicaRecord) -> Replica {
         let mut replica = Replica {
             shard,
-            standing: record.standing,
+            status: record.status,
             handover: record.handover,
             displaced: record.displaced,
             has_lost_writes: record.has_lost_writes,
@@ -103,7 +103,7 @@ impl Replica {
             recovery: None,
             replaced: RegionSet::NONE,
         };
-        if let ReplicaStatus::Recovering { .. } = record.standing {
+        if let ReplicaStatus::Recovering { .. } = record.status {
             replica.recovery = Some(Recovery::new(env, Mandate::Resume));
         }
         replica.save(env);
@@ -111,7 +111,7 @@ impl Replica {
     }
 
     pub fn is_good(&self) -> bool {
-        self.standing == ReplicaStatus::Good
+        self.status == ReplicaStatus::Good
     }
 
     /// The incarnation of that region's replica, as far as this node knows.
@@ -147,12 +147,12 @@ impl Replica {
     /// The nodes that may have released entries, the likeliest to answer soon first.
     pub fn sources(&self, env: &Env) -> Vec<NodeId> {
         let claims = self.claims.iter().filter(|&(&node, claim)| {
-            claim.standing != ReplicaStatus::Superseded || self.is_predecessor(node, claim)
+            claim.status != ReplicaStatus::Superseded || self.is_predecessor(node, claim)
         });
         let mut sources: Vec<_> = claims.filter(|(node, _)| env.is_reachable(**node)).collect();
         sources.sort_by_key(|&(&node, claim)| {
             let round_trip = env.links.get(node).and_then(|link| link.round_trip());
-            (claim.standing != ReplicaStatus::Good, !env.is_healthy(node), round_trip)
+            (claim.status != ReplicaStatus::Good, !env.is_healthy(node), round_trip)
         });
         sources.into_iter().map(|(&node, _)| node).collect()
     }
@@ -178,7 +178,7 @@ impl Replica {
     /// for this shard until it has had our summary. So writes need not wait for a replica that moves.
     fn usable_until(&self, env: &Env, node: NodeId) -> Instant {
         let Some(link) = env.links.get(node) else { return Instant::default() };
-        let is_out = || self.claims.get(&node).is_some_and(|claim| claim.standing != ReplicaStatus::Good);
+        let is_out = || self.claims.get(&node).is_some_and(|claim| claim.status != ReplicaStatus::Good);
         if self.peer(node.region) != Some(node) && is_out() {
             link.lease.granted_in_earlier_sessions()
         } else {
@@ -226,7 +226,7 @@ impl Replica {
         let (theirs, ours) = (table[env.me.region.index()], self.table[env.me.region.index()]);
         self.has_been_doubled |= theirs > ours
             && theirs.is_some_and(|holder| holder.node == env.me)
-            && matches!(self.standing, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
+            && matches!(self.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.merge(env, table);
@@ -260,7 +260,7 @@ impl Replica {
         // An attempt that this node has forgotten may have drawn the higher incarnation. No other node will
         // come to finish it, so this one must.
         let is_named = newer.contains(env.me.region) && self.holder(env.me.region) == Some(env.me);
-        if is_named && self.standing == ReplicaStatus::Superseded {
+        if is_named && self.status == ReplicaStatus::Superseded {
             return self.revive(env, Mandate::Resume, !is_settled);
         }
         self.save(env);
@@ -271,13 +271,13 @@ impl Replica {
 
     fn step_down(&mut self, env: &mut Env) {
         let is_whole =
-            matches!(self.standing, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
+            matches!(self.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
         let handover = if is_whole { Some(Handover::Left) } else { self.handover };
         self.stand(env, ReplicaStatus::Superseded, handover);
     }
 
-    fn stand(&mut self, env: &mut Env, standing: ReplicaStatus, handover: Option<Handover>) {
-        if standing == ReplicaStatus::Superseded {
+    fn stand(&mut self, env: &mut Env, status: ReplicaStatus, handover: Option<Handover>) {
+        if status == ReplicaStatus::Superseded {
             env.count(Event::Superseded);
             self.recovery = None;
             self.streams = Default::default();
@@ -286,19 +286,19 @@ impl Replica {
             self.barriers.clear();
             self.drop_goals(env);
         }
-        self.standing = standing;
-        self.has_lost_writes &= standing != ReplicaStatus::Good;
+        self.status = status;
+        self.has_lost_writes &= status != ReplicaStatus::Good;
         self.replace_handover(handover);
         self.replaced = self.replaced.with(env.me.region);
         self.save(env);
         self.announce(env);
         self.choose_peers(env);
-        env.out.notices.push(Notice::ReplicaStatus { shard: self.shard, standing });
+        env.out.notices.push(Notice::ReplicaStatus { shard: self.shard, status });
     }
 
     /// Tells the peers that this node is about to delete the shard.
     pub fn leave(&mut self, env: &mut Env) {
-        if self.standing != ReplicaStatus::Superseded {
+        if self.status != ReplicaStatus::Superseded {
             self.stand(env, ReplicaStatus::Superseded, None);
         }
         self.set_handover(env, None);
@@ -318,14 +318,14 @@ impl Replica {
     }
 
     fn is_good_peer(&self, node: NodeId, claim: &Claim) -> bool {
-        claim.standing == ReplicaStatus::Good && self.is_current(node, claim)
+        claim.status == ReplicaStatus::Good && self.is_current(node, claim)
     }
 
     fn claim(&self) -> ShardMessage {
-        let &Replica { standing, handover, has_lost_writes, table, salvage, life, .. } = self;
+        let &Replica { status, handover, has_lost_writes, table, salvage, life, .. } = self;
         let displaced = self.displaced.clone();
         ShardMessage::Claim(Box::new(Claim {
-            standing,
+            status,
             handover,
             displaced,
             has_lost_writes,
@@ -348,19 +348,14 @@ impl Replica {
 
     fn record(&self) -> Record {
         let (table, salvage, cursors) = (self.table, self.salvage, self.saved_cursors);
-        let good = ReplicaRecord {
-            standing: ReplicaStatus::Good,
-            table,
-            salvage,
-            cursors,
-            ..ReplicaRecord::blank()
-        };
+        let good =
+            ReplicaRecord { status: ReplicaStatus::Good, table, salvage, cursors, ..ReplicaRecord::blank() };
         if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
             return Record::Replica(self.shard, good);
         }
-        let &Replica { standing, handover, has_lost_writes, .. } = self;
+        let &Replica { status, handover, has_lost_writes, .. } = self;
         let displaced = self.displaced.clone();
-        Record::Replica(self.shard, ReplicaRecord { standing, handover, displaced, has_lost_writes, ..good })
+        Record::Replica(self.shard, ReplicaRecord { status, handover, displaced, has_lost_writes, ..good })
     }
 
     fn save(&self, env: &mut Env) {
@@ -400,7 +395,7 @@ impl Replica {
 
     fn is_alive(&self, life: u64) -> bool {
         let has_data =
-            self.standing != ReplicaStatus::Superseded || self.handover.is_some_and(Handover::has_votes);
+            self.status != ReplicaStatus::Superseded || self.handover.is_some_and(Handover::has_votes);
         has_data && (life == self.life || Rule::PeerKeepsItsLife.is_off())
     }
 
@@ -426,7 +421,7 @@ impl Replica {
 
     pub fn state(&self, env: &Env) -> ReplicaState {
         ReplicaState {
-            standing: self.standing,
+            status: self.status,
             handover: self.handover,
             occupant: self.table[env.me.region.index()],
             is_confirmed: self.is_good() && self.peers().count() + 1 >= MAJORITY,
@@ -438,7 +433,7 @@ impl Replica {
     pub fn report(&self, env: &Env) -> ReplicaReport {
         ReplicaReport {
             shard: self.shard,
-            standing: self.standing,
+            status: self.status,
             leased: self.is_leased(env),
             gapless: self.gapless().map(|peer| peer.region).collect(),
             good_peers: self.peers().map(|peer| peer.region).collect(),

@@ -29,7 +29,7 @@ pub(super) struct Counted {
 
 impl Counted {
     pub fn new(node: NodeId, claim: &Claim) -> Counted {
-        let good = claim.standing == ReplicaStatus::Good;
+        let good = claim.status == ReplicaStatus::Good;
         let &Claim { life, handover, .. } = claim;
         Counted { node, life, good, handover, is_predecessor: false, recorded: None, interrupted: false }
     }
@@ -81,7 +81,7 @@ impl Replica {
     pub(super) fn candidate(&self, env: &Env, region: RegionId) -> Option<(NodeId, &Claim)> {
         let claims = self.claims.iter().filter(|(node, _)| node.region == region && env.is_reachable(**node));
         let usable = claims.filter(|(node, claim)| {
-            let is_recovering = matches!(claim.standing, ReplicaStatus::Recovering { .. });
+            let is_recovering = matches!(claim.status, ReplicaStatus::Recovering { .. });
             // One that waits to move back in is counted only as a predecessor.
             let has_left = claim.handover == Some(Handover::Left) && !self.is_current(**node, claim);
             self.is_good_peer(**node, claim) || (is_recovering && !has_left)
@@ -127,12 +127,12 @@ impl Replica {
         mut counted: Vec<Counted>,
         accepted: Option<&Loss>,
     ) -> Result<Vec<Counted>, Obstacle> {
-        let is_blank = |standing: ReplicaStatus| standing == ReplicaStatus::Recovering { blank: true };
+        let is_blank = |status: ReplicaStatus| status == ReplicaStatus::Recovering { blank: true };
         let peers: Vec<NodeId> = counted.iter().map(|peer| peer.node).collect();
-        let mut lost = usize::from(is_blank(self.standing) || self.has_lost_writes);
+        let mut lost = usize::from(is_blank(self.status) || self.has_lost_writes);
         for peer in peers {
             let claim = &self.claims[&peer];
-            lost += usize::from(if is_blank(claim.standing) {
+            lost += usize::from(if is_blank(claim.status) {
                 !self.count_predecessors(env, peer, &mut counted)?
             } else {
                 claim.has_lost_writes

@@ -103,7 +103,7 @@ impl Replica {
         };
         self.review_predecessor(env, nodes, mandate);
         let mandate = self.holder(env.me.region).map_or(mandate, |holder| mandate.against(holder, env.me));
-        match (&mut self.recovery, self.standing) {
+        match (&mut self.recovery, self.status) {
             (Some(recovery), _) if mandate != Mandate::Resume => recovery.mandate = mandate,
             (None, ReplicaStatus::Superseded) if mandate != Mandate::Resume && !self.is_obsolete => {
                 self.revive(env, mandate, true)
@@ -141,7 +141,7 @@ impl Replica {
 
     /// The operator says that the disk has lost nothing, so there is nothing to copy.
     pub fn vouch(&mut self, env: &mut Env) -> bool {
-        let is_own = self.standing == ReplicaStatus::Recovering { blank: false }
+        let is_own = self.status == ReplicaStatus::Recovering { blank: false }
             && self.holder(env.me.region) == Some(env.me)
             && !self.has_lost_writes;
         if is_own {
@@ -224,9 +224,7 @@ impl Replica {
     fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
         let Some(&node) = self.sources(env).first() else { return };
         let claim = &self.claims[&node];
-        if claim.standing == ReplicaStatus::Good
-            && self.standing == (ReplicaStatus::Recovering { blank: true })
-        {
+        if claim.status == ReplicaStatus::Good && self.status == (ReplicaStatus::Recovering { blank: true }) {
             recovery.counted = vec![Counted::new(node, claim)];
             recovery.pull_inventories();
             recovery.step = Step::Warming;
@@ -293,7 +291,7 @@ impl Replica {
             let is_chosen =
                 || self.candidate(env, peer.node.region).is_none_or(|(node, _)| node == peer.node);
             !peer.interrupted
-                && self.claim_of(peer).is_some_and(|claim| match claim.standing {
+                && self.claim_of(peer).is_some_and(|claim| match claim.status {
                     _ if peer.is_predecessor => {
                         claim.handover == peer.handover && self.is_predecessor(peer.node, claim)
                     }

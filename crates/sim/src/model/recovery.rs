@@ -59,7 +59,7 @@ pub enum Deed {
 struct Node {
     region: u8,
     number: u8,
-    standing: Status,
+    status: Status,
     /// The incarnation under which it acts or recovers.
     own: Holder,
     table: Table,
@@ -130,9 +130,9 @@ fn members(set: u8) -> impl Iterator<Item = usize> + Clone {
 }
 
 impl Node {
-    fn new(region: usize, number: u8, standing: Status) -> Node {
+    fn new(region: usize, number: u8, status: Status) -> Node {
         let (own, table, holds) = Default::default();
-        Node { region: region as u8, number, standing, own, table, holds, predecessor: None, attempt: None }
+        Node { region: region as u8, number, status, own, table, holds, predecessor: None, attempt: None }
     }
 
     fn region(&self) -> usize {
@@ -179,7 +179,7 @@ impl Recovery {
     fn merge(&self, node: &mut Node, table: Table) {
         node.table = std::array::from_fn(|region| node.table[region].max(table[region]));
         let superseded = node.table[node.region()] > node.own;
-        if superseded && node.standing == Status::Good && self.keeps(Rule::StopWhenSuperseded) {
+        if superseded && node.status == Status::Good && self.keeps(Rule::StopWhenSuperseded) {
             // What it holds matters only to a move, and would multiply the states.
             let has_moves = self.mishaps.iter().any(|(mishap, _)| matches!(mishap, Mishap::Move));
             let holds = node.holds.map(|holds| holds && has_moves);
@@ -195,7 +195,7 @@ impl Recovery {
 
     fn hear(&self, state: &mut State, node: usize, peer: usize) {
         let (peer, node) = (state.nodes[peer], &mut state.nodes[node]);
-        match (peer.standing, &mut node.attempt) {
+        match (peer.status, &mut node.attempt) {
             (Status::Superseded, attempt) => *attempt = None,
             (Status::Good, Some(attempt)) => attempt.claims[peer.region()] = Some(peer.own),
             _ => {}
@@ -208,12 +208,12 @@ impl Recovery {
         let regions =
             peers.clone().fold(1 << state.nodes[node].region, |regions, peer| regions | (1u8 << peer.region));
         let count = peers.clone().count();
-        let good = peers.clone().all(|peer| peer.standing == Status::Good);
+        let good = peers.clone().all(|peer| peer.status == Status::Good);
         let enough = match count {
             MAJORITY => good || !self.keeps(Rule::ThreeGoodOrAllFour),
             _ => {
                 count == REGIONS - 1
-                    && peers.filter(|peer| peer.standing == Status::Good).count() < MAJORITY
+                    && peers.filter(|peer| peer.status == Status::Good).count() < MAJORITY
                     && state.nodes[node].predecessor.is_none()
             }
         };
@@ -241,10 +241,10 @@ impl Recovery {
     fn ask_predecessor(&self, state: &mut State, node: usize, heir: usize) -> Option<()> {
         let Node { predecessor: Some(old), table, .. } = state.nodes[heir] else { return Some(()) };
         self.merge(&mut state.nodes[old], table);
-        let Node { standing, holds, .. } = state.nodes[old];
+        let Node { status, holds, .. } = state.nodes[old];
         let node = &mut state.nodes[node];
         node.holds = [0, 1].map(|deed| node.holds[deed] || holds[deed]);
-        (standing == Status::Superseded).then_some(())
+        (status == Status::Superseded).then_some(())
     }
 
     fn suffer(&self, state: &mut State) -> Option<()> {
@@ -253,10 +253,8 @@ impl Recovery {
         let index = state.nodes.iter().rposition(|node| node.region() == region)?;
         let old = state.nodes[index];
         match mishap {
-            Mishap::Reboot if old.standing == Status::Superseded => return None,
-            Mishap::Reboot => {
-                state.nodes[index] = Node { standing: Status::Recovering, attempt: None, ..old }
-            }
+            Mishap::Reboot if old.status == Status::Superseded => return None,
+            Mishap::Reboot => state.nodes[index] = Node { status: Status::Recovering, attempt: None, ..old },
             Mishap::Wipe => state.nodes[index] = Node::new(region, old.number, Status::Recovering),
             Mishap::Replace => state.nodes.push(Node::new(region, old.number + 1, Status::Recovering)),
             Mishap::Move => {
@@ -298,7 +296,7 @@ impl Recovery {
         for (deed, rule) in [(Deed::Vote, Rule::CopyVotes), (Deed::Promise, Rule::CopyPromises)] {
             node.holds[deed as usize] |= source.holds[deed as usize] && self.keeps(rule);
         }
-        (source.standing != Status::Superseded).then_some(())
+        (source.status != Status::Superseded).then_some(())
     }
 
     /// A disk only gains within one life, so the earliest copy is the worst, and the only one to try.
@@ -315,7 +313,7 @@ impl Recovery {
             node.table[peer.region()].number == peer.number || !self.keeps(Rule::IncarnationNonce)
         };
         let named = members(node.attempt?.counted).all(|peer| is_named(&state.nodes[peer]));
-        state.nodes[index] = Node { standing: Status::Good, predecessor: None, attempt: None, ..node };
+        state.nodes[index] = Node { status: Status::Good, predecessor: None, attempt: None, ..node };
         let mut rivals = state.nodes.iter().filter(|rival| rival.region == node.region);
         state.lost[node.region()] &= rivals.any(|rival| rival.number > node.number || rival.own > node.own);
         (named || !self.keeps(Rule::IgnoreSuperseded)).then_some(())
@@ -363,7 +361,7 @@ impl Model for Recovery {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.push(Action::Suffer);
         for (index, node) in state.nodes.iter().enumerate() {
-            match (node.standing, node.attempt) {
+            match (node.status, node.attempt) {
                 (Status::Good, _) => {
                     let free = |deed: &Deed| !node.holds[1 - *deed as usize];
                     actions.extend(
@@ -413,7 +411,7 @@ impl Model for Recovery {
             Property::always("majorities intersect", |_, state: &State| state.tallies != [None, None]),
             Property::sometimes("a seat recovers and counts", |_, state: &State| {
                 let counts =
-                    |node: &Node| node.standing == Status::Good && node.own.counter > 0 && node.holds[0];
+                    |node: &Node| node.status == Status::Good && node.own.counter > 0 && node.holds[0];
                 state.tallies[0].is_none() && state.nodes.iter().any(counts)
             }),
         ]

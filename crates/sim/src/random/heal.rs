@@ -4,7 +4,7 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, MAJORITY, REGIONS, ReaderPolicy, RegionId, RegionSet, ReplicaStatus, Report,
+    Answer, Freshness, GroupId, LeasePolicy, MAJORITY, REGIONS, RegionId, RegionSet, ReplicaStatus, Report,
     Settings, Slot,
 };
 
@@ -236,17 +236,17 @@ fn unsettled(world: &World, regions: RegionSet) -> Option<String> {
     let mut all = world.shards().flat_map(|shard| regions.iter().map(move |region| (shard, region)));
     let (shard, region) = all.find(|(shard, region)| !world.is_settled(*shard, *region))?;
     let node = world.node_for(shard, region);
-    let replicas = world.report(node).map(|report| report.seats).unwrap_or_default();
+    let replicas = world.report(node).map(|report| report.replicas).unwrap_or_default();
     let report = replicas.into_iter().find(|report| report.shard == shard);
     Some(format!(
         "{node} does not have {shard:?}: {:?}",
-        report.map(|report| (report.standing, report.waiting_for))
+        report.map(|report| (report.status, report.waiting_for))
     ))
 }
 
 fn gap(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
-        let mut replicas = world.report(node)?.seats.into_iter();
+        let mut replicas = world.report(node)?.replicas.into_iter();
         let replica = replicas.find(|replica| {
             world.node_for(replica.shard, node.region()) == node && replica.gapless.count() < REGIONS - 1
         })?;
@@ -259,12 +259,12 @@ fn unleased(world: &World) -> Option<String> {
     let settings = &world.setup.settings;
     let reports: Vec<_> =
         world.mapped().iter().filter_map(|node| Some((node, world.report(node)?))).collect();
-    let penalty = reports.iter().flat_map(|(_, report)| &report.links).any(|link| link.shunned);
-    if penalty || settings.readers == ReaderPolicy::None || settings.lease < Settings::default().lease {
+    let penalty = reports.iter().flat_map(|(_, report)| &report.links).any(|link| link.grants_suspended);
+    if penalty || settings.lease_policy == LeasePolicy::None || settings.lease < Settings::default().lease {
         return None;
     }
     let lacks_one = |report: &Report| {
-        report.seats.iter().any(|replica| replica.standing == ReplicaStatus::Good && !replica.leased)
+        report.replicas.iter().any(|replica| replica.status == ReplicaStatus::Good && !replica.leased)
     };
     reports.iter().find(|(_, report)| lacks_one(report)).map(|(node, _)| format!("{node} has none"))
 }
@@ -305,7 +305,7 @@ fn busy(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
         let report = world.report(node)?;
         let states = [
-            ("stale groups", report.seats.iter().any(|replica| replica.stale_groups > 0)),
+            ("stale groups", report.replicas.iter().any(|replica| replica.stale_groups > 0)),
             ("busy groups", report.busy_groups > 0),
             ("too many groups in memory", report.groups_in_memory > world.setup.settings.cached_groups),
         ];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use quorate_protocol::{REGIONS, ReaderPolicy, Settings};
+use quorate_protocol::{LeasePolicy, REGIONS, Settings};
 
 use super::draw::Draw;
 use super::episode::{Episode, Kind};
@@ -52,18 +52,22 @@ impl Plan {
 }
 
 pub(crate) fn settings(random: &mut Rng) -> Settings {
-    use ReaderPolicy::{Adaptive, All, None};
+    use LeasePolicy::{Adaptive, All, None};
     let usual = Settings::default();
     let (lease, ping_every) =
         random.one_of(&[(500, 50), (500, 100), (500, 100), (300, 100), (100, 50), (1000, 150)]);
     Settings {
         shards: random.one_of(&[1, 1, 1, 2, 3]),
-        readers: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
+        lease_policy: random.one_of(&[Adaptive, Adaptive, Adaptive, All, All, None]),
         lease: Duration::from_millis(lease),
         ping_every: Duration::from_millis(ping_every),
         idle_ping_factor: usual.idle_ping_factor,
         suspect_after: usual.suspect_after,
-        patience: random.one_of(&[usual.patience, usual.patience, Duration::from_millis(1500)]),
+        request_timeout: random.one_of(&[
+            usual.request_timeout,
+            usual.request_timeout,
+            Duration::from_millis(1500),
+        ]),
         cached_groups: random.one_of(&[0, 1, usual.cached_groups, usual.cached_groups]),
         busy_groups: random.one_of(&[1, usual.busy_groups, usual.busy_groups, usual.busy_groups]),
         pipeline: random.one_of(&[1, 2, 4, usual.pipeline]),

@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{mem, panic};
 
 use goldenscript::Context;
-use quorate_protocol::{Answer, Freshness, GroupId, ReaderPolicy, ReplicaStatus, Settings, Slot, Stop};
+use quorate_protocol::{Answer, Freshness, GroupId, LeasePolicy, ReplicaStatus, Settings, Slot, Stop};
 
 pub use self::shake::Shaken;
 use crate::names::{self, Node, Nodes, letters};
@@ -139,11 +139,11 @@ fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, 
     let mut settings = Settings { shards: 1, idle_ping_factor: 1, ..base.unwrap_or_default() };
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
-            ("readers", "all") => settings.readers = ReaderPolicy::All,
-            ("readers", "none") => settings.readers = ReaderPolicy::None,
+            ("readers", "all") => settings.lease_policy = LeasePolicy::All,
+            ("readers", "none") => settings.lease_policy = LeasePolicy::None,
             ("shards", _) => settings.shards = value.parse()?,
             ("lease", _) => settings.lease = Duration::from_millis(value.parse()?),
-            ("patience", _) => settings.patience = Duration::from_millis(value.parse()?),
+            ("request_timeout", _) => settings.request_timeout = Duration::from_millis(value.parse()?),
             ("busy_groups", _) => settings.busy_groups = value.parse()?,
             ("cached_groups", _) => settings.cached_groups = value.parse()?,
             ("pipeline", _) => settings.pipeline = value.parse()?,
@@ -336,7 +336,7 @@ impl Stage {
         let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
             let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
             let parts: Vec<String> = writes
-                .chain(entry.readers.map(|replicas| format!("(readers: {})", letters(replicas))))
+                .chain(entry.lease_regions.map(|replicas| format!("(readers: {})", letters(replicas))))
                 .collect();
             format!("slot {slot}: {}\n", if parts.is_empty() { "nothing".into() } else { parts.join(" ") })
         });
@@ -345,13 +345,13 @@ impl Stage {
 
     fn roles(&self) -> String {
         let copies = Nodes::ALL.iter().filter_map(|node| self.world.disk(node).groups.get(&self.group));
-        let ballot = copies.filter(|group| group.pledge.leading).map(|group| group.pledge.promise).max();
+        let ballot = copies.filter(|group| group.acceptor.leading).map(|group| group.acceptor.promise).max();
         let log = self.world.oracle.logs.get(&self.group);
-        let readers = log.map(|log| log.lease_regions_after(Slot(log.end().0))).unwrap_or_default();
+        let lease_regions = log.map(|log| log.lease_regions_after(Slot(log.end().0))).unwrap_or_default();
         format!(
             "leader: {}, readers: {}",
             letters(ballot.iter().map(|ballot| ballot.region).collect()),
-            letters(readers)
+            letters(lease_regions)
         )
     }
 
@@ -375,8 +375,8 @@ impl Stage {
 
     fn status(&self, node: Node) -> Option<String> {
         let shard = self.world.shard_of(self.group);
-        let replica = self.world.report(node)?.seats.into_iter().find(|replica| replica.shard == shard)?;
-        Some(match replica.standing {
+        let replica = self.world.report(node)?.replicas.into_iter().find(|replica| replica.shard == shard)?;
+        Some(match replica.status {
             ReplicaStatus::Good if replica.stale_groups > 0 => {
                 format!("{node}: good, stale groups: {}\n", replica.stale_groups)
             }

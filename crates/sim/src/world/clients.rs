@@ -113,8 +113,9 @@ impl World {
     }
 
     /// A process that runs answers within its patience, whatever its disk and its peers do.
-    pub(super) fn check_patience(&mut self) {
-        let limit = self.now().saturating_sub(self.setup.settings.patience.as_micros() as Micros + SECOND);
+    pub(super) fn check_timeouts(&mut self) {
+        let limit =
+            self.now().saturating_sub(self.setup.settings.request_timeout.as_micros() as Micros + SECOND);
         for node in self.awake().iter() {
             let process = self.process(node);
             if let Some((ticket, oldest)) = process.pending.first_key_value() {

@@ -149,7 +149,7 @@ impl World {
         self.follow_map();
         self.tend_links();
         self.report_damage();
-        self.check_patience();
+        self.check_timeouts();
         self.agenda.add(HOUSEKEEPING_EVERY, Event::Housekeeping);
     }
 
@@ -191,7 +191,7 @@ impl World {
                 "repair: {node} was right, and is outvoted"
             );
         }
-        if let Notice::Health { healthy: false, .. } | Notice::Shunned { .. } = notice {
+        if let Notice::Health { healthy: false, .. } | Notice::GrantsSuspended { .. } = notice {
             self.cues.push((Cue::Suspects, node, None));
         }
     }

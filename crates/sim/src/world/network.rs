@@ -203,11 +203,11 @@ impl World {
         for node in running.iter() {
             wanted[node.index()] = self.process(node).host.peers().into_iter().map(Node::from).collect();
         }
-        let (awake, patience) = (self.awake(), self.now().saturating_sub(self.setup.link_timeout));
+        let (awake, overdue) = (self.awake(), self.now().saturating_sub(self.setup.link_timeout));
         for (one, other) in running.iter().flat_map(|one| running.iter().map(move |other| (one, other))) {
             let items = wanted[one.index()].contains(other);
             let pipe = self.network.pipe(one, other);
-            let stuck = pipe.lanes[0].front().is_some_and(|first| first.due < patience);
+            let stuck = pipe.lanes[0].front().is_some_and(|first| first.due < overdue);
             if pipe.open && (stuck || !(items || wanted[other.index()].contains(one))) {
                 self.reset(one, other);
             } else if !pipe.open && items && awake.contains(one) && awake.contains(other) {

@@ -86,8 +86,8 @@ impl World {
         let Placement { mapped, last_holder, incarnation, .. } = row[region.index()];
         let mut holders =
             row.iter().filter_map(|other| self.host(other.mapped)?.table(shard)?[region.index()]);
-        let standing = self.host(mapped).and_then(|host| host.standing(shard));
-        standing == Some(ReplicaStatus::Good)
+        let status = self.host(mapped).and_then(|host| host.status(shard));
+        status == Some(ReplicaStatus::Good)
             && mapped == last_holder
             && holders.all(|holder| holder.incarnation <= incarnation)
     }
@@ -98,10 +98,10 @@ impl World {
         let Placement { mapped, last_holder, incarnation, announced, .. } =
             self.placements[usize::from(shard.0)][region.index()];
         let is_rival = |node: Node| {
-            let standing = self.host(node).and_then(|host| host.standing(shard));
+            let status = self.host(node).and_then(|host| host.status(shard));
             node.region() == region
                 && node != last_holder
-                && matches!(standing, Some(ReplicaStatus::Recovering { .. }))
+                && matches!(status, Some(ReplicaStatus::Recovering { .. }))
         };
         let is_fenced = announced.incarnation > incarnation && announced.node != last_holder.id();
         mapped != last_holder || is_fenced || Nodes::ALL.iter().any(is_rival)
@@ -116,7 +116,7 @@ impl World {
 
     /// A real node deletes its copy only if the holder knows of every incarnation that it knows of itself.
     fn has_been_succeeded(&self, shard: Shard, node: Node) -> bool {
-        let occupant = |node: Node| self.host(node).and_then(|host| host.seat(shard)?.occupant);
+        let occupant = |node: Node| self.host(node).and_then(|host| host.replica(shard)?.occupant);
         self.is_settled(shard, node.region())
             && occupant(self.node_for(shard, node.region())) >= occupant(node)
     }
@@ -135,10 +135,10 @@ impl World {
 
     fn is_vacant(&self, shard: Shard, region: RegionId) -> bool {
         let Placement { last_holder, intact, .. } = self.placements[usize::from(shard.0)][region.index()];
-        let stored = || self.disk(last_holder).replicas.get(&shard).map(|record| record.standing);
-        let standing = self.host(last_holder).and_then(|host| host.standing(shard)).or_else(stored);
+        let stored = || self.disk(last_holder).replicas.get(&shard).map(|record| record.status);
+        let status = self.host(last_holder).and_then(|host| host.status(shard)).or_else(stored);
         let was_fenced =
-            matches!(standing, Some(ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }));
+            matches!(status, Some(ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true }));
         !intact || was_fenced || self.is_contested(shard, region)
     }
 
@@ -209,18 +209,18 @@ impl World {
     pub(super) fn follow_map(&mut self) {
         for node in self.awake().iter() {
             for shard in self.shards() {
-                let standing = self.process(node).host.standing(shard);
+                let status = self.process(node).host.status(shard);
                 let nodes = self.ids(shard);
                 let mapped = self.node_for(shard, node.region());
-                if mapped == node && standing != Some(ReplicaStatus::Good) {
+                if mapped == node && status != Some(ReplicaStatus::Good) {
                     let mandate = self.mandate(shard, node.region());
                     self.call(node, |host, now| host.acquire(now, shard, nodes, mandate));
                 } else if mapped != node
-                    && standing.is_some()
+                    && status.is_some()
                     && self.has_been_succeeded(shard, node)
                     && self.random.u8(..8) == 0
                 {
-                    self.call(node, |host, now| host.release(now, shard));
+                    self.call(node, |host, now| host.delete_shard(now, shard));
                 }
             }
         }
@@ -229,7 +229,7 @@ impl World {
     /// A move from a node that no longer has the replica is a replacement: it must not wait for the others.
     fn mandate(&self, shard: Shard, region: RegionId) -> Mandate {
         let is_holder = |node: NodeId| {
-            self.host(node.into()).and_then(|host| host.standing(shard)) == Some(ReplicaStatus::Good)
+            self.host(node.into()).and_then(|host| host.status(shard)) == Some(ReplicaStatus::Good)
         };
         let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][region.index()];
         match mandate {
@@ -243,7 +243,7 @@ impl World {
     /// A node that claims good standing from its disk alone is held to that.
     pub(super) fn started(&mut self, node: Node) {
         for shard in self.shards() {
-            let good = self.process(node).host.standing(shard) == Some(ReplicaStatus::Good);
+            let good = self.process(node).host.status(shard) == Some(ReplicaStatus::Good);
             let placement = self.placement(shard, node.region());
             if good && placement.last_holder == node && !placement.intact {
                 placement.intact = true;
@@ -255,7 +255,7 @@ impl World {
     /// A record has become durable.
     pub(super) fn recorded(&mut self, node: Node, record: &Record) {
         match record {
-            Record::Replica(shard, record) if record.standing == ReplicaStatus::Good => {
+            Record::Replica(shard, record) if record.status == ReplicaStatus::Good => {
                 if let Some(holder) =
                     record.table[node.region().index()].filter(|holder| holder.node == node.id())
                 {
@@ -294,7 +294,8 @@ impl World {
             entries.all(|(slot, (entry, _))| disks(group).any(|disk| disk.holds(group, slot, entry)))
         });
         let has_ballots = self.oracle.leaders.iter().all(|(&group, &ballot)| {
-            disks(group).any(|disk| disk.groups.get(&group).is_some_and(|held| held.pledge.promise >= ballot))
+            disks(group)
+                .any(|disk| disk.groups.get(&group).is_some_and(|held| held.acceptor.promise >= ballot))
         });
         has_entries && has_ballots
     }
@@ -315,7 +316,7 @@ impl World {
     pub(super) fn check_promised(&self, group: GroupId) {
         let ballot = self.oracle.leaders[&group];
         self.check_majority(group, ballot, |disk| {
-            disk.groups.get(&group).is_some_and(|held| held.pledge.promise >= ballot)
+            disk.groups.get(&group).is_some_and(|held| held.acceptor.promise >= ballot)
         });
     }
 

@@ -61,7 +61,7 @@ impl World {
         if machine.counter.is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq) {
             machine.counter = Some(*stamp);
             for (id, group) in groups.clone() {
-                self.hold_to(node, &Record::AcceptorState(id, group.pledge));
+                self.hold_to(node, &Record::AcceptorState(id, group.acceptor));
                 group.votes.into_values().for_each(|vote| self.hold_to(node, &Record::Vote(id, vote)));
             }
         }
@@ -81,10 +81,10 @@ impl World {
     fn hold_to(&mut self, node: Node, record: &Record) {
         match record {
             Record::Vote(group, vote) => self.oracle.voted(node, *group, vote),
-            Record::AcceptorState(group, pledge)
-                if pledge.leading && Some(&pledge.promise) > self.oracle.leaders.get(group) =>
+            Record::AcceptorState(group, acceptor)
+                if acceptor.leading && Some(&acceptor.promise) > self.oracle.leaders.get(group) =>
             {
-                self.oracle.leaders.insert(*group, pledge.promise);
+                self.oracle.leaders.insert(*group, acceptor.promise);
                 self.check_promised(*group);
             }
             _ => {}
@@ -103,7 +103,7 @@ impl World {
         let is_saved = match message {
             Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
             Message::Group(group, GroupMessage::Promise { ballot, applied, votes, .. }) => {
-                let promise = durable.groups.get(group).map(|group| group.pledge.promise);
+                let promise = durable.groups.get(group).map(|group| group.acceptor.promise);
                 promise >= Some(*ballot)
                     && durable.applied(*group) >= *applied
                     && votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot))
@@ -152,7 +152,7 @@ impl World {
                         ));
                         self.check_durable(group, end);
                         self.cues.push((Cue::Decides, node, Some(group)));
-                        if entries.iter().any(|entry| entry.readers.is_some()) {
+                        if entries.iter().any(|entry| entry.lease_regions.is_some()) {
                             self.cues.push((Cue::ChangesLeaseRegions, node, Some(group)));
                         }
                     }

@@ -192,7 +192,7 @@ fn replicate(store: &Store, votes: &mpsc::Receiver<Bunch>) -> Result<Replicated>
             let mut records: Vec<_> = applied.try_iter().collect();
             for bunch in [first].into_iter().chain(votes.try_iter()) {
                 for (group, vote) in &bunch {
-                    let pledge = AcceptorState { highest: vote.slot, ..store.load(*group)?.pledge };
+                    let pledge = AcceptorState { highest: vote.slot, ..store.load(*group)?.acceptor };
                     records
                         .extend([Record::AcceptorState(*group, pledge), Record::Vote(*group, vote.clone())]);
                 }

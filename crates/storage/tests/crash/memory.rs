@@ -39,7 +39,7 @@ pub fn dirty_much(folder: &Path, notes: &Notes) {
         let body = if is_edit { Vec::new() } else { noise(100, &mut random).repeat(10_000) };
         let change = upsert(user + 1, step % MESSAGES + 1, body, &mut random);
         let txn = masked_transaction(1, vec![change], is_edit.then_some("time"), &mut random);
-        let (entry, head) = (Entry { txns: [txn].into(), readers: None }, &mut heads[user as usize]);
+        let (entry, head) = (Entry { txns: [txn].into(), lease_regions: None }, &mut heads[user as usize]);
         let advance = Advance { group: group_of(user + 1), head: head.after(&entry), entries: vec![entry] };
         // A store that is behind may block, or apply nothing.
         while *head != advance.head {

@@ -82,7 +82,7 @@ impl State {
         let kept = Vec::from_iter(kept.map(|file| file.file_name().into_string().unwrap()));
         let mut listed = BTreeMap::new();
         for (records, saved) in state.records.iter_mut().zip(saved) {
-            (records.stamp, records.replicas) = (saved.stamp, saved.seats.iter().cloned().collect());
+            (records.stamp, records.replicas) = (saved.stamp, saved.replicas.iter().cloned().collect());
             let (mut unsettled, mut stops) = (BTreeMap::new(), BTreeMap::from_iter(saved.stopped.clone()));
             for (&user, acceptor) in &mut records.acceptors {
                 let group = logs.group(user);
@@ -93,7 +93,7 @@ impl State {
                 *acceptor = Acceptor { stop: stops.remove(&group), ..Acceptor::of(&stored, logs, user)? };
                 state.applied[user] = applied;
                 unsettled.extend(acceptor.votes.keys().last().map(|&slot| (group, slot)));
-                listed.extend((stored != Stored::default()).then_some((group, (stored.pledge, head))));
+                listed.extend((stored != Stored::default()).then_some((group, (stored.acceptor, head))));
                 records.kept.extend(kept.iter().filter_map(|name| Some((user, kept_slot(name, group)?))));
             }
             ensure!(stops.is_empty(), "groups of another partition are stopped: {stops:?}");
@@ -129,7 +129,7 @@ impl Acceptor {
                 loses.with_context(|| format!("user {user} has a vote that nobody made: {:?}", vote.slot))?;
             votes.insert(vote.slot, (vote.ballot, loses));
         }
-        Ok(Acceptor { state: stored.pledge, votes, stop: None })
+        Ok(Acceptor { state: stored.acceptor, votes, stop: None })
     }
 
     /// The same, without the votes that a load leaves out because their slots have been applied.

@@ -95,7 +95,7 @@ pub fn delivery(user: i64, message: i64, size: usize) -> Entry {
         pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
     let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
     let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, ReadSet::default(), mutations);
-    Entry { txns: [commit.into_txn()].into(), readers: None }
+    Entry { txns: [commit.into_txn()].into(), lease_regions: None }
 }
 
 pub fn has_message(view: &View, user: i64, message: i64) -> Result<bool> {

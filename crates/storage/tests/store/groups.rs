@@ -46,9 +46,9 @@ fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
 
     let disk = disk.reopen();
     assert_eq!(disk.saved.stamp.seq, Seq(7));
-    assert_eq!(disk.saved.seats, [(Shard(3), seat)]);
+    assert_eq!(disk.saved.replicas, [(Shard(3), seat)]);
     assert_eq!(disk.saved.unsettled, [(ada, Slot(4))]);
-    let stored = Stored { pledge: pledge(4), head: head(2), votes: vec![vote(3), vote(4)] };
+    let stored = Stored { acceptor: pledge(4), head: head(2), votes: vec![vote(3), vote(4)] };
     assert_eq!(disk.store.load(ada).unwrap(), stored);
     assert_eq!(disk.store.local("map").unwrap().unwrap(), b"here");
 }

@@ -37,7 +37,7 @@ fn put_back(dir: TempDir, kept: &Path) -> (Fixture, Restored) {
     let restored = restore(dir.path(), kept, &OPTIONS).unwrap();
     assert!(read_files(kept) == before);
     let disk = Fixture::open(dir);
-    assert_eq!(Vec::from_iter(disk.saved.seats.iter().map(|(_, seat)| seat.standing)), [OLD; 4]);
+    assert_eq!(Vec::from_iter(disk.saved.replicas.iter().map(|(_, seat)| seat.status)), [OLD; 4]);
     (disk, restored)
 }
 
