@@ -96,13 +96,18 @@ struct Names<'a> {
 
 impl<'a> Names<'a> {
     /// Those that continue with `part`, if any do.
+    #[inline]
     fn followed_by(self, part: &[u8]) -> Option<Names<'a>> {
+        let [name] = self.names else { return self.search(part) };
+        let rest = name.as_bytes().get(self.matched..)?;
+        let continues = rest.len() >= part.len() && rest.iter().zip(part).all(|(a, b)| a == b);
+        continues.then_some(Names { matched: self.matched + part.len(), ..self })
+    }
+
+    /// Does the same as [`Names::followed_by`] for any number of names.
+    #[inline(never)]
+    fn search(self, part: &[u8]) -> Option<Names<'a>> {
         let rest = |name: &'a str| name.as_bytes().get(self.matched..).unwrap_or_default();
-        if let [name] = self.names {
-            let continues =
-                rest(name).len() >= part.len() && rest(name).iter().zip(part).all(|(a, b)| a == b);
-            return continues.then_some(Names { matched: self.matched + part.len(), ..self });
-        }
         let before = self.names.partition_point(|name| rest(name) < part);
         let count = self.names[before..].partition_point(|name| rest(name).starts_with(part));
         let names = &self.names[before..before + count];
@@ -124,6 +129,7 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
+    #[inline]
     fn spend(&self, units: usize) -> Flow {
         self.meter.spend(units).map_break(|()| None)
     }

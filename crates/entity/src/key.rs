@@ -131,7 +131,7 @@ impl LastHash {
             _ if bytes.len() > MAX_KEY_BYTES => blake3::hash(bytes),
             _ => last.insert((bytes.into(), blake3::hash(bytes))).1,
         };
-        std::array::from_fn(|place| hash.as_bytes()[place])
+        *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
     }
 }
 
@@ -140,8 +140,19 @@ pub fn tenant_of(project: &[u8]) -> Tenant {
     Tenant(u64::from_le_bytes(LAST_PROJECT.with(|last| last.hash(project))))
 }
 
+/// Checks the id of a project, a database or a namespace, which may `also` have some further characters.
+#[inline]
 fn check_dimension(what: &str, id: &[u8], also: &[u8]) -> Result<(), Invalid> {
-    let allowed = |c: &u8| c.is_ascii_alphanumeric() || matches!(c, b'.' | b'-' | b'_') || also.contains(c);
+    /// Whether each byte may be part of any id.
+    const ALLOWED: [bool; 256] = {
+        let (mut allowed, mut byte) = ([false; 256], 0u8);
+        while byte.is_ascii() {
+            allowed[byte as usize] = byte.is_ascii_alphanumeric() || matches!(byte, b'.' | b'-' | b'_');
+            byte += 1;
+        }
+        allowed
+    };
+    let allowed = |byte: &u8| ALLOWED[usize::from(*byte)] || also.contains(byte);
     require!(
         id.len() <= 100 && id.iter().all(allowed),
         "{:?} is not a {what} id: use at most 100 letters, digits, dots, hyphens and underscores",

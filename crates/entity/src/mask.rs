@@ -195,15 +195,15 @@ fn select(
     out: &mut Vec<u8>,
 ) -> ControlFlow<()> {
     let search = cost::FIELD * (1 + paths.len().max(1).ilog2() as usize);
-    for property in wire::delimited(entity, field::PROPERTIES) {
+    for (name, value) in stored::properties(entity) {
         meter.spend(search)?;
-        let Some((name, value)) = stored::name_and_value(property) else { continue };
         let paths = &paths[paths.partition_point(|path| path.name_at(depth) < name)..];
         let paths = &paths[..paths.partition_point(|path| path.name_at(depth) == name)];
         let Some(first) = paths.first() else { continue };
         if first.rest.len() <= depth {
-            meter.spend(property.len() * depth / 4)?;
-            wire::put_bytes(out, field::PROPERTIES, &[property]);
+            let size = wire::delimited_size(1, name.len()) + wire::delimited_size(2, value.len());
+            meter.spend(size * depth / 4)?;
+            stored::copy_property(out, name, value);
         } else if let Outline { entity: Some(embedded), excluded, .. } = Outline::of(value) {
             let mut inner = Vec::new();
             select(paths, depth + 1, embedded, meter, &mut inner)?;

@@ -90,6 +90,7 @@ impl<'a> Meter<'a> {
     }
 
     /// Counts work that is about to be done. If this breaks, the caller must not do it.
+    #[inline]
     pub(crate) fn spend(&self, units: usize) -> ControlFlow<()> {
         let spent = self.spent.get().saturating_add(units as u64);
         self.spent.set(spent);
@@ -123,6 +124,7 @@ impl<'a> Meter<'a> {
     }
 
     /// Whether a read that can return a partial answer should do so.
+    #[inline]
     pub(crate) fn wants_pause(&self) -> bool {
         self.hurried.get() || self.spent() >= Meter::BATCH_WORK
     }

@@ -56,7 +56,16 @@ fn tagged(out: &mut ShortBytes, tag: u8) -> &mut ShortBytes {
 }
 
 /// Appends a string or a blob. Its zeros are escaped, so that a zero can end it.
-pub fn text(out: &mut ShortBytes, mut text: &[u8]) {
+pub fn text(out: &mut ShortBytes, text: &[u8]) {
+    if text.iter().any(|&byte| matches!(byte, END | ESCAPE)) {
+        return escaped_text(out, text);
+    }
+    out.append(text);
+    out.push(END);
+}
+
+#[cold]
+fn escaped_text(out: &mut ShortBytes, mut text: &[u8]) {
     while let Some(place) = text.iter().position(|&byte| matches!(byte, END | ESCAPE)) {
         out.append(&text[..place]);
         out.append(&[ESCAPE, text[place] + 1]);

@@ -15,6 +15,7 @@ pub struct PackedList(Vec<u8>);
 /// A number and a byte string.
 pub type Item<'a> = (u64, &'a [u8]);
 
+#[inline]
 fn take_item<'a>(rest: &mut &'a [u8]) -> Option<Item<'a>> {
     Some((take_varint(rest)?, take_bytes(rest)?))
 }

@@ -75,8 +75,11 @@ impl Read {
             });
             groups[place].1.push(&key);
         }
-        let read = |(group, keys)| Read::of(scope, group, Request::Lookup(keys, mask.clone()));
-        Ok(groups.into_iter().map(read).collect())
+        let mut reads = Vec::with_capacity(groups.len());
+        for (group, keys) in &mut groups {
+            reads.push(Read::of(scope, *group, Request::Lookup(std::mem::take(keys), mask.clone())));
+        }
+        Ok(reads)
     }
 
     /// Checks a query, and returns its ancestor's group with the read.

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use bytes::Bytes;
 
-use crate::message::wire::{self, Field, delimited_size, take_field};
-use crate::message::{Irregular, Key, field};
+use crate::message::wire::{self, Field, delimited_size, take_delimited, take_field};
+use crate::message::{Irregular, Key, Property, field};
 use crate::value::{micros, timestamp};
 use crate::{Corrupt, Rows, layout, pb};
 
@@ -49,15 +49,11 @@ impl<'a> Stored<'a> {
 
     /// Finds the parts of a row, without looking inside the entity.
     pub fn parse(row: &'a [u8]) -> Result<Stored<'a>, Corrupt> {
-        let mut fields = wire::fields(row);
-        match [fields.next(), fields.next(), fields.nth(1)] {
-            [
-                Some((ENTITY, Field::Bytes(entity))),
-                Some((VERSION, Field::Number(version))),
-                Some((CREATE_TIME, Field::Bytes(create_time))),
-            ] => Ok(Stored { entity, version, create_time }),
-            _ => Err(DAMAGED),
-        }
+        let mut rest = row;
+        let entity = take_delimited(&mut rest, ENTITY).ok_or(DAMAGED)?;
+        let Ok(Some((VERSION, Field::Number(version)))) = take_field(&mut rest) else { return Err(DAMAGED) };
+        take_delimited(&mut rest, UPDATE_TIME).ok_or(DAMAGED)?;
+        Ok(Stored { entity, version, create_time: take_delimited(&mut rest, CREATE_TIME).ok_or(DAMAGED)? })
     }
 
     /// When the entity was created, in microseconds since 1970.
@@ -68,7 +64,7 @@ impl<'a> Stored<'a> {
 
     /// The entity's encoded `Key`.
     pub fn encoded_key(self) -> Result<&'a [u8], Corrupt> {
-        wire::delimited(self.entity, field::KEY).next().ok_or(DAMAGED)
+        take_delimited(&mut { self.entity }, field::KEY).ok_or(DAMAGED)
     }
 
     /// The entity's key.
@@ -89,17 +85,19 @@ pub fn describe(entity: &[u8]) -> String {
     key.map(|key| key.describe()).unwrap_or_default()
 }
 
-/// The name and the encoded `Value` of each property of an `Entity` in normal form.
+/// The properties of an `Entity` in normal form, which follow its key if it has one.
 #[inline]
-pub fn properties(entity: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    wire::delimited(entity, field::PROPERTIES).filter_map(name_and_value)
+pub fn properties(mut entity: &[u8]) -> impl Iterator<Item = Property<'_>> {
+    take_delimited(&mut entity, field::KEY);
+    std::iter::from_fn(move || take_property(&mut entity))
 }
 
-/// The name and the encoded `Value` of one property in normal form.
-#[inline]
-pub fn name_and_value(mut property: &[u8]) -> Option<(&[u8], &[u8])> {
-    let (field::PROPERTY_NAME, Field::Bytes(name)) = take_field(&mut property).ok()?? else { return None };
-    let (field::PROPERTY_VALUE, Field::Bytes(value)) = take_field(&mut property).ok()?? else { return None };
+/// Takes the next property of an `Entity` in normal form. Returns `None` if anything else comes next.
+#[inline(always)]
+pub fn take_property<'a>(rest: &mut &'a [u8]) -> Option<Property<'a>> {
+    let mut property = take_delimited(rest, field::PROPERTIES)?;
+    let name = take_delimited(&mut property, field::PROPERTY_NAME)?;
+    let value = take_delimited(&mut property, field::PROPERTY_VALUE)?;
     property.is_empty().then_some((name, value))
 }
 

@@ -4,8 +4,7 @@
 //! reach a row.
 
 use crate::head::Head;
-use crate::message::wire::{self, Field, take_field};
-use crate::message::{Content, Irregular, Key, Nesting, Value, array_items, field};
+use crate::message::{Content, Irregular, Key, Nesting, Value, array_items, field, wire};
 use crate::stored::{self, Stored};
 use crate::{Corrupt, Outcome, index, layout};
 
@@ -32,8 +31,8 @@ fn validate_entity_row(row: &[u8]) -> Result<(), Corrupt> {
     is_valid_entity(stored.entity).then_some(()).ok_or(stored::DAMAGED)
 }
 
-/// Whether an encoded `Entity` can be stored: it is regular throughout, it has a key, its properties have
-/// names that rise, and all of its values have content. Every entity in normal form passes.
+/// Whether an encoded `Entity` can be stored: it is regular throughout, it begins with a key, its
+/// properties have names that rise, and all of its values have content. Every entity in normal form passes.
 pub(crate) fn is_valid_entity(entity: &[u8]) -> bool {
     validate_entity(entity, Nesting::OUTERMOST) == Ok(true)
 }
@@ -45,24 +44,23 @@ pub(crate) fn is_valid_value(value: &[u8]) -> bool {
 
 /// Returns whether the entity has a key.
 fn validate_entity(mut entity: &[u8], nesting: Nesting) -> Result<bool, Irregular> {
-    let (mut has_key, mut last_name) = (false, &[][..]);
-    while let Some(field) = take_field(&mut entity)? {
-        match field {
-            (field::KEY, Field::Bytes(key)) if !has_key => {
-                has_key = Key::parse_within(key, nesting).map(|_| true)?
-            }
-            (field::PROPERTIES, Field::Bytes(property)) => {
-                let (name, value) = stored::name_and_value(property).ok_or(Irregular)?;
-                if !last_name.iter().lt(name) {
-                    return Err(Irregular);
-                }
-                last_name = wire::utf8(name)?;
-                validate_value(value, nesting.inner()?.inner()?)?;
-            }
-            _ => return Err(Irregular),
+    let key = match entity.first() {
+        Some(first) if u32::from(first >> 3) == field::KEY => {
+            Some(wire::take_delimited(&mut entity, field::KEY).ok_or(Irregular)?)
         }
+        _ => None,
+    };
+    key.map_or(Ok(()), |key| Key::parse_within(key, nesting).map(drop))?;
+    let mut last_name = &[][..];
+    while !entity.is_empty() {
+        let (name, value) = stored::take_property(&mut entity).ok_or(Irregular)?;
+        if !last_name.iter().lt(name) {
+            return Err(Irregular);
+        }
+        last_name = wire::utf8(name)?;
+        validate_value(value, nesting.inner()?.inner()?)?;
     }
-    Ok(has_key)
+    Ok(key.is_some())
 }
 
 fn validate_value(value: &[u8], nesting: Nesting) -> Result<(), Irregular> {

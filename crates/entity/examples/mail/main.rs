@@ -1,9 +1,10 @@
 //! What this crate spends on the `mail` workload: one thread, rows in memory, and no network or disk.
 //!
-//!     cargo run --release -p quorate-entity --example mail -- [--full] [--cold]
+//!     cargo run --release -p quorate-entity --example mail -- [--full] [--cold] [--short]
 //!
 //! `--full` gives every user thirty messages with bodies. `--cold` empties the core's own caches before each
-//! step, as the rest of a node's work does.
+//! step, as the rest of a node's work does. `--short` is small enough for callgrind, which counts instructions
+//! however busy the machine is: pass it `--zero-before=*Run::measure --toggle-collect=*Stopwatch::time`.
 
 mod parse;
 mod requests;
@@ -61,8 +62,8 @@ struct Run {
 
 fn main() {
     let has = |flag: &str| std::env::args().any(|argument| argument == flag);
-    let users = if has("--full") { 5000 } else { 50_000 };
-    let writes = if has("--cold") { 3000 } else { 30_000 };
+    let users = if has("--full") || has("--short") { 5000 } else { 50_000 };
+    let writes = if has("--cold") || has("--short") { 3000 } else { 30_000 };
     fastrand::seed(1);
     let mut run = Run {
         mailboxes: (0..users).map(|_| Mailbox::default()).collect(),
@@ -73,13 +74,7 @@ fn main() {
     };
     (0..users).for_each(|user| run.preload(user, has("--full")));
     (0..users / 2).for_each(|_| run.write());
-    run.watch =
-        Stopwatch { ballast: vec![1; if has("--cold") { 4 << 20 } else { 0 }], ..Stopwatch::default() };
-    run.traffic = [0; 4];
-    for _ in 0..writes {
-        run.write();
-        (0..READS_PER_WRITE).for_each(|_| run.read());
-    }
+    run.measure(writes, has("--cold"));
     run.report(writes as f64);
 }
 
@@ -96,6 +91,17 @@ impl Run {
         let mutations = entities.chain([requests::user(user)]).map(|entity| mutation(Upsert(entity)));
         self.commit(user, ReadSet::default(), mutations.collect());
         self.mailboxes[user].messages = ids;
+    }
+
+    #[inline(never)]
+    fn measure(&mut self, writes: usize, is_cold: bool) {
+        self.watch =
+            Stopwatch { ballast: vec![1; if is_cold { 4 << 20 } else { 0 }], ..Stopwatch::default() };
+        self.traffic = [0; 4];
+        for _ in 0..writes {
+            self.write();
+            (0..READS_PER_WRITE).for_each(|_| self.read());
+        }
     }
 
     /// Popularity follows Zipf's law with an exponent of 0.9, cut flat at one write a second.
@@ -144,7 +150,7 @@ impl Run {
         let mut observed = ReadSet::default();
         if !keys.is_empty() {
             let (request, mailbox) = (requests::lookup(keys), &self.mailboxes[user]);
-            answer(mailbox, parse::lookup(&request));
+            warm_up(mailbox, parse::lookup(&request));
             self.watch.time("write: its lookup", || {
                 let reply = answer(mailbox, parse::lookup(&request).observing());
                 observed.merge(reply.observed).unwrap();
@@ -156,6 +162,7 @@ impl Run {
     fn commit(&mut self, user: usize, observed: ReadSet, mutations: Vec<pb::Mutation>) {
         let (request, id, now) =
             (requests::commit(mutations), TxnId(fastrand::u128(..).to_le_bytes()), self.now);
+        forget_last_group();
         let mutations = self.watch.time("write: decode and check", || parse::commit(&request));
         let txn =
             self.watch.time("write: package", || Commit::new(id, now, now, observed, mutations).into_txn());
@@ -196,8 +203,7 @@ impl Run {
                 (["read: state, decode", "read: state, answer"], parse::lookup, request)
             }
         };
-        // The first run brings the rows into the core's caches. Finding them in memory is the store's cost.
-        answer(&self.mailboxes[user], parse(&request));
+        warm_up(&self.mailboxes[user], parse(&request));
         let read = self.watch.time(names[0], || parse(&request));
         self.watch.time(names[1], || answer(&self.mailboxes[user], read).body.len());
     }
@@ -231,4 +237,15 @@ fn answer(mailbox: &Mailbox, read: Read) -> Reply {
     std::hint::black_box((read.footprint(), read.size()));
     let meter = Meter::allowing(Meter::MAX_WORK);
     quorate_entity::read_metered(mailbox, mailbox.applied, &read, &meter).unwrap().unwrap()
+}
+
+/// Brings a read's rows into the core's caches, because finding them in memory is the store's cost.
+fn warm_up(mailbox: &Mailbox, read: Read) {
+    answer(mailbox, read);
+    forget_last_group();
+}
+
+/// A thread remembers the hash of the last group, but in a node the next request is for another.
+fn forget_last_group() {
+    quorate_entity::group_of(&key(usize::MAX - 1, None)).unwrap();
 }

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{GroupIndex, Index, State};
 use crate::indexed::each_indexed;
-use crate::message::wire::{put_varint, take_bytes, take_varint};
+use crate::message::wire::{put_varint, take_bytes, take_varint, varint_size};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Interrupt, Work};
@@ -52,7 +52,7 @@ impl<'a> Row<'a> {
     }
 
     fn encode(&self) -> Bytes {
-        let size = |number: usize| prost::encoding::encoded_len_varint(number as u64);
+        let size = |number: usize| varint_size(number as u64);
         let copy_size = self.covered.map_or(0, |copy| size(copy.len()) + copy.len());
         let mut value = Vec::with_capacity(1 + size(self.path_length) + copy_size);
         value.push(if self.only { ONLY } else { 0 } | if self.covered.is_some() { COVERED } else { 0 });

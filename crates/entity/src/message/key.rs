@@ -118,6 +118,7 @@ impl<'a> Key<'a> {
     }
 }
 
+#[inline]
 fn put_unless_empty(out: &mut Vec<u8>, number: u32, text: &[u8]) {
     if !text.is_empty() {
         wire::put_header(out, number, text.len());
@@ -125,6 +126,7 @@ fn put_unless_empty(out: &mut Vec<u8>, number: u32, text: &[u8]) {
     }
 }
 
+#[inline]
 fn size_unless_empty(number: u32, text: &[u8]) -> usize {
     if text.is_empty() { 0 } else { delimited_size(number, text.len()) }
 }
@@ -151,6 +153,7 @@ impl<'a> Partition<'a> {
         [self.project, self.database, self.namespace]
     }
 
+    #[inline]
     fn encoded_size(self) -> usize {
         size_unless_empty(PROJECT, self.project)
             + size_unless_empty(DATABASE, self.database)
@@ -173,6 +176,7 @@ impl<'a> Element<'a> {
         Ok(element)
     }
 
+    #[inline]
     fn encoded_size(&self) -> usize {
         size_unless_empty(KIND, self.kind)
             + match self.id {

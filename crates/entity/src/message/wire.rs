@@ -1,6 +1,6 @@
 //! Reading and writing protobuf fields one at a time.
 
-use prost::encoding::encoded_len_varint;
+use prost::encoding::{encode_varint, encoded_len_varint};
 use prost_types::Timestamp;
 
 use super::Irregular;
@@ -9,6 +9,9 @@ use super::Irregular;
 const VARINT: u64 = 0;
 const SIXTY_FOUR_BITS: u64 = 1;
 const DELIMITED: u64 = 2;
+
+/// The seven bits of each byte of a variable-length integer that are part of the number.
+const LOW_BITS: u64 = 0x7f7f_7f7f_7f7f_7f7f;
 
 /// The content of one field.
 #[derive(Clone, Copy)]
@@ -24,19 +27,30 @@ pub enum Field<'a> {
 /// Takes a variable-length integer from the front of `rest`.
 #[inline(always)]
 pub fn take_varint(rest: &mut &[u8]) -> Option<u64> {
-    let (number, length) = match **rest {
-        [only @ ..0x80, ..] => (u64::from(only), 1),
-        [low, high @ ..0x80, ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, 2),
+    let number;
+    (number, *rest) = match **rest {
+        [only @ ..0x80, ref after @ ..] => (u64::from(only), after),
+        [low, high @ ..0x80, ref after @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, after),
         [] => return None,
-        _ => long_varint(rest)?,
+        _ => long_varint(rest).and_then(|(number, length)| Some((number, rest.get(length..)?)))?,
     };
-    *rest = rest.get(length..)?;
     Some(number)
 }
 
 /// Returns the number that `bytes` begin with, and how many of them it takes.
 #[inline(never)]
 fn long_varint(bytes: &[u8]) -> Option<(u64, usize)> {
+    // Times and ids take seven or eight bytes. Those are read at once, and their groups of seven bits are then
+    // moved together: in pairs, in fours, and all eight.
+    if let Some(word) = bytes.first_chunk().map(|word| u64::from_le_bytes(*word))
+        && let ends @ 1.. = !word & !LOW_BITS
+    {
+        let mut number = word & LOW_BITS & (ends ^ (ends - 1));
+        number = number & 0x007f_007f_007f_007f | (number & 0x7f00_7f00_7f00_7f00) >> 1;
+        number = number & 0x0000_3fff_0000_3fff | (number & 0x3fff_0000_3fff_0000) >> 2;
+        number = number & 0x0000_0000_0fff_ffff | (number & 0x0fff_ffff_0000_0000) >> 4;
+        return Some((number, ends.trailing_zeros() as usize / 8 + 1));
+    }
     let mut number = 0;
     for (place, &byte) in bytes.iter().take(10).enumerate() {
         number |= u64::from(byte & 0x7f) << (7 * place);
@@ -77,6 +91,14 @@ pub fn take_field<'a>(rest: &mut &'a [u8]) -> Result<Option<(u32, Field<'a>)>, I
     Ok(Some((key >> 3, field)))
 }
 
+/// Takes the next field of a message, if it is a string or a message with this number, which is below 16.
+/// It is quicker than [`take_field`] where the order of the fields is known.
+#[inline(always)]
+pub fn take_delimited<'a>(rest: &mut &'a [u8], number: u32) -> Option<&'a [u8]> {
+    *rest = rest.strip_prefix(&[(number << 3) as u8 | DELIMITED as u8])?;
+    take_bytes(rest)
+}
+
 /// The fields of a message that has been validated. They end early at anything malformed.
 #[inline]
 pub fn fields(mut message: &[u8]) -> impl Iterator<Item = (u32, Field<'_>)> {
@@ -99,6 +121,16 @@ pub fn delimited(mut message: &[u8], number: u32) -> impl Iterator<Item = &[u8]>
 /// Checks that the content of a string field is UTF-8, as protobuf demands.
 #[inline]
 pub fn utf8(bytes: &[u8]) -> Result<&[u8], Irregular> {
+    // Most strings are short names in ASCII. Two words that overlap cover all bytes of one.
+    let bits = match (bytes.first_chunk(), bytes.last_chunk(), bytes.len()) {
+        (Some(first), Some(last), ..=8) => u32::from_le_bytes(*first) | u32::from_le_bytes(*last),
+        _ => return long_utf8(bytes),
+    };
+    if bits & 0x8080_8080 == 0 { Ok(bytes) } else { long_utf8(bytes) }
+}
+
+#[inline(never)]
+fn long_utf8(bytes: &[u8]) -> Result<&[u8], Irregular> {
     if bytes.is_ascii() { Ok(bytes) } else { string(bytes).map(str::as_bytes) }
 }
 
@@ -122,18 +154,43 @@ pub fn timestamp(mut message: &[u8]) -> Result<Timestamp, Irregular> {
 
 /// Appends a variable-length integer.
 #[inline]
-pub fn put_varint(out: &mut Vec<u8>, mut number: u64) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
+pub fn put_varint(out: &mut Vec<u8>, number: u64) {
+    if number < 0x80 { out.push(number as u8) } else { put_long_varint(out, number) }
+}
+
+#[inline(never)]
+fn put_long_varint(out: &mut Vec<u8>, number: u64) {
+    let length = encoded_len_varint(number);
+    if length > 8 {
+        return encode_varint(number, out);
     }
-    out.push(number as u8);
+    // This undoes what `long_varint` does, and then sets the high bit of each byte but the last.
+    let mut word = number & 0x0000_0000_0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    word |= !LOW_BITS >> 8 >> (64 - 8 * length);
+    out.extend_from_slice(&word.to_le_bytes()[..length]);
+}
+
+/// Appends two variable-length integers, which usually take one byte each.
+#[inline]
+fn put_pair(out: &mut Vec<u8>, first: u64, second: u64) {
+    #[inline(never)]
+    fn put_each(out: &mut Vec<u8>, first: u64, second: u64) {
+        put_varint(out, first);
+        put_varint(out, second);
+    }
+    if first | second < 0x80 {
+        out.extend_from_slice(&[first as u8, second as u8])
+    } else {
+        put_each(out, first, second)
+    }
 }
 
 /// Appends a field that holds an integer, a boolean or an enumeration.
+#[inline]
 pub fn put_number(out: &mut Vec<u8>, number: u32, value: u64) {
-    put_varint(out, u64::from(number) << 3 | VARINT);
-    put_varint(out, value);
+    put_pair(out, u64::from(number) << 3 | VARINT, value);
 }
 
 /// Appends a field that holds a floating-point number.
@@ -145,8 +202,7 @@ pub fn put_double(out: &mut Vec<u8>, number: u32, value: f64) {
 /// Appends what comes before the content of a string or a message of `length` bytes.
 #[inline]
 pub fn put_header(out: &mut Vec<u8>, number: u32, length: usize) {
-    put_varint(out, u64::from(number) << 3 | DELIMITED);
-    put_varint(out, length as u64);
+    put_pair(out, u64::from(number) << 3 | DELIMITED, length as u64);
 }
 
 /// Appends a string or a message whose content is `parts` joined. An empty `out` grows to exactly its size.
@@ -208,12 +264,54 @@ pub fn timestamp_size(time: Timestamp) -> usize {
     size(1, time.seconds) + size(2, time.nanos.into())
 }
 
+/// How many bytes [`put_varint`] appends.
+#[inline]
+pub fn varint_size(number: u64) -> usize {
+    if number < 0x80 { 1 } else { encoded_len_varint(number) }
+}
+
 /// How many bytes [`put_number`] appends.
+#[inline]
 pub fn number_size(number: u32, value: u64) -> usize {
-    encoded_len_varint(u64::from(number) << 3) + encoded_len_varint(value)
+    varint_size(u64::from(number) << 3) + varint_size(value)
 }
 
 /// How many bytes a string or a message of `length` bytes takes as a field.
+#[inline]
 pub fn delimited_size(number: u32, length: usize) -> usize {
     number_size(number, length as u64) + length
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::encoding::decode_varint;
+
+    use super::*;
+
+    #[test]
+    fn integers_are_read_and_written_as_prost_does() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        for _ in 0..100_000 {
+            let byte = |_| rng.choice([0, 1, 2, 0x7f, 0x80, 0x80, 0xff, 0xff, 0xa5, 0xd3, 0x99]).unwrap();
+            let bytes = Vec::from_iter((0..13).map(byte));
+            let bytes = &bytes[..rng.usize(..13)];
+            let (mut ours, mut theirs) = (bytes, bytes);
+            let read = take_varint(&mut ours).map(|number| (number, ours));
+            assert_eq!(read, decode_varint(&mut theirs).ok().map(|number| (number, theirs)));
+
+            let (number, mut ours, mut theirs) = (rng.u64(..) >> rng.u8(..64), Vec::new(), Vec::new());
+            put_varint(&mut ours, number);
+            encode_varint(number, &mut theirs);
+            assert_eq!((varint_size(number), ours), (theirs.len(), theirs));
+        }
+    }
+
+    #[test]
+    fn a_byte_that_is_not_text_is_found_at_any_place() {
+        for (length, place) in (0..20).flat_map(|length| (0..length).map(move |place| (length, place))) {
+            let mut text = vec![b'a'; length];
+            text[place] = 0x80;
+            assert!(utf8(&text).is_err() && utf8("é".repeat(length).as_bytes()).is_ok());
+        }
+    }
 }

@@ -16,7 +16,8 @@ use crate::{Invalid, codec};
 const FORMAT: u8 = 1;
 const PAST: u8 = 1;
 const DESCENDING: u8 = 2;
-const HEADER: usize = 10;
+/// How many bytes of a cursor come before its position.
+pub(super) const HEADER: usize = 10;
 
 /// A query and its exact reverse share a hash, so that a cursor can page backwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

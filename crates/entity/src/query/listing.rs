@@ -7,7 +7,7 @@ use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::cursor::Seal;
+use super::cursor::{HEADER, Seal};
 use super::search::Hit;
 use super::{Query, Searcher};
 use crate::indexed::each_indexed;
@@ -108,9 +108,15 @@ impl Listing {
         if most > 0 {
             paused = searcher.batch(&self.query, most, &mut |hit| {
                 seen += 1;
-                edge = Edge::past(hit.identity);
+                edge.at.truncate(0);
+                edge.at.append(hit.identity);
+                edge.past = true;
                 if seen > self.offset {
-                    put_result(&mut batch, &self.result(&hit, meter)?, &cursor_header, hit.identity);
+                    let result = match self.shape {
+                        Shape::Whole(None) => Cow::Borrowed(hit.row),
+                        _ => self.result(&hit, meter)?,
+                    };
+                    put_result(&mut batch, &result, &cursor_header, hit.identity);
                 } else if seen == self.offset {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
@@ -186,7 +192,7 @@ impl Listing {
 
 /// Adds an encoded `EntityResult` to a batch, with a cursor that has this header and this position.
 #[inline]
-fn put_result(batch: &mut Vec<u8>, result: &[u8], header: &[u8], position: &[u8]) {
+fn put_result(batch: &mut Vec<u8>, result: &[u8], header: &[u8; HEADER], position: &[u8]) {
     let cursor = header.len() + position.len();
     wire::put_header(batch, RESULTS, result.len() + wire::delimited_size(stored::CURSOR, cursor));
     batch.extend_from_slice(result);

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 
-use crate::message::wire::put_varint;
+use crate::message::wire::{put_varint, varint_size};
 
 /// No format of transaction begins with this.
 const LZ4: u8 = 0x80;
@@ -15,7 +15,7 @@ const MAX_RATIO: usize = 4;
 /// Compresses the body of a transaction, unless that would not make it shorter.
 pub fn pack(plain: &[u8]) -> Bytes {
     let block = lz4_flex::block::compress(plain);
-    let size = |length: usize| prost::encoding::encoded_len_varint(length as u64);
+    let size = |length: usize| varint_size(length as u64);
     let length =
         (1 + size(plain.len()) + size(block.len()) + block.len()).max(plain.len().div_ceil(MAX_RATIO));
     if length >= plain.len() {
