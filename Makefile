@@ -56,7 +56,7 @@ FUZZ_SECONDS ?= 1200
 .PHONY: fuzz
 fuzz: ## not part of CI; needs cargo-fuzz and a nightly compiler (fuzz/README.md)
 	cargo +nightly fuzz run -s none -a peers fuzz/regressions/peers/*
-	for target in requests stored formats peers; do \
+	for target in requests encodings stored formats peers; do \
 		cargo +nightly fuzz run -s none -a $$target -- -max_total_time=$(FUZZ_SECONDS) -len_control=0 -timeout=20 || exit; \
 	done
 

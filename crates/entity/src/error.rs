@@ -1,14 +1,14 @@
-//! The two things that can be wrong: a request, or what is stored.
+//! The errors of this crate: a request can be wrong, and so can the stored bytes.
 
 use serde::{Deserialize, Serialize};
 
 /// A request that is refused, and so has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Invalid {
-    /// Datastore would refuse it too.
+    /// The request breaks a rule, and Datastore would refuse it too.
     #[error("{0}")]
     Argument(String),
-    /// Datastore would serve it, and we do not yet. The message says what to do instead.
+    /// Datastore would serve the request, but Quorate does not yet. The message says what to do instead.
     #[error("{0}")]
     Unsupported(String),
 }
@@ -24,7 +24,8 @@ pub enum ParseError {
     Invalid(#[from] Invalid),
 }
 
-/// Stored bytes that this release cannot read. Guessing would let replicas diverge.
+/// Stored bytes that this release cannot read, with a name for what they hold. Guessing at their meaning would
+/// let replicas diverge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0} is damaged, or was written by a newer release")]
 pub struct Corrupt(pub &'static str);

@@ -76,12 +76,12 @@ pub fn split_entity_row(row: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     }
 }
 
-/// Whether it is the key of an entity's row.
+/// Whether `row` is the key of an entity's row.
 pub fn is_entity(row: &[u8]) -> bool {
     row.first() == Some(&ENTITY)
 }
 
-/// Whether it is one of the two rows that most writes to a group touch: the head, and the root entity.
+/// Whether `row` is the key of one of the two rows that most writes touch: the head, and the root entity.
 pub fn is_busy(row: &[u8]) -> bool {
     row == HEAD || split_entity_row(row).is_ok_and(|(_, path)| path == [KEY, END])
 }
@@ -94,27 +94,29 @@ pub fn index_prefix(number: u32) -> ShortBytes {
     row
 }
 
-/// Outcomes sort by age, so the oldest are found without looking at the others.
+/// The key of an outcome's row. Outcomes sort by age, so the oldest are found without looking at the others.
 pub fn outcome_row(begun: u64, id: &[u8]) -> ShortBytes {
     ShortBytes::join(&[&[OUTCOME], &begun.to_be_bytes(), id])
 }
 
+/// The stamp in the key of an outcome's row.
 pub fn outcome_stamp(row: &[u8]) -> Result<u64, Corrupt> {
     let stamp = row.get(1..).and_then(<[u8]>::first_chunk).ok_or(Corrupt("the key of an outcome"))?;
     Ok(u64::from_be_bytes(*stamp))
 }
 
+/// The key of a page of recent changes.
 pub fn recent_row(number: u64) -> Vec<u8> {
     [&[RECENT][..], &number.to_be_bytes()].concat()
 }
 
-/// Stands for an entity's row among the results of a transaction's query.
+/// The hash that stands for an entity's row among the results of a transaction's query.
 pub fn row_hash(row: &[u8]) -> [u8; 8] {
     xxhash_rust::xxh3::xxh3_64(row).to_be_bytes()
 }
 
-/// Stands for an entity's row, or a kind's prefix, in a [`Footprint`](quorate_protocol::Footprint).
-/// Nodes compare these, so the function is part of the format.
+/// The hash that stands for an entity's row, or for a kind's prefix, in a
+/// [`Footprint`](quorate_protocol::Footprint). Nodes compare these, so the function is part of the format.
 pub fn footprint(row: &[u8]) -> u32 {
     xxhash_rust::xxh3::xxh3_64(row) as u32
 }

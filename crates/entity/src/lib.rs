@@ -1,8 +1,47 @@
-//! Keys, values, indexes, queries and conflicts, with no I/O.
+//! Datastore's data model for one entity group: keys, values, indexes, queries and conflicts, with no I/O.
 //!
-//! A request is checked once, where it arrives, and becomes a [`Read`] or a [`Commit`]. A replica
-//! answers the first with [`read`], and decides the second with [`apply`] when it comes up in the
-//! log. Both see one group as ordered [`Rows`], whose layout is in `layout.rs`.
+//! A request is checked once, at the node where it arrives, and becomes a [`Read`] or a [`Commit`]. A replica
+//! answers a `Read` with [`read()`]. A `Commit` is put in the group's log undecided, and every replica decides
+//! it with [`apply`] when its slot comes up. Both functions see the group as ordered [`Rows`], which the
+//! caller stores.
+//!
+//! ```
+//! use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, Read, ReadSet, Scope, Window, pb};
+//! use quorate_protocol::{Effort, Entry, Slot, TxnId};
+//!
+//! let scope = Scope::new("mail", "")?;
+//! let id_type = Some(pb::key::path_element::IdType::Name("ada".into()));
+//! let key = pb::Key { partition_id: None, path: vec![pb::key::PathElement { kind: "User".into(), id_type }] };
+//!
+//! // The node that takes a commit checks it, and packs it for the log.
+//! let entity = pb::Entity { key: Some(key.clone()), ..Default::default() };
+//! let upsert = pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+//! let mutation = Mutation::new(scope, upsert, || unreachable!("the key is complete"))?;
+//! let now = 1_800_000_000_000_000;
+//! let txn = Commit::new(TxnId([1; 16]), now, now, ReadSet::default(), vec![mutation]).into_txn();
+//!
+//! // Every replica decides it, and stores the rows that change.
+//! let (mut rows, entries) = (MemoryRows::default(), [Entry { txns: [txn].into(), ..Entry::default() }]);
+//! let catalog = Catalog::default();
+//! let applied = quorate_entity::apply(&rows, &catalog, Slot(1), &entries, Effort::Long, &mut Window::default())?;
+//! rows.write(applied.changes);
+//!
+//! // Any replica can then answer a lookup, with an encoded response.
+//! let (_group, lookup) = Read::lookups(scope, vec![key], None)?.remove(0);
+//! let reply = quorate_entity::read(&rows, Slot(1), &lookup)?;
+//! assert_eq!(<pb::LookupResponse as prost::Message>::decode(reply.body)?.found.len(), 1);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! | To learn | Read |
+//! |---|---|
+//! | Which rows a group has | `layout.rs`, `head.rs` and `stored.rs` |
+//! | How a request is checked without being decoded | `message/mod.rs`, `key.rs` and `value.rs` |
+//! | How a transaction is decided | `write/apply.rs`, and then `read_set.rs` for conflicts |
+//! | How a query is answered | `query/mod.rs`, and then `index/mod.rs` |
+//! | What bounds the work of a write, and of a read | `write/budget.rs` and `meter.rs` |
+
+#![warn(missing_docs)]
 
 mod codec;
 mod error;

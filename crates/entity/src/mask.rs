@@ -21,7 +21,7 @@ use crate::{Corrupt, Invalid, pb};
 
 type Properties = BTreeMap<String, pb::Value>;
 
-/// A property, perhaps inside embedded entities. It never leads into an array.
+/// The path to a property, perhaps inside embedded entities. It never leads into an array.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PropertyPath {
     /// The name of one of the entity's own properties.
@@ -129,17 +129,19 @@ fn make_entity(value: &mut pb::Value) -> &mut Properties {
     }
 }
 
-/// The properties that a read returns, or that a mutation writes. A lookup's thousand groups share one.
+/// The properties that a read returns, or that a mutation writes. Clones share their memory, because a lookup
+/// gives one to each of up to a thousand groups.
 ///
-/// Its paths are sorted, and none covers another, so no value is copied twice.
+/// Its paths are sorted, and none leads into another, so no value is copied twice.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mask(Arc<[PropertyPath]>);
 
 impl Mask {
     const MAX_PATHS: usize = 1000;
-    /// A lookup sends its mask to the node of each of its groups.
+    /// A lookup sends its mask to the node of each of its groups, so a mask must be small.
     const MAX_BYTES: usize = 64 << 10;
 
+    /// Checks a request's mask, if it has one.
     pub fn parse(mask: Option<pb::PropertyMask>) -> Result<Option<Mask>, Invalid> {
         let Some(pb::PropertyMask { paths }) = mask else { return Ok(None) };
         require!(paths.len() <= Self::MAX_PATHS, "a property mask has more than {} paths", Self::MAX_PATHS);

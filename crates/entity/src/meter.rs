@@ -44,7 +44,7 @@ pub enum Signal {
 /// Why a read was stopped without an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stopped {
-    /// It needs more work than its meter allows.
+    /// The read needs more work than its meter allows.
     Work,
     /// The meter's owner sent [`Signal::Abandon`].
     Abandoned,

@@ -16,9 +16,10 @@ const BOOLEAN: u8 = 0x30;
 const TEXT: u8 = 0x40;
 const DOUBLE: u8 = 0x50;
 const POINT: u8 = 0x60;
+/// The first byte of a key, and of a path within a group. The other types of value have the bytes above.
 pub const KEY: u8 = 0x70;
 
-/// Ends a text, and a path.
+/// The byte that ends a text, and a path.
 pub const END: u8 = 0;
 const ESCAPE: u8 = 1;
 const ID: u8 = 1;
@@ -86,7 +87,7 @@ pub fn starts_with_text(encoded: &[u8], text: &[u8]) -> bool {
     has_all && is_next(END)
 }
 
-/// A byte that gives the sign and the length, then only the bytes that matter.
+/// Appends an integer: one byte that gives the sign and the length, and then only the bytes that matter.
 pub fn integer(out: &mut ShortBytes, number: i64) {
     let magnitude = if number < 0 { !number } else { number };
     let length = 8 - (magnitude.leading_zeros() / 8) as u8;
@@ -94,7 +95,7 @@ pub fn integer(out: &mut ShortBytes, number: i64) {
     out.append(&number.to_be_bytes()[usize::from(8 - length)..]);
 }
 
-/// NaN comes first, and the two zeros are equal.
+/// Appends a floating-point number. NaN comes first, and the two zeros are equal.
 fn double(out: &mut ShortBytes, number: f64) {
     let bits = (number + 0.0).to_bits();
     let rank = if bits >> 63 == 1 { !bits } else { bits | 1 << 63 };
@@ -108,7 +109,7 @@ pub fn partition(out: &mut ShortBytes, key: &Key) {
     }
 }
 
-/// The elements of a complete path, without an [`END`]: a prefix of every descendant's.
+/// Appends the elements of a complete path without an [`END`], which makes a prefix of every descendant's path.
 pub fn elements(out: &mut ShortBytes, path: &[Element]) {
     for element in path {
         text(out, element.kind);
@@ -221,31 +222,37 @@ pub fn inverted(encoded: &[u8]) -> ShortBytes {
     out
 }
 
-/// A cut in the order: just before all tuples that start with `at`, or just past them.
+/// A boundary between tuples: just before all those that start with `at`, or just after them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Edge {
+    /// A tuple, or the first columns of one.
     pub at: ShortBytes,
+    /// The edge lies after the tuples that start with `at`, and not before them.
     pub past: bool,
 }
 
 impl Edge {
+    /// The edge before all tuples.
     pub const FIRST: Edge = Edge { at: ShortBytes::new(), past: false };
+    /// The edge after all tuples.
     pub const LAST: Edge = Edge { at: ShortBytes::new(), past: true };
 
+    /// The edge just before all tuples that start with `at`.
     pub fn before(at: &[u8]) -> Edge {
         Edge { at: at.into(), past: false }
     }
 
+    /// The edge just after all tuples that start with `at`.
     pub fn past(at: &[u8]) -> Edge {
         Edge { at: at.into(), past: true }
     }
 
-    /// The same cut among inverted tuples, provided that `at` does not go on beyond the end of any of them.
+    /// The same boundary among inverted tuples, provided that `at` goes beyond the end of none of them.
     pub fn inverted(&self) -> Edge {
         Edge { at: inverted(&self.at), past: !self.past }
     }
 
-    /// The least byte string that lies beyond the cut, among tuples that follow `prefix`.
+    /// The least byte string that lies after the boundary, among strings made of `prefix` and a tuple.
     pub fn under(&self, prefix: &[u8]) -> ShortBytes {
         let mut bound = ShortBytes::from(prefix);
         bound.append(&self.at);

@@ -25,9 +25,12 @@ pub(crate) const FULL_REPLY: usize = 2 << 20;
 const MAX_KEYS: usize = 1000;
 
 /// A validated lookup, query or aggregation within one group.
+///
+/// Two reads that are equal have the same answer in the same state of the same group, so a read can be the key
+/// of a cache.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Read {
-    /// Shared, since a read is handed from thread to thread and can be large.
+    /// The request is shared, since a read is handed from thread to thread and can be large.
     request: Arc<Request>,
     tenant: Tenant,
     observing: bool,
@@ -119,7 +122,7 @@ impl Read {
         (group, Read { request: request.into(), tenant: scope.tenant(), observing: false, room: None })
     }
 
-    /// The project that asks.
+    /// The project that asks for the read.
     pub fn tenant(&self) -> Tenant {
         self.tenant
     }
@@ -136,6 +139,7 @@ impl Read {
         Read { observing: true, ..self }
     }
 
+    /// What the read may look at. It need not wait for a write whose footprint does not overlap this.
     pub fn footprint(&self) -> Footprint {
         let of_query = |query: &Query| match &query.kind {
             Some(kind) => Footprint::of([layout::footprint(&layout::kind_prefix(kind))]),
@@ -177,13 +181,15 @@ pub struct Reply {
     /// An encoded `LookupResponse`, `RunQueryResponse` or `RunAggregationQueryResponse` of at most
     /// about 3 MiB, with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
     pub body: Bytes,
-    /// Empty unless asked for.
+    /// What the read saw, for its transaction's commit to check. It is empty unless the read was
+    /// [observing](Read::observing).
     pub observed: ReadSet,
-    /// The body is empty, because it would have about this many bytes: more than [`Read::within`] allowed.
+    /// If this is set, the body is empty. It would have about this many bytes, which is more than
+    /// [`Read::within`] allowed.
     pub needs_room: Option<usize>,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
-    /// The scan was long, and this would have shortened it.
+    /// What would have shortened the scan, if it was long.
     #[serde(skip)]
     pub wish: Option<Wish>,
 }

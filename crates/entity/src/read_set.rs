@@ -1,6 +1,6 @@
 //! What a transaction read, and whether it would still read the same at its place in the log.
 //!
-//! If it would, it may as well have run there, which is all that serializability asks. Every
+//! If it would, the transaction may as well have run there, which is all that serializability asks. Every
 //! replica makes this check, so the check uses replicated rows only, and never an index or a query
 //! plan. A key is checked by its version. A query is tried on each entity that has changed since it
 //! ran, which the group's [record of recent changes](crate::write::RecentChanges) names.
@@ -20,23 +20,24 @@ use crate::stored::Stored;
 use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window, Work};
 use crate::{Invalid, Rows, layout};
 
-/// It crosses the WAN with the commit, and every replica may have to check it.
+/// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
 /// A query with more results than this does not list them.
 const MAX_LISTED_RESULTS: usize = 131_072;
 
-/// Stands for the version of a missing entity.
+/// The version that is noted for a missing entity.
 const MISSING: u64 = 0;
-/// Stands for the version of an entity that was seen at two. No entity has it.
+/// The version that is noted for an entity that was seen at two versions. No entity has it.
 const CHANGED: u64 = 1;
 
-/// The read set of a transaction.
+/// What a transaction has read, which is checked when it commits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReadSet {
     /// The slot of the earliest snapshot that was read. [`ReadSet::check`] relies on this field coming first.
     since: Option<Slot>,
-    /// Versions, by row.
+    /// The version of each entity that was looked up, by the key of its row.
     entities: BTreeMap<ShortBytes, u64>,
+    /// Each query that was run, with its results.
     queries: Vec<(Query, Results)>,
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
@@ -75,14 +76,17 @@ impl Results {
 }
 
 impl ReadSet {
+    /// An empty read set for a read of the state after the slot `applied`.
     pub(crate) fn at(applied: Slot) -> ReadSet {
         ReadSet { since: Some(applied), ..ReadSet::default() }
     }
 
+    /// Notes the version of an entity that was looked up, or that it was missing.
     pub(crate) fn add_entity(&mut self, row: &[u8], entity: Option<Stored>) {
         self.entities.insert(row.into(), entity.map_or(MISSING, |entity| entity.version));
     }
 
+    /// Runs a query again to note which entities it finds.
     pub(crate) fn add_query<R: Rows>(
         &mut self,
         searcher: &mut Searcher<R>,

@@ -9,13 +9,15 @@ use bytes::Bytes;
 use crate::Corrupt;
 use crate::short_bytes::ShortBytes;
 
-/// Is shown a row's key and value. It may call [`Rows::get`] meanwhile.
+/// A function that is shown a row's key and value, and breaks to end the scan. It may call [`Rows::get`].
 pub type Visit<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
 
 /// One group's rows at one moment. No key is empty, and none starts with `0xff`.
 pub trait Rows {
+    /// The error of a read that fails. Rows that make no sense cause one too.
     type Error: From<Corrupt>;
 
+    /// The value of the row with this key, if there is one.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Self::Error>;
 
     /// Visits the rows in `range`, which is never empty, until `visit` breaks.
@@ -33,6 +35,7 @@ pub type RowChange<'a> = (&'a [u8], Option<&'a [u8]>);
 pub struct MemoryRows(pub BTreeMap<Vec<u8>, Bytes>);
 
 impl MemoryRows {
+    /// Puts and deletes rows.
     pub fn write(&mut self, changes: Changes) {
         for (key, value) in changes {
             match value {
@@ -112,7 +115,7 @@ pub(crate) fn try_scan<R: Rows>(
     result
 }
 
-/// Goes on while `more` holds.
-pub(crate) fn go_on(more: bool) -> ControlFlow<()> {
+/// Continues if `more` is true, and otherwise breaks.
+pub(crate) fn continue_if(more: bool) -> ControlFlow<()> {
     if more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
 }

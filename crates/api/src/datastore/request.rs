@@ -15,6 +15,7 @@ pub const PROJECT_FIELD: u32 = 8;
 /// The number of `mutations` in a commit.
 pub const MUTATIONS_FIELD: u32 = 6;
 
+/// A method of the service `google.datastore.v1.Datastore`. Each variant has the name of its method.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Method {
     Lookup,
@@ -28,7 +29,7 @@ pub enum Method {
 }
 
 impl Method {
-    /// Takes gRPC's spelling and HTTP's.
+    /// The method with this name, in gRPC's spelling or in HTTP's.
     pub fn named(name: &str) -> Result<Method, Status> {
         Ok(match name {
             "Lookup" | "lookup" => Method::Lookup,
@@ -43,10 +44,12 @@ impl Method {
         })
     }
 
+    /// Whether the method writes entities.
     pub fn writes(self) -> bool {
         self == Method::Commit
     }
 
+    /// Whether the method reads entities.
     pub fn reads(self) -> bool {
         matches!(self, Method::Lookup | Method::RunQuery | Method::RunAggregationQuery)
     }
@@ -66,6 +69,7 @@ impl Method {
     }
 }
 
+/// A decoded request of each [`Method`]. The [bulk](Method::bulk_field) has been taken out of those that have one.
 pub enum Request {
     Lookup(pb::LookupRequest),
     RunQuery(pb::RunQueryRequest),
@@ -78,7 +82,7 @@ pub enum Request {
 }
 
 impl Request {
-    /// The request, and the project and database that it names.
+    /// Decodes a request, and returns the project and the database that it names with it.
     pub fn decode(method: Method, bytes: &[u8]) -> Result<(Request, [String; 2]), Status> {
         macro_rules! decode {
             ($($name:ident: $kind:ident),*) => {

@@ -76,7 +76,7 @@ fn next_other_field<'a>(message: &mut &'a [u8]) -> Option<(u32, Option<&'a [u8]>
     }
 }
 
-/// The messages of Datastore's API that can hold any number of others.
+/// The messages of Datastore's API that can hold any number of others. Most variants have their message's name.
 #[derive(Clone, Copy)]
 pub enum Part {
     Request(Method),

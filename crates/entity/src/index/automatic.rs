@@ -1,10 +1,12 @@
-//! Which indexes a group gets by asking. Any reader can cause one, so they are few, short, and not for good.
+//! Automatic indexes: those that a group gets because a query had to scan many rows without them.
+//!
+//! Any reader can cause one, so a group has only a few, their definitions are short, and they can be replaced.
 
 use super::{GroupIndex, Index, State};
 use crate::head::Head;
 use crate::{Changes, Rows, layout};
 
-/// How many indexes a group may get by asking, beyond those that are declared.
+/// How many automatic indexes a group may have, beyond those that are declared.
 const MAX_AUTOMATIC: usize = 8;
 /// The longest definition of such an index. Every write to the group rewrites the head that holds it.
 const MAX_AUTOMATIC_BYTES: usize = 256;
@@ -12,13 +14,13 @@ const MAX_AUTOMATIC_BYTES: usize = 256;
 /// What a long scan asks of its group's indexes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Wish {
-    /// This index would have served it: pass it to [`upkeep`](crate::upkeep).
+    /// This index would have served the scan. Pass it to [`upkeep`](crate::upkeep).
     Build(Index),
-    /// An index would have served it, but the group has no place left: see [`make_room`].
+    /// An index would have served the scan, but the group has as many as it may. See [`make_room`].
     MakeRoom,
 }
 
-/// Whether asking for `index` would lead to anything.
+/// Whether a group that has the indexes `held` may get `index` as an automatic one.
 pub fn has_room_for(held: &[GroupIndex], index: &Index) -> bool {
     matches!(wish_for(held, index.clone()), Some(Wish::Build(_)))
 }

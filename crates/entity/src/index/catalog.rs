@@ -17,6 +17,7 @@ const MAX_PROPERTIES: usize = 100;
 /// The indexes that every group is to have.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
+    /// The declared indexes.
     pub indexes: BTreeSet<Index>,
 }
 
@@ -31,7 +32,7 @@ struct File {
 #[serde(deny_unknown_fields)]
 struct Declaration {
     kind: String,
-    /// Every index lies within a group, so this changes nothing.
+    /// Every index lies within a group, so this setting changes nothing.
     #[serde(default)]
     ancestor: serde_norway::Value,
     properties: Vec<Property>,
@@ -56,6 +57,7 @@ enum Direction {
 }
 
 impl Catalog {
+    /// Reads and checks a file in the format of Datastore's `index.yaml`.
     pub fn from_yaml(text: &str) -> Result<Catalog, Invalid> {
         let file: Option<File> = serde_norway::from_str(text)
             .map_err(|error| Invalid::Argument(format!("this is not an index.yaml: {error}")))?;
@@ -64,6 +66,7 @@ impl Catalog {
         Ok(Catalog { indexes: declared.into_iter().map(Index::try_from).collect::<Result<_, _>>()? })
     }
 
+    /// Writes the catalog in the format that [`Catalog::from_yaml`] reads.
     pub fn to_yaml(&self) -> String {
         let declare = |index: &Index| Declaration {
             kind: index.kind.to_string(),
@@ -79,8 +82,8 @@ impl Catalog {
         serde_norway::to_string(&file).expect("strings and lists can be written as YAML")
     }
 
-    /// A group with no entities has every index already.
-    pub(crate) fn at_birth(&self) -> Vec<GroupIndex> {
+    /// The indexes of a new group. They are complete at once, because the group has no entities yet.
+    pub(crate) fn initial_indexes(&self) -> Vec<GroupIndex> {
         let held = |(number, index): (u32, &Index)| GroupIndex {
             number,
             index: index.clone(),
@@ -117,13 +120,13 @@ impl TryFrom<Declaration> for Index {
 }
 
 impl Index {
-    /// Without the ascending key that ends an index unless it says otherwise.
+    /// The columns as `index.yaml` lists them, which is without the ascending key that ends an index by default.
     fn declared_columns(&self) -> impl Iterator<Item = &Sort> {
         self.columns.iter().filter(|sort| self.columns.len() == 1 || **sort != Sort::ascending(KEY_PROPERTY))
     }
 }
 
-/// `Message(folder, time desc)`
+/// Shows an index as `Message(folder, time desc)`.
 impl fmt::Display for Index {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let column = |sort: &Sort| format!("{}{}", sort.property, if sort.descending { " desc" } else { "" });

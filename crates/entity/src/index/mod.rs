@@ -18,46 +18,56 @@ pub use upkeep::upkeep;
 /// An order in which the entities of one kind are kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Index {
+    /// The kind of the entities.
     pub(crate) kind: CompactString,
-    /// It serves queries whose ancestor is this far below the root.
+    /// The index serves queries whose ancestor is this many levels below the root.
     pub(crate) depth: u8,
-    /// The last, and only the last, is `__key__`.
+    /// The properties by which the entities are sorted. The last, and only the last, is `__key__`.
     pub(crate) columns: Vec<Sort>,
 }
 
+/// One property to sort by, and the direction.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Sort {
+    /// The name of the property, or `__key__`.
     pub property: CompactString,
+    /// The highest values come first.
     pub descending: bool,
 }
 
 impl Sort {
+    /// Sorts by this property, with the lowest values first.
     pub fn ascending(property: &str) -> Sort {
         Sort { property: property.into(), descending: false }
     }
 }
 
-/// An index as one group has it.
+/// An index that one copy of a group has, with its state there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GroupIndex {
-    /// Names its rows.
+    /// The keys of the index's rows begin with this number, which no other index of the group has.
     pub number: u32,
+    /// The definition of the index.
     pub index: Index,
-    /// It is here because the catalog lists it, and goes when the catalog no longer does.
+    /// The group has the index because the catalog lists it, and drops it when the catalog no longer does.
     declared: bool,
+    /// Whether the index can be used.
     pub state: State,
 }
 
+/// How far an index has been built or deleted.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
-    /// Writes keep it up already, but entities from this row on may be missing.
+    /// Writes maintain the index already, but the entities from the row `next` on may be missing from it.
     Building { next: Vec<u8> },
-    /// The only state in which queries use it.
+    /// The index is complete. This is the only state in which queries use it.
     Ready,
-    /// Its rows, from this one on, are yet to be deleted.
+    /// The index is being dropped, and its rows from `next` on remain. If it is `unfit`, it becomes
+    /// [`State::Unfit`] afterwards.
     Clearing { next: Vec<u8>, unfit: bool },
-    /// Some entity's arrays multiply into too many rows. The write cannot be refused for that, as
-    /// other replicas may lack the index. This mark keeps it from being built again and again.
+    /// Some entity's arrays multiply into too many rows, so the index has been given up. That entity's write
+    /// could not be refused, because other replicas may lack the index. This state keeps the index from being
+    /// built again and again.
     Unfit,
 }
 

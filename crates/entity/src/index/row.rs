@@ -13,15 +13,15 @@ use crate::{Changes, Corrupt, Meter, layout, ordered};
 
 /// An entity up to this size is copied into its index row, so that a listing is one scan.
 const MAX_COVERED_BYTES: usize = 1000;
-/// Arrays multiply: an entity has a row for each combination of its values. Their keys may take
-/// this many times its own size, which keeps the cost of a write in proportion to the request.
+/// An entity with arrays has a row for each combination of its values. The keys of those rows may take this
+/// many times the entity's size, which keeps the cost of a write in proportion to the request.
 const MAX_GROWTH: usize = 32;
-/// Padding makes an entity large at no cost to its writer, so its keys have an absolute limit too.
+/// A writer can pad an entity at no cost, so the keys of its rows have an absolute limit too.
 const MAX_KEY_BYTES: usize = 256 << 10;
 /// What a row takes in memory and in a write, beside its key and its value.
 const ROW_OVERHEAD_BYTES: usize = 128;
 const WORK_PER_ROW_BYTE: Work = 4;
-/// For finding a column's values in one byte of an entity.
+/// The work of finding one column's values, for each byte of an entity.
 const WORK_PER_ENTITY_BYTE: Work = 2;
 
 // The flags with which the value of an index row begins.
@@ -34,7 +34,7 @@ pub struct Row<'a> {
     pub only: bool,
     /// The entity's path takes this much of the end of the row's key.
     pub path_length: usize,
-    /// A copy of the entity's row.
+    /// A copy of the entity's row, if that is small and the entity has only this row in the index.
     pub covered: Option<&'a [u8]>,
 }
 
@@ -83,7 +83,7 @@ impl EntityRows {
     }
 }
 
-/// Whether a write of the entity in `row` concerns any index.
+/// Whether any of the indexes must follow a write of the entity whose row has this key.
 pub fn follows(indexes: &[GroupIndex], row: &[u8]) -> bool {
     indexes.iter().any(|held| held.follows(row))
 }

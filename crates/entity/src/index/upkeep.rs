@@ -3,15 +3,16 @@
 use super::{Catalog, GroupIndex, Index, State, has_room_for, row};
 use crate::head::Head;
 use crate::ordered::Edge;
-use crate::rows::{go_on, try_scan};
+use crate::rows::{continue_if, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::{Changes, Rows, layout};
 
+/// One step looks at about this many rows, and at about this many bytes of entities.
 const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
-/// One step towards a group having the catalog's indexes and `wanted`, and no dropped ones, or
-/// `None` if nothing is left to do. Nothing else may write the group between taking `rows` and
+/// Takes one step towards the group having the catalog's indexes and `wanted`, and no rows of dropped ones.
+/// Returns `None` if nothing is left to do. Nothing else may write the group between taking `rows` and
 /// writing the changes.
 pub fn upkeep<R: Rows>(
     rows: &R,
@@ -43,7 +44,7 @@ pub fn upkeep<R: Rows>(
     }))
 }
 
-/// Marks the indexes that are to go, and lists those that are to come.
+/// Marks the indexes that are to be dropped, and adds those that are to be built.
 fn enlist(indexes: &mut Vec<GroupIndex>, catalog: &Catalog, wanted: Option<&Index>) {
     for held in indexes.iter_mut() {
         let declared = catalog.indexes.contains(&held.index);
@@ -64,6 +65,7 @@ fn enlist(indexes: &mut Vec<GroupIndex>, catalog: &Catalog, wanted: Option<&Inde
     }
 }
 
+/// Adds the rows of some entities to an index, beginning with the entity whose row is `from`.
 fn build<R: Rows>(
     rows: &R,
     from: ShortBytes,
@@ -80,11 +82,11 @@ fn build<R: Rows>(
             changes.extend(row::rows(held, layout::split_entity_row(key)?.1, entity)?.into_changes());
             (seen, bytes) = (seen + 1, bytes + entity.len());
         }
-        Ok(go_on(held.state == State::Ready))
+        Ok(continue_if(held.state == State::Ready))
     })
 }
 
-/// Returns where to go on, if rows are left.
+/// Deletes some rows of an index, beginning at `from`. Returns the key of the next, if any are left.
 fn clear<R: Rows>(
     rows: &R,
     number: u32,
@@ -99,7 +101,7 @@ fn clear<R: Rows>(
         } else {
             changes.insert(key.to_vec(), None);
         }
-        Ok(go_on(next.is_none()))
+        Ok(continue_if(next.is_none()))
     })?;
     Ok(next)
 }

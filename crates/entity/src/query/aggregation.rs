@@ -17,17 +17,19 @@ use crate::ordered::Edge;
 use crate::pb::aggregation_query::{QueryType, aggregation::Operator};
 use crate::pb::query_result_batch::MoreResultsType;
 use crate::pb::value::ValueType;
-use crate::rows::go_on;
+use crate::rows::continue_if;
 use crate::stored::Stored;
 use crate::value::{check_property_name, plain};
 use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
 
 const MAX_MEASURES: usize = 5;
 
+/// A validated aggregation query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregation {
+    /// The query whose results are aggregated.
     pub over: Listing,
-    /// By alias.
+    /// What to work out, by the alias under which it is returned.
     measures: BTreeMap<String, Measure>,
 }
 
@@ -39,6 +41,7 @@ enum Measure {
 }
 
 impl Aggregation {
+    /// Checks an aggregation query, and returns its ancestor's group with it.
     pub fn parse(
         scope: Scope,
         partition: Option<Partition>,
@@ -66,7 +69,8 @@ impl Aggregation {
                 .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
         let (group, mut over) = Listing::parse(scope, partition, &query.encode_to_vec(), None)?;
-        // It is over entities: the arrays of a projection could multiply without bound.
+        // Each entity counts once. With a result for each value, the arrays of a projection could multiply
+        // without bound.
         over.query.columns.iter_mut().for_each(|column| column.spread = false);
         let needed = measures.values().try_fold(0, |most: usize, measure| match measure {
             Measure::Count { up_to } => up_to.map(|up_to| up_to.max(most)),
@@ -95,7 +99,7 @@ impl Aggregation {
                         .try_for_each(|(measure, total)| total.add(measure, entity, meter))?;
                 }
                 stopped = (seen == needs).then(|| Edge::past(hit.identity));
-                Ok(go_on(stopped.is_none()))
+                Ok(continue_if(stopped.is_none()))
             })?;
         }
         let results = self

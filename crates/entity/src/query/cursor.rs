@@ -1,8 +1,8 @@
-//! Cursors: an edge among positions, sealed to the group and the query that it came from.
+//! Cursors. A cursor is an edge among positions, with a fingerprint of the group and the query that it came from.
 //!
-//! The seal catches mistakes, not forgeries. A forged cursor only names a place among results that
+//! The fingerprint catches mistakes, and not forgeries. A forged cursor only names a place among results that
 //! its holder may read anyway. That place must be a whole position, so a cursor that was cut short or
-//! padded is refused. The plans do not rely on that: they are exact for any bytes.
+//! padded is refused. The plans do not rely on that, because they are exact for any bytes.
 
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -19,23 +19,28 @@ const DESCENDING: u8 = 2;
 /// How many bytes of a cursor come before its position.
 pub(super) const HEADER: usize = 10;
 
-/// A query and its exact reverse share a hash, so that a cursor can page backwards.
+/// What ties a cursor to its query. A query and its exact reverse share a hash, so that a cursor can page
+/// backwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Seal {
+pub struct QueryFingerprint {
     hash: [u8; 8],
     /// The direction of the first column.
     descending: bool,
 }
 
-impl Seal {
-    pub(super) fn of(group: GroupId, query: &Query) -> Seal {
+impl QueryFingerprint {
+    /// The fingerprint of a query's ancestor, kind, filters and order.
+    pub(super) fn of(group: GroupId, query: &Query) -> QueryFingerprint {
         let descending = query.columns.first().is_some_and(|first| first.sort.descending);
         let order =
             query.columns.iter().map(|column| (&column.sort.property, column.sort.descending != descending));
         let order: SmallVec<[_; 4]> = order.collect();
         let essence =
             (FORMAT, group, &query.kind, &query.lineage, &query.clauses, &order[..], query.distinct);
-        Seal { hash: codec::with_encoded(&essence, xxhash_rust::xxh3::xxh3_64).to_le_bytes(), descending }
+        QueryFingerprint {
+            hash: codec::with_encoded(&essence, xxhash_rust::xxh3::xxh3_64).to_le_bytes(),
+            descending,
+        }
     }
 
     /// What comes before the position in a cursor.

@@ -7,7 +7,7 @@ use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::cursor::{HEADER, Seal};
+use super::cursor::{HEADER, QueryFingerprint};
 use super::search::Hit;
 use super::{Query, Searcher};
 use crate::indexed::each_indexed;
@@ -18,12 +18,12 @@ use crate::ordered::{self, Edge};
 use crate::pb::entity_result::ResultType;
 use crate::pb::query_result_batch::MoreResultsType as More;
 use crate::read::FULL_REPLY;
-use crate::rows::go_on;
+use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
 use crate::{Corrupt, Rows, pb};
 
-/// What one batch returns and skips at most. Clients ask for the rest by themselves.
+/// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 const MAX_RETURNED: usize = 1000;
 const MAX_SKIPPED: usize = 10_000;
 
@@ -43,21 +43,29 @@ const SNAPSHOT_VERSION: u32 = 7;
 /// A query, and which of its results to return in which form.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Listing {
+    /// Which entities are results, and in which order.
     pub query: Query,
+    /// Which part of each result is returned.
     pub(super) shape: Shape,
-    pub(super) seal: Seal,
+    /// What the query's cursors begin with.
+    pub(super) fingerprint: QueryFingerprint,
+    /// How many results are skipped.
     pub(super) offset: usize,
+    /// The most results that are returned after those.
     pub(super) limit: Option<usize>,
 }
 
+/// Which part of each result a query returns.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) enum Shape {
+    /// The entity, or those of its properties that a mask names.
     Whole(Option<Mask>),
     /// The key, and one value of each of these properties.
     Projected(Vec<CompactString>),
 }
 
 impl Shape {
+    /// The names of the projected properties, if any.
     pub fn projected(&self) -> &[CompactString] {
         match self {
             Shape::Whole(_) => &[],
@@ -102,7 +110,7 @@ impl Listing {
         });
         let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
         batch.extend_from_slice(&[0; HEADER_ROOM]);
-        let (full, cursor_header) = (HEADER_ROOM + FULL_REPLY, self.seal.header(true));
+        let (full, cursor_header) = (HEADER_ROOM + FULL_REPLY, self.fingerprint.header(true));
         let mut edge = self.query.start.clone();
         let (mut seen, mut paused, meter) = (0, None, searcher.meter);
         if most > 0 {
@@ -120,7 +128,7 @@ impl Listing {
                 } else if seen == self.offset {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
-                Ok(go_on(seen < most && batch.len() < full))
+                Ok(continue_if(seen < most && batch.len() < full))
             })?;
         }
         let stopped = seen == most || batch.len() >= full || paused.is_some();
@@ -131,7 +139,7 @@ impl Listing {
             false if self.query.end != Edge::LAST => More::MoreResultsAfterCursor,
             false => More::NoMoreResults,
         };
-        let end_cursor = [&self.seal.header(edge.past)[..], &edge.at];
+        let end_cursor = [&self.fingerprint.header(edge.past)[..], &edge.at];
         if seen < self.offset && (seen > 0 || more == More::NotFinished) {
             wire::put_bytes(&mut batch, SKIPPED_CURSOR, &end_cursor);
         }

@@ -1,4 +1,4 @@
-//! Whether an entity is a result, and at which positions. This is what a query means.
+//! Whether an entity is a result, and at which positions. This file defines what a query means.
 //!
 //! An entity is walked once, and its values are sorted. Each condition then takes one binary search, so
 //! matching takes time in proportion to the entity's size plus the query's, times a logarithm.
@@ -12,15 +12,16 @@ use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, ordered};
 
-/// Where a result lies. Results are the same, or not distinct, if their identities are.
+/// Where a result lies in the order. Two results with the same identity count as one.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Position {
+    /// The result's sort values and key, encoded so that positions sort as their bytes do.
     pub bytes: ShortBytes,
-    /// The identity is this much of the bytes.
+    /// The identity is this many of the first bytes: the distinct columns, or else all.
     pub identity: usize,
 }
 
-/// Is offered positions in rising order, and breaks when it wants no later one.
+/// A function that is offered positions in rising order, and breaks when it wants no later one.
 pub type Offer<'a> = dyn FnMut(&Position) -> ControlFlow<()> + 'a;
 
 /// A query, prepared for being tried against one entity after another.
@@ -45,6 +46,7 @@ struct Rule<'q> {
 }
 
 impl Query {
+    /// The names of the properties that the query filters or sorts by, perhaps repeated.
     pub(super) fn properties(&self) -> impl Iterator<Item = &str> {
         let filtered = self.clauses.iter().flatten().map(|condition| condition.property.as_str());
         filtered.chain(self.columns.iter().map(|column| column.sort.property.as_str()))
@@ -52,6 +54,7 @@ impl Query {
 }
 
 impl<'q> Matcher<'q> {
+    /// Prepares the query for matching.
     pub fn new(query: &'q Query) -> Matcher<'q> {
         let mut names: Vec<_> = query.properties().collect();
         names.sort_unstable();
@@ -120,7 +123,7 @@ impl<'q> Matcher<'q> {
                 let _ = self.combine(&choices, 0, &mut Position::default(), meter, offer);
             }
         }
-        // Its place must not depend on the cursor, or a later page would return it again.
+        // The entity's position must not depend on the cursor, or a later page would return it again.
         first
             .filter(|first| self.window.contains(&first.bytes))
             .map_or(ControlFlow::Continue(()), |at| offer(&at))

@@ -5,7 +5,6 @@
 //! which is why a query has the same results with any of them or none.
 
 mod aggregation;
-mod best;
 mod cursor;
 mod exact_sum;
 mod filter;
@@ -16,6 +15,7 @@ mod plan;
 mod probe;
 mod request;
 mod search;
+mod top_results;
 
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
@@ -28,21 +28,25 @@ use crate::index::Sort;
 use crate::ordered::Edge;
 use crate::short_bytes::ShortBytes;
 
+/// The name by which a query refers to an entity's key.
 pub const KEY_PROPERTY: &str = "__key__";
 
-/// Which entities, and in which order.
+/// Which entities are the results of a query, and in which order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Query {
+    /// The kind of the results. Without one, they may be of any kind.
     pub kind: Option<CompactString>,
-    /// What the paths under the ancestor begin with, and how far the ancestor is below the root.
+    /// What the paths of the ancestor and of its descendants begin with.
     lineage: ShortBytes,
+    /// How many levels the ancestor is below the root.
     depth: u8,
     /// An entity must satisfy one of these.
     clauses: Vec<Clause>,
     /// What a position is made of. One of them is the key.
     columns: Vec<Column>,
-    /// Of results that agree in this many columns, only the first counts. 0 keeps them all.
+    /// Among results that agree in this many columns, only the first counts. Zero keeps them all.
     distinct: usize,
+    /// The results lie between these two edges, which come from the cursors.
     start: Edge,
     end: Edge,
 }
@@ -50,7 +54,10 @@ pub struct Query {
 /// Conditions that must all hold.
 type Clause = Vec<Condition>;
 
-/// Each equality may be met by any of a property's values. One value must meet all its inequalities.
+/// A comparison of one property with a value in its ordered encoding.
+///
+/// If a property has several values, each equality may be met by any of them, but one value must meet all of
+/// the clause's inequalities on that property.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Condition {
     property: CompactString,
@@ -68,10 +75,11 @@ enum Test {
     AtLeast,
 }
 
+/// One of the values that a position is made of.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Column {
     sort: Sort,
-    /// An array gives a result for each value, as in a projection. Otherwise only its first counts.
+    /// An array gives a result for each of its values, as in a projection. Otherwise only its first value counts.
     spread: bool,
 }
 
@@ -101,8 +109,8 @@ fn has_inequality(clause: &[Condition], property: &str) -> bool {
 }
 
 impl Query {
-    /// All that decided the results of a run that `stopped` early, or did not. That includes those
-    /// that were not distinct, since one of them comes forward when the first is deleted.
+    /// The query for all entities that decided the results of a run, which may have `stopped` early at an edge.
+    /// It includes results that were not distinct, since one of those takes the place of a first that is deleted.
     pub fn read_up_to(&self, stopped: Option<Edge>) -> Query {
         let mut query = Query { distinct: 0, ..self.clone() };
         query.end = stopped.unwrap_or(query.end);

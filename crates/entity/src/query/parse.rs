@@ -63,15 +63,15 @@ impl Listing {
             "a kind is required to filter, order or project by anything but {KEY_PROPERTY}"
         );
         let group = ancestor.group()?;
-        let seal = cursor::Seal::of(group, &query);
-        query.start = seal.open(&query, request.start_cursor)?.unwrap_or(Edge::FIRST);
-        query.end = seal.open(&query, request.end_cursor)?.unwrap_or(Edge::LAST);
+        let fingerprint = cursor::QueryFingerprint::of(group, &query);
+        query.start = fingerprint.open(&query, request.start_cursor)?.unwrap_or(Edge::FIRST);
+        query.end = fingerprint.open(&query, request.end_cursor)?.unwrap_or(Edge::LAST);
         let (Ok(offset), Ok(limit)) =
             (request.offset.try_into(), request.limit.map(usize::try_from).transpose())
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        Ok((group, Listing { query, shape, seal, offset, limit }))
+        Ok((group, Listing { query, shape, fingerprint, offset, limit }))
     }
 }
 
@@ -102,8 +102,8 @@ fn shape(request: &QueryRequest, mask: Option<Mask>) -> Result<Shape, Invalid> {
     Ok(Shape::Projected(names))
 }
 
-/// The whole order: as asked, then the distinct properties, then (if none was asked) those with
-/// inequalities, then the projected ones, then the key. Also how many columns are distinct.
+/// Returns the whole order, and how many of its columns are distinct. The order begins as the query asks. Then
+/// come the distinct properties, those with inequalities if no order was asked for, the projected ones, and the key.
 fn columns(
     request: &QueryRequest,
     clauses: &[Clause],

@@ -13,31 +13,30 @@ use crate::rows::try_scan;
 use crate::short_bytes::ShortBytes;
 use crate::{Index, Rows, layout};
 
-/// A plan's memory beyond this is counted as work, at a price that keeps it under 8 MiB.
+/// A plan's memory beyond this is counted as work, at a rate that keeps the plan under 8 MiB.
 const FREE_PLAN_BYTES: usize = 64 << 10;
 const WORK_PER_PLAN_BYTE: usize = (Meter::MAX_WORK >> 23) as usize;
 
-/// One scan.
+/// One scan of a plan.
 pub struct Source {
+    /// The keys of the rows to scan.
     pub range: Range<ShortBytes>,
-    /// What follows this much of a row's key is its position, if the source is `ordered`.
+    /// If the source is `ordered`, a result's position is what follows this many bytes of a row's key.
     pub prefix: usize,
-    pub over: Over,
+    /// Whose rows those are.
+    pub target: ScanTarget,
     /// The scan meets each result at its position, and so in order.
     pub ordered: bool,
-    /// An entity that has only one row here is a result, without a look at it.
+    /// An entity that has only one row in the range is a result, so the matcher need not look at it.
     pub exact: bool,
 }
 
-pub enum Over {
-    Entities {
-        reverse: bool,
-    },
-    /// `kind` is what the entities' own rows begin with.
-    Index {
-        kind: ShortBytes,
-        key_descending: bool,
-    },
+/// The sort of rows that a scan goes through.
+pub enum ScanTarget {
+    /// The entities' own rows, forwards or in `reverse`.
+    Entities { reverse: bool },
+    /// The rows of an index. `kind` is what the keys of the entities' own rows begin with.
+    Index { kind: ShortBytes, key_descending: bool },
 }
 
 impl Query {
@@ -133,7 +132,7 @@ impl Query {
         })
     }
 
-    /// `clause` narrows the scan, if all that it is to find satisfy it.
+    /// A scan of the entities of one kind. If every result satisfies one `clause`, that narrows the scan.
     fn over_entities(&self, kind: &[u8], clause: Option<&[Condition]>) -> Source {
         let mut span = Span::all(kind);
         span.narrow(&Edge::before(&self.lineage), &Edge::past(&self.lineage), false);
@@ -151,9 +150,16 @@ impl Query {
             span.narrow(&self.start, &self.end, reverse);
         }
         let exact = narrowed && self.only_clause().is_some_and(<[_]>::is_empty);
-        Source { range: span.range, prefix: kind.len(), over: Over::Entities { reverse }, ordered, exact }
+        Source {
+            range: span.range,
+            prefix: kind.len(),
+            target: ScanTarget::Entities { reverse },
+            ordered,
+            exact,
+        }
     }
 
+    /// A scan of an index that fits the query and the clause.
     fn over_index(&self, kind: &[u8], held: &GroupIndex, clause: &[Condition]) -> Source {
         let (equal, order) = held.index.columns.split_at(held.index.columns.len() - self.columns.len());
         let mut prefix = layout::index_prefix(held.number);
@@ -183,7 +189,7 @@ impl Query {
         Source {
             range: span.range,
             prefix: prefix.len(),
-            over: Over::Index { kind: kind.into(), key_descending },
+            target: ScanTarget::Index { kind: kind.into(), key_descending },
             ordered: true,
             exact: unchecked.is_empty() && self.clauses.len() == 1,
         }

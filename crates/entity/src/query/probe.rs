@@ -33,6 +33,7 @@ impl ValueRange {
         ValueRange { least: u128::from_be_bytes(prefix), greatest: u128::from_be_bytes(prefix) }
     }
 
+    /// The range that covers both this one and `other`.
     #[must_use]
     pub fn with(self, other: Option<ValueRange>) -> ValueRange {
         let other = other.unwrap_or(self);
@@ -40,9 +41,9 @@ impl ValueRange {
     }
 }
 
-/// To satisfy a clause, an entity needs a value of this property that is at least so much, and one that
-/// is at most so much.
-struct Demand<'q> {
+/// To satisfy a clause, an entity needs a value of this property that is not below `at_least`, and one that
+/// is not above `at_most`.
+struct RequiredRange<'q> {
     property: (NameId, &'q str),
     at_least: u128,
     at_most: u128,
@@ -53,15 +54,17 @@ pub struct Probe<'q> {
     query: &'q Query,
     matcher: Matcher<'q>,
     kind: Option<NameId>,
-    /// For each clause.
-    demands: Vec<Vec<Demand<'q>>>,
+    /// For each clause, the ranges that an entity must reach to satisfy it.
+    demands: Vec<Vec<RequiredRange<'q>>>,
 }
 
 impl<'q> Probe<'q> {
+    /// The work that [`Probe::new`] takes for this query.
     pub fn work_to_make(query: &Query) -> Work {
         query.properties().map(|property| WORK_PER_CONDITION + property.len() as Work).sum()
     }
 
+    /// Prepares a query for being tried on the entities of `window`.
     pub fn new(query: &'q Query, window: &mut Window) -> Probe<'q> {
         let demands = query.clauses.iter().map(|clause| demands(clause, window)).collect();
         let kind = query.kind.as_deref().map(|kind| window.name(&layout::kind_prefix(kind)));
@@ -126,7 +129,7 @@ impl<'q> Probe<'q> {
 
 #[inline]
 fn meets<R: Rows>(
-    demands: &[Demand],
+    demands: &[RequiredRange],
     rows: &R,
     changed: &mut Changed,
     budget: &mut Budget,
@@ -141,13 +144,13 @@ fn meets<R: Rows>(
 }
 
 /// A clause's conditions are sorted by their properties.
-fn demands<'q>(clause: &'q Clause, window: &mut Window) -> Vec<Demand<'q>> {
+fn demands<'q>(clause: &'q Clause, window: &mut Window) -> Vec<RequiredRange<'q>> {
     let by_property = clause.chunk_by(|a, b| a.property == b.property);
     let mut demands = Vec::new();
     for conditions in by_property.filter(|conditions| conditions[0].property != KEY_PROPERTY) {
         let name = conditions[0].property.as_str();
         let mut demand =
-            Demand { property: (window.name(name.as_bytes()), name), at_least: 0, at_most: u128::MAX };
+            RequiredRange { property: (window.name(name.as_bytes()), name), at_least: 0, at_most: u128::MAX };
         for condition in conditions {
             let value = ValueRange::of(&condition.value).least;
             if matches!(condition.test, Test::Equal | Test::Above | Test::AtLeast) {

@@ -1,4 +1,5 @@
-//! Running a plan: straight from one scan where that has the order, and otherwise by selection.
+//! Running a plan. If one scan finds the results in order, they are handed over as they come. Otherwise the
+//! first ones are selected in memory.
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -6,22 +7,23 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use super::Query;
-use super::best::Best;
 use super::matcher::Matcher;
-use super::plan::{Over, Source};
+use super::plan::{ScanTarget, Source};
+use super::top_results::TopResults;
 use crate::index::{self, GroupIndex};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
-use crate::rows::{go_on, try_scan};
+use crate::rows::{continue_if, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, Rows, Wish, layout};
 
-/// A search that looks at this many rows, beyond four for each result, deserves an index.
+/// A search asks for an index if it looks at this many rows, beyond four for each result.
 const LONG_SCAN: usize = 128;
 
 /// One result.
 pub struct Hit<'a> {
+    /// Where the result lies in the query's order.
     pub position: &'a [u8],
     /// The part of the position that a cursor holds.
     pub identity: &'a [u8],
@@ -29,11 +31,15 @@ pub struct Hit<'a> {
     pub row: &'a [u8],
 }
 
+/// A function that is shown each result, and breaks when it wants no more.
 pub type Take<'a> = dyn FnMut(Hit) -> Result<ControlFlow<()>, Corrupt> + 'a;
 
+/// Whether the caller of a search needs the results in the query's order.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Order {
+    /// The results come in the query's order.
     Kept,
+    /// The results come in whichever order is cheapest.
     Any,
 }
 
@@ -46,27 +52,29 @@ enum Pause {
 
 /// Runs queries over one group's rows. If its meter stops, a search ends early and has missed results.
 pub struct Searcher<'a, R> {
+    /// The group's rows.
     pub rows: &'a R,
     /// Counts the work of its searches, and of what is done with their results.
     pub meter: &'a Meter<'a>,
     indexes: &'a [GroupIndex],
     examined: usize,
-    /// What would have spared a long scan.
+    /// What would have spared a long scan, if there was one.
     pub wish: Option<Wish>,
 }
 
 /// An entity that a scan has come to.
-struct Met<'a> {
+struct Scanned<'a> {
     kind: &'a [u8],
     path: &'a [u8],
     row: &'a [u8],
-    /// Where it was met, if the source is ordered.
+    /// The position at which the scan found it, if the source is ordered.
     at: Option<&'a [u8]>,
-    /// It is sure to be a result, and there.
+    /// The entity is sure to be a result at that position, so the matcher need not look at it.
     certain: bool,
 }
 
 impl<'a, R: Rows> Searcher<'a, R> {
+    /// A searcher for a group that has these indexes.
     pub fn new(rows: &'a R, indexes: &'a [GroupIndex], meter: &'a Meter<'a>) -> Self {
         Searcher { rows, meter, indexes, examined: 0, wish: None }
     }
@@ -108,7 +116,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
         let sources = query.plan(self.rows, self.indexes, meter)?;
         let paused = match &sources[..] {
             [] => None,
-            // One result to a round makes the scan hop over all that are not distinct.
+            // Selecting one result at a time makes the scan jump over those that are not distinct.
             _ if query.distinct > 0 && sources.iter().all(|source| source.ordered) => {
                 self.select(query, sources, 1, pause, take)?
             }
@@ -123,7 +131,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
         Ok(paused)
     }
 
-    /// For a query in which each entity has one position at most.
+    /// Hands the results over straight from one scan. Each entity must have one position at most.
     fn stream(
         &mut self,
         query: &Query,
@@ -132,16 +140,16 @@ impl<'a, R: Rows> Searcher<'a, R> {
         take: &mut Take,
     ) -> Result<Option<Edge>, R::Error> {
         let (mut matcher, mut paused, meter) = (None, None, self.meter);
-        self.scan(source, |met| {
-            let mut found = |position: &[u8]| take(Hit { position, identity: position, row: met.row });
+        self.scan(source, |scanned| {
+            let mut found = |position: &[u8]| take(Hit { position, identity: position, row: scanned.row });
             let mut flow = Ok(ControlFlow::Continue(()));
-            if let Some(position) = met.at.filter(|_| met.certain) {
+            if let Some(position) = scanned.at.filter(|_| scanned.certain) {
                 flow = found(position);
             } else {
                 let matcher = matcher.get_or_insert_with(|| Matcher::new(query));
-                matcher.positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
+                matcher.positions(scanned.path, Stored::parse(scanned.row)?, meter, &mut |position| {
                     // An entity with an array is met several times, and counts at its own position only.
-                    if met.at.is_none_or(|at| *at == *position.bytes) {
+                    if scanned.at.is_none_or(|at| *at == *position.bytes) {
                         flow = found(&position.bytes);
                     }
                     ControlFlow::Break(())
@@ -152,9 +160,9 @@ impl<'a, R: Rows> Searcher<'a, R> {
             }
             if pause == Pause::WhenLong && meter.wants_pause() {
                 let window = query.start.under(&[])..query.end.under(&[]);
-                paused = met.at.filter(|at| window.contains(&ShortBytes::from(*at))).map(Edge::past);
+                paused = scanned.at.filter(|at| window.contains(&ShortBytes::from(*at))).map(Edge::past);
             }
-            Ok(go_on(paused.is_none()))
+            Ok(continue_if(paused.is_none()))
         })?;
         Ok(paused)
     }
@@ -199,17 +207,18 @@ impl<'a, R: Rows> Searcher<'a, R> {
         }
     }
 
-    fn best(&mut self, query: &Query, sources: &[Source], needs: usize) -> Result<Best, R::Error> {
-        let mut best = Best::new(needs);
+    /// Scans all sources, and returns the first `needs` results.
+    fn best(&mut self, query: &Query, sources: &[Source], needs: usize) -> Result<TopResults, R::Error> {
+        let mut best = TopResults::new(needs);
         let (mut matcher, meter) = (Matcher::new(query), self.meter);
         for source in sources {
-            self.scan(source, |met| {
-                if met.at.is_some_and(|at| best.excludes(at)) {
+            self.scan(source, |scanned| {
+                if scanned.at.is_some_and(|at| best.excludes(at)) {
                     return Ok(ControlFlow::Break(()));
                 }
-                matcher.positions(met.path, Stored::parse(met.row)?, meter, &mut |position| {
-                    go_on(!best.excludes(&position.bytes))?;
-                    meter.spend(best.offer(position, [met.kind, met.path], met.row))
+                matcher.positions(scanned.path, Stored::parse(scanned.row)?, meter, &mut |position| {
+                    continue_if(!best.excludes(&position.bytes))?;
+                    meter.spend(best.offer(position, [scanned.kind, scanned.path], scanned.row))
                 })?;
                 Ok(ControlFlow::Continue(()))
             })?;
@@ -220,24 +229,24 @@ impl<'a, R: Rows> Searcher<'a, R> {
     fn scan(
         &mut self,
         source: &Source,
-        mut meet: impl FnMut(Met) -> Result<ControlFlow<()>, Corrupt>,
+        mut visit: impl FnMut(Scanned) -> Result<ControlFlow<()>, Corrupt>,
     ) -> Result<(), R::Error> {
         const DAMAGED: Corrupt = Corrupt("an index row");
         if self.meter.spend(cost::SEEK).is_break() {
             return Ok(());
         }
-        let reverse = matches!(source.over, Over::Entities { reverse: true });
+        let reverse = matches!(source.target, ScanTarget::Entities { reverse: true });
         try_scan(self.rows, &source.range, reverse, |key, value| {
             if self.meter.spend(cost::ROW + key.len() + value.len()).is_break() {
                 return Ok(ControlFlow::Break(()));
             }
             self.examined += 1;
             let suffix = key.get(source.prefix..).ok_or(DAMAGED)?;
-            match &source.over {
-                Over::Entities { .. } => {
+            match &source.target {
+                ScanTarget::Entities { .. } => {
                     let (kind, path) = layout::split_entity_row(key)?;
                     let inverted = reverse.then(|| ordered::inverted(suffix));
-                    Ok(meet(Met {
+                    Ok(visit(Scanned {
                         kind,
                         path,
                         row: value,
@@ -245,7 +254,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
                         certain: source.exact,
                     })?)
                 }
-                Over::Index { kind, key_descending } => {
+                ScanTarget::Index { kind, key_descending } => {
                     let index::Row { only, path_length, covered } = index::Row::parse(value)?;
                     let path = &suffix[suffix.len().checked_sub(path_length).ok_or(DAMAGED)?..];
                     let inverted = key_descending.then(|| ordered::inverted(path));
@@ -254,7 +263,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
                         Some(copy) => copy,
                         None => &self.entity(&ShortBytes::join(&[kind, path]))?,
                     };
-                    Ok(meet(Met { kind, path, row, at: Some(suffix), certain: source.exact && only })?)
+                    Ok(visit(Scanned { kind, path, row, at: Some(suffix), certain: source.exact && only })?)
                 }
             }
         })

@@ -19,6 +19,7 @@ use crate::{Catalog, Changes, ReadSet, Rows, index, layout};
 /// What some entries do to a group.
 #[derive(Debug, Default)]
 pub struct Applied {
+    /// The rows to put and to delete, which the caller must write atomically.
     pub changes: Changes,
     /// For each entry that was applied, a hash of its outcomes and of the entities that it wrote and
     /// deleted. Replicas that execute an entry alike get the same, whatever their indexes.
@@ -31,7 +32,7 @@ pub struct Applied {
 }
 
 /// Applies the entries of slots `first` and on, or as many of them as make a reasonable slice of work.
-/// With [`Effort::Quick`] that may be none. A new group is born with the catalog's indexes.
+/// With [`Effort::Quick`] that may be none. A new group begins with the catalog's indexes.
 /// `window` is what the group's last apply left there, or else an empty one.
 pub fn apply<R: Rows>(
     rows: &R,
@@ -43,8 +44,8 @@ pub fn apply<R: Rows>(
 ) -> Result<Applied, R::Error> {
     // A slice that turns out too long is begun again, without the entry that made it so.
     while entries.iter().any(|entry| !entry.txns.is_empty()) {
-        let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.at_birth()));
-        // An attempt that is given up has shown its window changes that were never made, so that is dropped.
+        let head = Head::load(rows)?.unwrap_or_else(|| Head::new(catalog.initial_indexes()));
+        // An attempt that is given up leaves changes in its window that were never made, so it drops the window.
         let (budget, taken) = (Budget::new(effort), std::mem::take(window));
         let mut group = Group { rows: Overlay::new(rows), head, slot: first, budget, window: taken, hash: 0 };
         let mut applied = Applied::default();
@@ -61,13 +62,14 @@ pub fn apply<R: Rows>(
     Ok(Applied { effects: vec![0; entries.len()], ..Applied::default() })
 }
 
+/// A group while entries are applied to it.
 struct Group<'a, R> {
     rows: Overlay<'a, R>,
     head: Head,
     slot: Slot,
     budget: Budget,
     window: Window,
-    /// Of the effects of the entry so far.
+    /// The hash of the effects that the current entry has had so far.
     hash: u64,
 }
 
@@ -104,7 +106,7 @@ impl<R: Rows> Group<'_, R> {
             return Ok(None);
         }
         self.budget.decode(packing::unpacked_size(&txn.body))?;
-        // Every replica has the same bytes. Were this an error, it would stop them all, for good.
+        // Garbage is an outcome and not an error. Every replica has the same bytes, so an error would stop all.
         let unpacked = packing::unpack(&txn.body);
         let Some(Body { begun, proposal }) = unpacked.as_deref().and_then(Body::decode) else {
             return Ok(Some(Outcome::garbled().encode()));
@@ -114,7 +116,7 @@ impl<R: Rows> Group<'_, R> {
             return Ok(Some(outcome));
         }
         let outcome = match proposal {
-            // Its stamp comes from an id that a client handed in, so it is not taken for the time.
+            // A cancellation's stamp comes from an id that a client handed in, so it expires no outcomes.
             None => Outcome::Cancelled,
             Some(_) if !self.budget.begin_transaction() => return Ok(None),
             Some(proposal) => {

@@ -29,8 +29,8 @@ const MAX_ENTRY_WORK: Work = 64 << 20;
 const MAX_INDEX_WORK: Work = 128 << 20;
 /// An apply that would take more than this is not [`Effort::Quick`].
 const MAX_QUICK_WORK: Work = 1 << 20;
-/// Each transaction adds this much to that, which is about what it cost a node to receive it. So a hot
-/// group's full entries of ordinary transactions are quick.
+/// Each transaction raises the limit of a quick apply by this much, which is about what it cost a node to receive
+/// it. So a hot group's full entries of ordinary transactions are quick.
 const QUICK_WORK_PER_TRANSACTION: Work = 16 << 10;
 /// An apply is not quick if one transaction's mutations take more than this to load and edit entities, or its
 /// copy to recall an outcome. A small request can cause that work, and projects share only long applies fairly.
@@ -41,7 +41,7 @@ const MAX_RECALLED_BYTES: u64 = 8 << 20;
 const WORK_PER_ENTITY: Work = 512;
 const WORK_PER_DECODED_BYTE: Work = 8;
 const WORK_PER_COPIED_BYTE: Work = 2;
-/// For decoding and encoding a value, and again for each array or embedded entity that it lies in.
+/// The work of decoding and encoding a value. It counts again for each array or embedded entity around the value.
 const WORK_PER_VALUE_AND_LEVEL: Work = 64;
 const LOADED_BYTES_PER_WORK: u64 = 8;
 
@@ -67,7 +67,7 @@ impl<E: From<Corrupt>> From<Corrupt> for Interrupt<E> {
 /// What one apply has spent so far.
 pub struct Budget {
     effort: Effort,
-    /// That of the entry which is being applied.
+    /// The slot of the entry that is being applied.
     slot: Slot,
     transaction: TransactionCost,
     entry: Work,
@@ -88,6 +88,7 @@ struct TransactionCost {
 }
 
 impl Budget {
+    /// A budget of which nothing has been spent.
     pub fn new(effort: Effort) -> Budget {
         Budget {
             effort,
@@ -107,10 +108,12 @@ impl Budget {
         self.total < MAX_QUICK_WORK / 2
     }
 
+    /// Starts counting for the entry of this slot.
     pub fn begin_entry(&mut self, slot: Slot) {
         (self.slot, self.entry, self.recalled_bytes) = (slot, 0, 0);
     }
 
+    /// The slot of the entry that is being applied.
     pub fn slot(&self) -> Slot {
         self.slot
     }
@@ -166,7 +169,8 @@ impl Budget {
         self.spend_locally(work_to_load(bytes) + work)
     }
 
-    /// Charges the transaction and its entry for the same, at every replica alike.
+    /// Charges the transaction and its entry for what [`Budget::fill_cache`] charges this replica. Every replica
+    /// does so alike, whether it had the result in its cache or not.
     pub fn use_cache<E>(&mut self, bytes: usize, work: Work) -> Result<(), Interrupt<E>> {
         self.entry += work_to_load(bytes);
         self.transaction.loaded_bytes += bytes as u64;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Outcome;
 use super::overlay::Overlay;
 use crate::packed_list::PackedList;
-use crate::rows::{go_on, try_scan};
+use crate::rows::{continue_if, try_scan};
 use crate::{Rows, layout};
 
 const MINUTE: u64 = 60_000_000;
@@ -121,7 +121,7 @@ impl DedupTable {
             } else {
                 self.spilled = Some((begun, newest));
             }
-            Ok(go_on(self.spilled.is_none()))
+            Ok(continue_if(self.spilled.is_none()))
         })?;
         rows.changes.extend(swept);
         Ok(())

@@ -1,4 +1,4 @@
-//! One transaction's mutations, worked out aside, because a later one may yet fail them all.
+//! Working out one transaction's mutations apart from the group's rows, because a later one may yet fail them all.
 
 use std::collections::BTreeMap;
 
@@ -21,20 +21,24 @@ const MAX_KEPT_BYTES: usize = 1 << 20;
 
 /// An entity's row before and after a transaction.
 pub struct Revision {
-    /// `None` if it has to be read again.
+    /// The row before the transaction. The outer `None` means that it was not kept, and has to be read again.
     pub before: Option<Option<Bytes>>,
+    /// The row after the transaction, or `None` if the entity is deleted.
     pub after: Option<Bytes>,
 }
 
+/// The changes that a transaction has made so far.
 pub struct Draft<'a> {
-    /// What the transaction's writes will have.
+    /// The version that the transaction's writes will have.
     pub version: u64,
     now: u64,
     kept_bytes: usize,
+    /// The entities that have changed, by the keys of their rows.
     pub revisions: BTreeMap<&'a [u8], Revision>,
 }
 
 impl<'a> Draft<'a> {
+    /// An empty draft for a transaction that is stamped `now`.
     pub fn new(head: &Head, now: u64) -> Draft<'a> {
         Draft {
             version: now.max(head.version.saturating_add(1)),
@@ -44,6 +48,7 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// Works out one more mutation, and returns its result. A refusal fails the whole transaction.
     pub fn add<R: Rows>(
         &mut self,
         rows: &R,
@@ -128,7 +133,8 @@ impl<'a> Draft<'a> {
     }
 }
 
-/// A missing entity has version 0, and also that of any snapshot in which it is sure to be missing.
+/// Whether an entity has the version that a precondition expects. A missing entity has version 0, and also the
+/// version of any snapshot in which it is sure to be missing.
 fn holds(precondition: Precondition, current: Option<Stored>, head: &Head) -> bool {
     let Precondition { version, may_be_missing, .. } = precondition;
     match current {

@@ -39,7 +39,9 @@ pub struct Mutation {
     pub group: GroupId,
     /// The key, if it was completed with an id from `allocate`.
     pub allocated: Option<pb::Key>,
+    /// The project that asks for it.
     pub(super) tenant: Tenant,
+    /// What goes into the log.
     pub(super) change: Change<'static>,
 }
 

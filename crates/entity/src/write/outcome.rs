@@ -9,38 +9,49 @@ use crate::{Corrupt, Invalid, codec, pb, timestamp};
 
 const FORMAT: u8 = 2;
 
-/// All but `Committed` and `Forgotten` mean that the transaction never had any effect, and never will.
+/// What the log decided about a transaction. All but `Committed` and `Forgotten` mean that the transaction
+/// never had any effect, and never will.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
+    /// The transaction took effect.
     Committed(Committed),
-    /// `why` is a clause: "another transaction changed User/ada after this one read it".
+    /// Something that the transaction read has changed.
     Aborted {
+        /// A clause such as "another transaction changed User/ada after this one read it".
         why: String,
     },
+    /// An insert named an entity that exists.
     AlreadyExists {
+        /// The key of the entity, as error messages show it.
         key: String,
     },
+    /// An update named an entity that does not exist.
     NotFound {
+        /// The key of the entity, as error messages show it.
         key: String,
     },
     /// A precondition failed whose strategy was `FAIL`.
     Conflict {
+        /// The key of the entity, as error messages show it.
         key: String,
     },
     /// A mask or a transform would have taken an entity beyond a limit, or the transaction is garbage.
     Invalid(Invalid),
+    /// A cancellation reached the log before the transaction did.
     Cancelled,
-    /// It is older than the outcomes that the group keeps. This copy had no effect; an earlier one may have.
+    /// The transaction is older than the outcomes that the group keeps. This copy had no effect, but an earlier
+    /// one may have had.
     Forgotten,
 }
 
 impl Outcome {
+    /// Decodes an outcome that [`apply`](crate::apply) returned.
     pub fn decode(bytes: &[u8]) -> Result<Outcome, Corrupt> {
         codec::decode(FORMAT, bytes, "an outcome")
     }
 
     /// The encoded outcome with only the first `room` bytes of its results, or `None` if it has no more.
-    /// Those of a commit are never longer than its mutations, by [`Mutation::size`](crate::Mutation::size).
+    /// A commit's results are never longer than its mutations, as measured by [`Mutation::size`](crate::Mutation::size).
     pub fn shorten(encoded: &[u8], room: usize) -> Option<Bytes> {
         /// The first variant of an outcome, which borrows its results instead of copying them.
         #[derive(Deserialize)]
@@ -59,14 +70,16 @@ impl Outcome {
         Outcome::Invalid(Invalid::Argument(why.into()))
     }
 
+    /// Encodes the outcome for the deduplication table and for the node that waits for it.
     pub(super) fn encode(&self) -> Bytes {
         codec::encode(FORMAT, self)
     }
 }
 
+/// The results of a transaction that took effect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committed {
-    /// Also the commit's time, in microseconds since 1970.
+    /// The version of the entities that it wrote, which is also the commit's time, in microseconds since 1970.
     pub version: u64,
     /// One encoded [`Effect`] after another. There can be megabytes of them, and a rollback needs none.
     effects: ShortBytes,
@@ -75,10 +88,11 @@ pub struct Committed {
 /// What one mutation did. Times count back from the commit's version, which keeps them short.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Effect {
-    /// Since the entity was created, and since it was changed, if it exists afterwards.
+    /// How long before the commit the entity was created, and last changed, if it exists afterwards.
     pub ages: Option<(u64, u64)>,
+    /// The mutation's precondition failed, so it was skipped.
     pub conflict: bool,
-    /// Encoded `Value`s.
+    /// The result of each transform, as an encoded `Value`.
     pub transformed: Vec<ShortBytes>,
 }
 
@@ -93,12 +107,12 @@ impl Committed {
         codec::with_encoded(effect, |encoded| self.effects.append(encoded));
     }
 
-    /// One for each mutation, without `key`.
+    /// The result of each mutation, without its `key`.
     pub fn results(&self) -> Vec<pb::MutationResult> {
         self.each_result().collect()
     }
 
-    /// The same, decoded only as they are taken.
+    /// The same results, which are decoded only as they are taken.
     pub fn each_result(&self) -> impl Iterator<Item = pb::MutationResult> {
         let mut rest = &self.effects[..];
         std::iter::from_fn(move || {

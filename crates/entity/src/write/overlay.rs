@@ -7,12 +7,15 @@ use bytes::Bytes;
 use crate::rows::{scan_changed, within};
 use crate::{Changes, Rows, Visit};
 
+/// Stored rows, with changes on top of them that have not been written yet.
 pub struct Overlay<'a, R> {
     base: &'a R,
+    /// The changes so far.
     pub changes: Changes,
 }
 
 impl<'a, R> Overlay<'a, R> {
+    /// An overlay with no changes.
     pub fn new(base: &'a R) -> Self {
         Overlay { base, changes: Changes::new() }
     }
@@ -39,13 +42,13 @@ impl<R: Rows> Rows for Overlay<'_, R> {
 mod tests {
     use super::*;
     use crate::MemoryRows;
-    use crate::rows::go_on;
+    use crate::rows::continue_if;
 
     fn first(rows: &impl Rows, reverse: bool, most: usize) -> Vec<(u8, u8)> {
         let mut seen = Vec::new();
         let scanned = rows.scan(&[1][..]..&[7][..], reverse, &mut |key, value| {
             seen.push((key[0], value[0]));
-            go_on(seen.len() < most)
+            continue_if(seen.len() < most)
         });
         assert!(scanned.is_ok());
         seen

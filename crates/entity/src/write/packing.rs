@@ -1,5 +1,5 @@
-//! Compressing a transaction once, where it is made. It then crosses the WAN four times, and five
-//! replicas write it as a vote and as a log entry.
+//! Compressing a transaction once, at the node that takes it. It then crosses the WAN four times, and five
+//! replicas write it to their logs.
 
 use std::borrow::Cow;
 
@@ -7,9 +7,10 @@ use bytes::Bytes;
 
 use crate::message::wire::{put_varint, varint_size};
 
-/// No format of transaction begins with this.
+/// The first byte of a compressed body. No format of transaction begins with it.
 const LZ4: u8 = 0x80;
-/// Queues and batches are bounded by the packed size, so that must say something of the real one.
+/// A compressed body is padded to this fraction of its real size, because queues and batches are bounded by
+/// the packed size.
 const MAX_RATIO: usize = 4;
 
 /// Compresses the body of a transaction, unless that would not make it shorter.
@@ -36,6 +37,7 @@ pub fn unpacked_size(packed: &[u8]) -> usize {
     postcard::from_bytes::<usize>(rest).map_or(0, |length| length.min(packed.len() * MAX_RATIO))
 }
 
+/// Undoes [`pack`]. Returns `None` for garbage.
 pub fn unpack(packed: &[u8]) -> Option<Cow<'_, [u8]>> {
     let [LZ4, rest @ ..] = packed else { return Some(Cow::Borrowed(packed)) };
     let ((length, block), _padding) = postcard::take_from_bytes::<(usize, &[u8])>(rest).ok()?;

@@ -25,6 +25,7 @@ const MAX_PAGE_BYTES: usize = 32 << 10;
 /// The key of an entity's row, and the slot that wrote or deleted it.
 type Change = (Slot, Vec<u8>);
 
+/// The part of the record that lies in a group's head.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct RecentChanges {
     /// Every change in a later slot than this is in the record.
@@ -101,7 +102,8 @@ impl RecentChanges {
         }
     }
 
-    /// Whether [`RecentChanges::record`] could have made its counts. An apply loops over the pages that they claim.
+    /// Whether [`RecentChanges::record`] could have made these counts. An apply loops over the pages that they
+    /// claim, so huge ones would hold it up for ever.
     pub(crate) fn is_plausible(&self) -> bool {
         let is_small = |generation: &Generation| {
             generation.changes <= 4 * KEPT_CHANGES && generation.pages <= generation.changes as u64
@@ -156,6 +158,7 @@ fn size((_, row): Item) -> usize {
     row.len() + 4
 }
 
+/// Decodes the row of a page. Its items are like those in the head.
 pub fn decode_page(page: &[u8]) -> Result<PackedList, Corrupt> {
     codec::decode(FORMAT, page, DAMAGED.0)
 }

@@ -19,6 +19,7 @@ use crate::validate::is_valid_value;
 use crate::value::{normalize, plain, timestamp};
 use crate::{Corrupt, Invalid, Scope, pb};
 
+/// A validated `PropertyTransform`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transform {
     path: PropertyPath,
@@ -87,7 +88,7 @@ impl Transform {
         (1..depth).sum::<usize>() + levels_of_value(&self.operand, depth)
     }
 
-    /// The size of its elements, if it goes through a whole array.
+    /// The size of its operand, if the transform goes through a whole array.
     pub fn array_bytes(&self) -> Option<usize> {
         matches!(self.action, Action::Append | Action::Remove).then_some(self.operand.len())
     }

@@ -27,8 +27,9 @@ const ITEM_BYTES: usize = 640;
 /// What a transaction is charged for a range, beside the entity's values. A deleted entity has neither
 /// values nor bytes, so only this bounds how many ranges one transaction makes a replica find and hold.
 const WORK_PER_RANGE_FOUND: Work = 512;
-/// A window of fewer changes is quick to read again, and one of more bytes is not worth its memory.
+/// A window with fewer changes is not kept between applies, because it is quick to read again.
 const MIN_KEPT_CHANGES: usize = 32;
+/// A window with more bytes is not kept either, because it is not worth its memory.
 const MAX_KEPT_BYTES: usize = 12 << 20;
 
 /// A group's latest changes. [`apply`](crate::apply) keeps it up to date, so it may be used again for
@@ -55,7 +56,7 @@ struct Change {
     /// The length of the kind's prefix in its row's key.
     kind_length: usize,
     hash: [u8; 8],
-    ranges: BTreeMap<NameId, Known>,
+    ranges: BTreeMap<NameId, CachedRange>,
 }
 
 /// One changed entity of a window.
@@ -66,8 +67,9 @@ pub struct Changed<'a> {
     window_bytes: &'a Cell<usize>,
 }
 
+/// The range of one entity's values under one property.
 #[derive(Clone, Copy, Debug)]
-struct Known {
+struct CachedRange {
     range: Option<ValueRange>,
     /// What it took to find out, and the last entry that was charged for that.
     loaded_bytes: usize,
@@ -81,6 +83,7 @@ impl Window {
         self.changes.len() >= MIN_KEPT_CHANGES && self.bytes <= MAX_KEPT_BYTES
     }
 
+    /// The number that stands for a property's name, or for a kind's prefix, in this window.
     pub(crate) fn name(&mut self, name: &[u8]) -> NameId {
         if !self.names.contains_key(name) {
             self.bytes += ITEM_BYTES + name.len();
@@ -164,10 +167,12 @@ impl Window {
 }
 
 impl<'a> Changed<'a> {
+    /// The number that stands for the entity's kind.
     pub fn kind(&self) -> NameId {
         self.change.kind
     }
 
+    /// The entity's path within its group.
     pub fn path(&self) -> &'a [u8] {
         &self.row[self.change.kind_length..]
     }
@@ -213,7 +218,7 @@ impl<'a> Changed<'a> {
     }
 }
 
-fn find_range<R: Rows>(rows: &R, row: &[u8], name: &str) -> Result<Known, Interrupt<R::Error>> {
+fn find_range<R: Rows>(rows: &R, row: &[u8], name: &str) -> Result<CachedRange, Interrupt<R::Error>> {
     let entity = rows.get(row).map_err(Interrupt::Failed)?;
     let (meter, mut range) = (Meter::allowing(u64::MAX), None);
     if let Some(entity) = &entity {
@@ -224,5 +229,5 @@ fn find_range<R: Rows>(rows: &R, row: &[u8], name: &str) -> Result<Known, Interr
         })?;
     }
     let (loaded_bytes, work) = (entity.map_or(0, |entity| entity.len()), meter.spent() / UNITS_PER_WORK);
-    Ok(Known { range, loaded_bytes, work, charged_in: Slot(0) })
+    Ok(CachedRange { range, loaded_bytes, work, charged_in: Slot(0) })
 }

@@ -1,4 +1,4 @@
-//! The first few results among many that come in any order, in bounded memory.
+//! Selecting the first few results among many that come in any order, in bounded memory.
 
 use std::collections::BTreeMap;
 
@@ -10,20 +10,24 @@ const MAX_RESULTS: usize = 16_384;
 const MAX_BYTES: usize = 16 << 20;
 /// What a candidate takes beside the bytes that it holds.
 const CANDIDATE_BYTES: usize = 192;
-/// A larger entity is read again if it makes it to the end.
+/// A larger entity is not kept in memory. It is read again if it is still among the first at the end.
 const MAX_COPIED_BYTES: usize = 2048;
 
-pub struct Best {
+/// The results with the lowest positions among those that have been offered so far.
+pub struct TopResults {
     capacity: usize,
     bytes: usize,
-    /// By identity.
+    /// The results, by their identities.
     pub results: BTreeMap<ShortBytes, Candidate>,
 }
 
+/// A result that is among the first so far.
 pub struct Candidate {
+    /// Where the result lies in the query's order.
     pub position: ShortBytes,
-    /// The key of the entity's row, and perhaps its value.
+    /// The key of the entity's row.
     pub key: ShortBytes,
+    /// The entity's row, unless it is too large to keep.
     pub copy: Option<Vec<u8>>,
 }
 
@@ -33,22 +37,24 @@ impl Candidate {
     }
 }
 
-impl Best {
-    pub fn new(needs: usize) -> Best {
-        Best { capacity: needs.clamp(1, MAX_RESULTS), bytes: 0, results: BTreeMap::new() }
+impl TopResults {
+    /// An empty selection that keeps `needs` results, or as many as fit in its memory.
+    pub fn new(needs: usize) -> TopResults {
+        TopResults { capacity: needs.clamp(1, MAX_RESULTS), bytes: 0, results: BTreeMap::new() }
     }
 
-    /// Results may have been turned away.
+    /// Whether the selection has no room left, so that results may have been turned away.
     pub fn is_full(&self) -> bool {
         self.results.len() >= self.capacity
     }
 
-    /// Nothing at this position or later can get in any more.
+    /// Whether nothing at this position or later can get in any more.
     pub fn excludes(&self, position: &[u8]) -> bool {
         self.is_full() && self.results.last_key_value().is_some_and(|(_, last)| position > &last.position[..])
     }
 
-    /// `key` is that of the entity's row, in two parts. Returns the work that the offer took.
+    /// Keeps a result if it is among the first. `key` is the key of the entity's row, in two parts.
+    /// Returns the work that the offer took.
     pub fn offer(&mut self, position: &Position, key: [&[u8]; 2], entity: &[u8]) -> usize {
         let search = cost::CANDIDATE + 2 * position.bytes.len();
         let identity = &position.bytes[..position.identity];
