@@ -24,6 +24,7 @@ mod commit;
 mod counter;
 mod cpu;
 mod driver;
+mod evaluate;
 mod event_loop;
 mod failure;
 mod group_commit;

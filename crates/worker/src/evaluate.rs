@@ -1,0 +1,210 @@
+//! Answering a read from a view of its group, on the cheapest thread that it will not hold up.
+//!
+//! Nobody knows beforehand what a read will take. So it starts on the worker with a small budget, and whenever it
+//! runs out it starts again, on the same view, with a larger budget and a lower priority:
+//!
+//! | Where | Work | For |
+//! |---|---|---|
+//! | The worker | about 0.25 ms, from memory | nearly all reads |
+//! | The pool for cold reads | the same, from the disk | cold groups |
+//! | The pool for expensive work, as a medium read | about 8 ms | large entities, and full batches |
+//! | The same, as a long read | about 2 s | scans of large groups |
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quorate_admission::{Class, Limit, Rejected, Request};
+use quorate_entity::{Meter, Reply, Signal, Stopped, Unanswered, read_metered};
+use quorate_protocol::Tenant;
+use quorate_storage::{Error, Reach, Store, View};
+
+use crate::{AttemptError, Permit, ReadRequest, Worker};
+
+/// The most work on a thread that others are waiting for, in about nanoseconds.
+const SHORT: u64 = 256 << 10;
+/// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
+const ORDINARY: u64 = 96 << 10;
+/// A read may have fetched one large entity before it finds that it is too long.
+const MAX_OVERRUN: u64 = 1 << 20;
+/// Enough for a full reply.
+const MEDIUM: u64 = 8 << 20;
+/// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
+const HURRY_AFTER: Duration = Duration::from_millis(500);
+/// An expensive read that has no thread by then is refused, in time for its client to hear why.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+/// What sending one byte of a reply costs the workers, in nanoseconds.
+const NANOS_PER_REPLY_BYTE: u64 = 2;
+/// The memory of smaller replies is bounded by the number of requests in progress.
+const LARGE_REPLY: usize = 16 << 10;
+
+/// One try at a read, which can be sent to another thread.
+struct Attempt {
+    store: Arc<Store>,
+    request: Arc<ReadRequest>,
+    /// `None` if even taking a view needs the disk.
+    view: Option<View>,
+}
+
+impl Attempt {
+    fn run(self, meter: &Meter) -> Result<(Result<Reply, Unanswered>, View), Error> {
+        let take_view = || self.store.view(self.request.group, Reach::Disk);
+        let view = self.view.map_or_else(take_view, Ok)?.reaching(Reach::Disk);
+        Ok((
+            read_metered(&view, view.head().applied, &self.request.read, meter)?,
+            view.reaching(Reach::Memory),
+        ))
+    }
+}
+
+/// How far a read has got on the worker. The rest is boxed, so that the future of an ordinary read stays small.
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
+pub enum Evaluation<'a> {
+    Done(Reply, View),
+    Pending(Pin<Box<dyn Future<Output = Result<(Reply, View), AttemptError>> + 'a>>),
+}
+
+impl Worker {
+    /// Answers a read from a view. What is left pending stops at the deadline, or when it is dropped.
+    pub(crate) fn evaluate<'a>(
+        &'a self,
+        request: &'a Arc<ReadRequest>,
+        view: Result<View, Error>,
+        deadline: Instant,
+    ) -> Result<Evaluation<'a>, AttemptError> {
+        let is_in_debt = self.admission().debt(Class::MediumRead, request.read.tenant()).is_some();
+        let short = if is_in_debt { ORDINARY } else { SHORT };
+        let from_memory = match view {
+            Err(Error::WouldBlock) => Err(None),
+            view => {
+                let view = self.or_fail(view)?;
+                match read_metered(&view, view.head().applied, &request.read, &Meter::allowing(short)) {
+                    Ok(Ok(reply))
+                        if reply.work <= ORDINARY
+                            && reply.body.len() <= LARGE_REPLY
+                            && reply.wish.is_none() =>
+                    {
+                        return Ok(Evaluation::Done(reply, view));
+                    }
+                    Err(Error::WouldBlock) => Err(Some(view)),
+                    result => Ok((self.or_fail(result)?, view)),
+                }
+            }
+        };
+        Ok(Evaluation::Pending(Box::pin(self.go_on(request, from_memory, short, deadline))))
+    }
+
+    /// For a read that is cold, long or large. `from_memory` is what has come of it so far, or if that needed the
+    /// disk, its view if it has one.
+    async fn go_on(
+        &self,
+        request: &Arc<ReadRequest>,
+        from_memory: Result<(Result<Reply, Unanswered>, View), Option<View>>,
+        short: u64,
+        deadline: Instant,
+    ) -> Result<(Reply, View), AttemptError> {
+        let (tenant, admission) = (request.read.tenant(), self.admission());
+        let (result, view) = match from_memory {
+            Ok(done) => done,
+            Err(view) => {
+                let attempt = self.attempt(request, view);
+                self.or_fail(self.shared.pools.reads.run(move || attempt.run(&Meter::allowing(short))).await)?
+            }
+        };
+        let work =
+            result.as_ref().map_or_else(|unanswered| unanswered.work.min(MAX_OVERRUN), |reply| reply.work);
+        if work > ORDINARY {
+            admission.charge(Class::HeavyRead, tenant, Duration::from_nanos(work));
+        }
+        let (mut reply, view, class) = match result {
+            Ok(reply) => (reply, view, Class::HeavyRead),
+            Err(_) => {
+                let (reply, view) = Box::pin(self.evaluate_at_length(request, view, deadline)).await?;
+                (reply, view, Class::MediumRead)
+            }
+        };
+        if let Some(wish) = reply.wish.take() {
+            self.shared.store.grant(request.group, wish);
+        }
+        if reply.work > ORDINARY {
+            admission.charge(
+                class,
+                tenant,
+                Duration::from_nanos(reply.body.len() as u64 * NANOS_PER_REPLY_BYTE),
+            );
+        }
+        Ok((Reply { body: self.count_reply(tenant, reply.body).await?, ..reply }, view))
+    }
+
+    /// For a read that is too long for a thread that others are waiting for.
+    async fn evaluate_at_length(
+        &self,
+        request: &Arc<ReadRequest>,
+        view: View,
+        deadline: Instant,
+    ) -> Result<(Reply, View), AttemptError> {
+        let attempt = || self.attempt(request, Some(view.clone()));
+        if request.group == quorate_cluster::SYSTEM_GROUP {
+            // The cluster's map never waits behind clients' expensive reads.
+            let attempt = attempt();
+            let done =
+                self.shared.pools.long_jobs.run(move || attempt.run(&Meter::allowing(Meter::MAX_WORK)));
+            let (result, view) = self.or_fail(done.await)?;
+            return Ok((result.map_err(|_| AttemptError::Elsewhere)?, view));
+        }
+        let (mut wish, start_by) = (None, deadline.min(Instant::now() + MAX_WAIT));
+        for (class, budget) in [(Class::MediumRead, MEDIUM), (Class::LongRead, Meter::MAX_WORK)] {
+            let attempt = attempt();
+            let asked = Request::new(class, request.read.tenant()).holding(request.read.size()).by(start_by);
+            let done = self.run_in_background(asked, move |is_abandoned| {
+                let hurry = Instant::now() + HURRY_AFTER;
+                attempt.run(&Meter::new(budget, &|| match is_abandoned() || Instant::now() >= deadline {
+                    true => Signal::Abandon,
+                    false if budget > MEDIUM && Instant::now() >= hurry => Signal::Hurry,
+                    false => Signal::Proceed,
+                }))
+            });
+            match self.or_fail(done.await?)? {
+                (Ok(reply), view) => return Ok((reply, view)),
+                (Err(Unanswered { why: Stopped::Abandoned, .. }), _) => {
+                    return Err(Rejected::new(class, Limit::Quota).into());
+                }
+                (Err(unanswered), _) => wish = unanswered.wish,
+            }
+        }
+        wish.into_iter().for_each(|wish| self.shared.store.grant(request.group, wish));
+        Err(AttemptError::TooMuchWork)
+    }
+
+    /// Counts a large reply's memory for as long as the result lives.
+    pub async fn count_reply(&self, tenant: Tenant, body: Bytes) -> Result<Bytes, Rejected> {
+        struct Counted {
+            body: Bytes,
+            _permit: Permit,
+        }
+
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.body
+            }
+        }
+
+        if body.len() <= LARGE_REPLY {
+            return Ok(body);
+        }
+        let _permit = self.admission().admit(Request::new(Class::Reply, tenant).holding(body.len())).await?;
+        Ok(Bytes::from_owner(Counted { _permit, body }))
+    }
+
+    fn attempt(&self, request: &Arc<ReadRequest>, view: Option<View>) -> Attempt {
+        Attempt { store: self.shared.store.clone(), request: request.clone(), view }
+    }
+
+    fn or_fail<T>(&self, result: Result<T, Error>) -> Result<T, AttemptError> {
+        result.map_err(|error| {
+            self.shared.failure.report(error);
+            AttemptError::Elsewhere
+        })
+    }
+}
