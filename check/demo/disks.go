@@ -117,7 +117,8 @@ func (s *Storms) amnesia() bool {
 
 // trim keeps a region away, and lets it return to peers whose logs no longer have what
 // it missed. It must then put their state in place of its own older rows. No disk counts
-// as lost, since the log of applied entries is never synced and a power cut may empty it.
+// as lost, since only the old segments of a log are emptied, which no restart needs. Each peer
+// is restarted first, because that makes all the segments that it has written old ones.
 func (s *Storms) trim() bool {
 	if len(s.targets) < len(s.regions) {
 		return false
@@ -127,15 +128,18 @@ func (s *Storms) trim() bool {
 	time.Sleep(time.Second + s.within(4*time.Second))
 	s.note("empty the logs of all but %s", away)
 	for _, m := range s.idle(in(s.regionsBut(away)...)) {
+		s.inject("kill", m.Name)
+		s.inject("start", m.Name)
+		_ = m.awaitReady(time.Now().Add(2 * time.Second)) // Other faults may keep it from being ready.
 		s.fail(emptyLog(m.Data))
 	}
 	s.inject("heal")
 	return true
 }
 
-// emptyLog truncates the log's files under a running node, which may be deleting them too.
+// emptyLog truncates the log's old segments under a running node, which may be deleting them too.
 func emptyLog(data string) error {
-	files, err := filepath.Glob(filepath.Join(data, "log", "*"))
+	files, err := filepath.Glob(filepath.Join(data, "state", "*.old"))
 	for _, file := range files {
 		if failure := os.Truncate(file, 0); !errors.Is(failure, fs.ErrNotExist) {
 			err = errors.Join(err, failure)

@@ -1,4 +1,4 @@
-//! Any bytes, as a group's front, a page of a transfer, or damage to the log's tape.
+//! Any bytes, as a group's record, a page of a transfer, or damage to the vote log.
 //!
 //! These modules are private to `quorate-storage`, and need nothing of RocksDB but a name. So they are
 //! compiled in here, beside stand-ins for the little else that they use.
@@ -6,14 +6,22 @@
 #![no_main]
 #![allow(dead_code, reason = "the modules do more than fuzzing needs")]
 
-#[path = "../../crates/storage/src/front.rs"]
-mod front;
-#[path = "../../crates/storage/src/layout.rs"]
-mod layout;
-#[path = "../../crates/storage/src/log/mod.rs"]
-mod log;
-#[path = "../../crates/storage/src/page.rs"]
+#[path = "../../crates/storage/src/engine"]
+mod engine {
+    pub mod layout;
+}
+#[path = "../../crates/storage/src/transfer/page.rs"]
 mod page;
+#[path = "../../crates/storage/src/group/record.rs"]
+mod record;
+#[path = "../../crates/storage/src/vote_log/mod.rs"]
+mod vote_log;
+
+mod folder {
+    pub fn sync_folder(_: &std::path::Path) -> std::io::Result<()> {
+        Ok(())
+    }
+}
 
 extern crate self as rocksdb;
 const DEFAULT_COLUMN_FAMILY_NAME: &str = "default";
@@ -22,81 +30,113 @@ use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
-use front::Front;
-use layout::State;
+use engine::layout::{self, State};
 use libfuzzer_sys::{fuzz_mutator, fuzz_target};
-use log::Log;
 use page::Content;
 use quorate_entity::ReadSet;
 use quorate_fuzz::replica;
-use quorate_protocol::{Digest, Entry, GroupId, Slot};
+use quorate_protocol::{Digest, Entry, GroupId, Partition, Slot};
+use record::GroupRecord;
+use vote_log::VoteLog;
+use vote_log::history::GroupHistory;
+use vote_log::record::{Applied, Logged};
+use vote_log::recover::{self, BadBlocks};
+use vote_log::segments::SegmentLog;
 
 type Result<T> = std::result::Result<T, Error>;
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Debug, thiserror::Error)]
 enum Error {
     #[error("{0}")]
     Unreadable(String),
+    #[error("{0}")]
+    Damaged(String),
     #[error(transparent)]
     Decoding(#[from] postcard::Error),
-    #[error(transparent)]
-    Io(#[from] std::io::Error),
+    #[error("{0}")]
+    Io(String),
 }
 
-/// Enough for a trail's two shortest strides.
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Error {
+        Error::Io(error.to_string())
+    }
+}
+
+struct Options {
+    shards: u16,
+    partitions: u16,
+}
+
+/// Enough for the two shortest strides of the skip pointers.
 const SLOTS: u64 = 40;
+const SLOTS_PER_FRAME: u64 = 10;
 
 fuzz_target!(|data: &[u8]| {
     match data {
-        [0, value @ ..] => read_front(value),
+        [0, value @ ..] => read_record(value),
         [1, packed @ ..] => install(packed),
         [2, damage @ ..] => read_damaged_log(damage),
         _ => {}
     }
 });
 
-fn read_front(value: &[u8]) {
-    let Ok(front) = Front::decode(Bytes::copy_from_slice(value)) else { return };
-    assert!(front.rows().all(|(key, _)| front.get(key).is_some()));
-    let (revised, _) = front.revise([(&b"a"[..], None), (b"h", Some(&b"new"[..]))].into_iter());
-    Front::decode(revised.encode().into()).unwrap();
+fn read_record(value: &[u8]) {
+    let Ok(record) = GroupRecord::decode(Bytes::copy_from_slice(value)) else { return };
+    assert!(record.rows().all(|(key, _)| record.get(key).is_some()));
+    let (revised, _) = record.revise([(&b"a"[..], None), (b"h", Some(&b"new"[..]))].into_iter());
+    GroupRecord::decode(revised.encoded().into()).unwrap();
 }
 
-/// Each row must end up in the front, or where the front says to look.
+/// Each row must end up in the record, or where the record says to look.
 fn install(packed: &[u8]) {
     let mut buffer = Vec::new();
     let Some(content) = Content::unpack(packed, &mut buffer) else { return };
-    let empty = Front::default();
-    let (front, behind) = empty.revise(content.changes());
-    let front = Front::decode(front.encode().into()).unwrap();
+    let empty = GroupRecord::default();
+    let (record, overflow) = empty.revise(content.changes());
+    let record = GroupRecord::decode(record.encoded().into()).unwrap();
     let keys = Vec::from_iter(content.rows.iter().map(|&(key, _)| key));
     // Only a peer that lies sends other keys.
-    if keys.is_sorted_by(|a, b| a < b) && keys.iter().all(|key| front::ALL_KEYS.contains(key)) {
-        assert!(behind.iter().all(|(key, _)| front.behind().contains(key)));
-        let mut found = Vec::from_iter(front.rows().map(|(key, row)| (key, Some(row))).chain(behind));
+    if keys.is_sorted_by(|a, b| a < b) && keys.iter().all(|key| record::ALL_KEYS.contains(key)) {
+        assert!(overflow.iter().all(|(key, _)| record.overflow().contains(key)));
+        let mut found = Vec::from_iter(record.rows().map(|(key, row)| (key, Some(row))).chain(overflow));
         found.sort();
         assert_eq!(found, Vec::from_iter(content.changes()));
     }
 }
 
-/// An entry may be missing afterwards, but never wrong.
+/// An entry may be missing afterwards, but never wrong. A replay gives whole frames, up to the first that is damaged.
 fn read_damaged_log(damage: &[u8]) {
-    let folder = tempfile::tempdir().unwrap();
+    let (folder, partition) = (tempfile::tempdir().unwrap(), Partition(0));
     let entry = |group: GroupId, slot: Slot| {
         let mut txn = replica::txn(group.0[0].into(), ReadSet::default(), Vec::new());
         txn.body = layout::encode(&slot).into();
         Entry { txns: [txn].into(), lease_regions: None }
     };
     let mut states = BTreeMap::from([1, 2].map(|byte| (GroupId([byte; 16]), State::default())));
-    let log = Log::open(folder.path()).unwrap();
+    let log = VoteLog::new(SegmentLog::open(folder.path()).unwrap(), 1, 1, 64 << 10);
+    log.begin_after(0).unwrap();
+    let (cut, mut positions) = (log.sync_at_cut(|cut| cut()).unwrap(), Vec::new());
     for slot in (1..=SLOTS).map(Slot) {
         for (&group, state) in &mut states {
+            let (digest_before, earlier) = (Digest::default(), state.pointers);
+            let applied = Applied { group, slot, entry: state.last_entry, digest_before, earlier };
+            let mut records = [Logged::Entry(group, slot, entry(group, slot)), Logged::Applied(applied)];
+            log.append(partition, &mut records, |record, at| {
+                positions.push(at);
+                match record {
+                    Logged::Applied(it) => {
+                        (it.entry, state.pointers) = (state.last_entry, earlier.after(slot, at))
+                    }
+                    _ => state.last_entry = at,
+                }
+            });
             state.head.applied = slot;
-            state.trail =
-                log.append(group, slot, state.trail, Digest::default(), &layout::encode(&entry(group, slot)));
+        }
+        if slot.0.is_multiple_of(SLOTS_PER_FRAME) {
+            log.sync().unwrap();
         }
     }
-    drop(log);
 
     let path = folder.path().read_dir().unwrap().next().unwrap().unwrap().path();
     let file = std::fs::File::options().write(true).open(path).unwrap();
@@ -105,14 +145,18 @@ fn read_damaged_log(damage: &[u8]) {
         file.write_all_at(&[a, b], u64::from(u16::from_le_bytes([low, high])) % length).unwrap();
     }
 
-    let log = Log::open(folder.path()).unwrap();
     for (&group, &state) in &states {
         for last in [1, 15, 17, 32, SLOTS] {
-            let found = Vec::from_iter(log.newest(group, state, Slot(last)));
+            let found =
+                Vec::from_iter(GroupHistory { log: &log, partition, group, state }.entries(Slot(last)));
             assert!(found.iter().all(|(slot, found)| *found == entry(group, *slot)));
             assert!(found.len() as u64 == last || !damage.is_empty());
         }
     }
+    let mut replayed = Vec::new();
+    recover::read_from(&log.segments, cut, BadBlocks::Fail, |_, at| Ok(replayed.push(at))).unwrap();
+    assert!(positions.starts_with(&replayed) && (replayed.len() as u64).is_multiple_of(4 * SLOTS_PER_FRAME));
+    assert!(replayed == positions || !damage.is_empty());
 }
 
 fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
@@ -126,7 +170,7 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
             rows: rows.map(|(key, row)| (&key[..], &row[..])).collect(),
         };
         match rng.bool() {
-            true => [&[0], &Front::default().revise(content.changes()).0.encode()[..]].concat(),
+            true => [&[0], &GroupRecord::default().revise(content.changes()).0.encoded()[..]].concat(),
             false => [&[1], &content.pack()[..]].concat(),
         }
     })

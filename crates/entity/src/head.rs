@@ -73,6 +73,11 @@ impl Head {
 }
 
 impl HeadSummary {
+    /// The version in the value of a head's row, unless that cannot be decoded.
+    pub fn version_in(row: &[u8]) -> Option<u64> {
+        codec::decode::<HeadSummary>(FORMAT, row, WHAT).ok().map(|head| head.version)
+    }
+
     /// Reads the start of the group's head, and leaves the rest undecoded.
     pub fn load<R: Rows>(rows: &R) -> Result<HeadSummary, R::Error> {
         match rows.get(layout::HEAD)? {

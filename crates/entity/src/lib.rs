@@ -43,6 +43,7 @@
 
 #![warn(missing_docs)]
 
+mod cached_listing;
 mod codec;
 mod error;
 mod head;
@@ -66,12 +67,13 @@ mod validate;
 mod value;
 mod write;
 
+pub use cached_listing::CachedListing;
 pub use error::{Corrupt, Invalid, ParseError};
 pub use googleapis_tonic_google_datastore_v1::google::datastore::v1 as pb;
 pub use head::replicated_part;
 pub use index::{Catalog, Index, Wish, make_room, upkeep};
 pub use key::{Scope, describe, group_of, tenant_of};
-pub use layout::{is_busy, is_entity};
+pub use layout::{HEAD as HEAD_ROW, is_busy, is_entity};
 pub use meter::{Meter, Signal, Stopped};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;

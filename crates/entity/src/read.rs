@@ -154,6 +154,21 @@ impl Read {
         }
     }
 
+    /// Whether its answer may be kept as a [`CachedListing`](crate::CachedListing).
+    pub fn is_cacheable(&self) -> bool {
+        self.cacheable_query().is_some()
+    }
+
+    /// The query of such a read, and whether its response ends with the group's version.
+    pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
+        match &*self.request {
+            _ if self.observing => None,
+            Request::Lookup(..) => None,
+            Request::Listing(listing) => Some((&listing.query, true)),
+            Request::Aggregation(aggregation) => Some((&aggregation.over.query, false)),
+        }
+    }
+
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         match &*self.request {

@@ -4,7 +4,7 @@
 //! [`Disk::install`] are visible when they return, and need no sync of their own. All of them are
 //! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -342,6 +342,22 @@ pub trait Disk {
 
     /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;
+
+    /// Visits the applied entries of these slots in order, until one has been trimmed. It gives what
+    /// [`Disk::entry`] gives, but a disk may find each slot more cheaply than that.
+    fn entries(
+        &self,
+        group: GroupId,
+        slots: RangeInclusive<Slot>,
+        visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<(), Self::Error> {
+        for slot in (slots.start().0..=slots.end().0).map(Slot) {
+            if self.entry(group, slot)?.is_none_or(|entry| visit(entry).is_break()) {
+                break;
+            }
+        }
+        Ok(())
+    }
 
     /// Returns a page of the group's state, of about a megabyte at most: the first page of a new transfer, or
     /// the one that `from` names. It is `None` if that transfer has expired or `from` is garbage.

@@ -394,12 +394,14 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     }
     let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
     let entries = || {
-        let (mut entries, mut bytes, mut slot) = (Vec::new(), 0, item.after);
-        while takes_entries && slot < applied && bytes < limit && entries.len() < MAX_ENTRIES {
-            slot = slot.next();
-            let Some(entry) = disk.entry(item.group, slot)? else { break };
-            bytes += entry.size();
-            entries.push(entry);
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        if takes_entries {
+            disk.entries(item.group, item.after.next()..=applied, &mut |entry| {
+                bytes += entry.size();
+                entries.push(entry);
+                let has_room = bytes < limit && entries.len() < MAX_ENTRIES;
+                if has_room { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            })?;
         }
         let is_partial = item.after.0 + (entries.len() as u64) < applied.0;
         Ok((!entries.is_empty()).then_some(Fetched::Entries {

@@ -1,4 +1,4 @@
-//! The store as far as it is cached, for loads on threads that must not block.
+//! The store as far as it is cached, for threads that must not block.
 
 use std::ops::ControlFlow;
 
@@ -7,16 +7,18 @@ use quorate_protocol::{
     AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, GroupId, Head, History, Page, Slot, Stored,
 };
 
-use crate::{Error, Reach, Result, Store};
+use crate::group::{apply, load};
+use crate::parts::Parts;
+use crate::{Error, Reach, Result};
 
 /// A [`Disk`] whose calls fail with [`Error::WouldBlock`], and change nothing, unless memory alone can serve them.
-pub struct Cached<'a>(pub(crate) &'a Store);
+pub struct Cached<'a>(pub(crate) &'a Parts);
 
 impl Disk for Cached<'_> {
     type Error = Error;
 
     fn load(&self, group: GroupId) -> Result<Stored> {
-        self.0.load_within(group, Reach::Memory)
+        load::load(self.0, group, Reach::Memory)
     }
 
     fn scan(
@@ -28,8 +30,8 @@ impl Disk for Cached<'_> {
         Err(Error::WouldBlock)
     }
 
-    fn digest(&self, _: GroupId, _: Slot) -> Result<Option<Digest>> {
-        Err(Error::WouldBlock)
+    fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>> {
+        load::digest(self.0, group, slot, Reach::Memory)
     }
 
     fn history(&self, _: GroupId) -> Result<History> {
@@ -40,8 +42,11 @@ impl Disk for Cached<'_> {
         Err(Error::WouldBlock)
     }
 
-    fn advance(&self, _: &Advance, _: Effort) -> Result<Advanced> {
-        Err(Error::WouldBlock)
+    fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced> {
+        match effort {
+            Effort::Quick => apply::apply_inline(self.0, advance),
+            Effort::Long => Err(Error::WouldBlock),
+        }
     }
 
     fn entry(&self, _: GroupId, _: Slot) -> Result<Option<Entry>> {

@@ -10,7 +10,6 @@ use rustix::io::Errno;
 use crate::{Error, Result};
 
 const STATE: &str = "state";
-const LOG: &str = "log";
 /// Damaged stores are kept as `damaged`, `damaged.2` and so on.
 const KEPT: &str = "damaged";
 /// Holds stores that are being built or deleted. Nothing in it matters after a crash.
@@ -23,7 +22,7 @@ const PRESERVED: &str = "PRESERVED";
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
 /// A process that has been killed may hold its lock for a moment longer.
 const LONGEST_EXIT: Duration = Duration::from_secs(1);
-/// Freeing many files at once would hold up the syncs of votes. See `shredder.rs`.
+/// Freeing many files at once would hold up the syncs of votes. See `maintenance/deleter.rs`.
 const PAUSE_BETWEEN_FILES: Duration = Duration::from_millis(20);
 /// How Linux reports bytes that a disk or a file system cannot give back.
 const UNREADABLE: [Errno; 5] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::NODATA, Errno::ILSEQ];
@@ -34,10 +33,6 @@ pub(crate) struct Folder(pub PathBuf);
 impl Folder {
     pub fn state(&self) -> PathBuf {
         self.0.join(STATE)
-    }
-
-    pub fn log(&self) -> PathBuf {
-        self.0.join(LOG)
     }
 
     /// Creates the folder if need be, and keeps other processes out until the result is dropped.
@@ -123,7 +118,7 @@ impl Folder {
 
     /// Files come and go meanwhile, so one that cannot be measured is left out.
     pub fn bytes(&self) -> u64 {
-        bytes_in(&self.state()) + bytes_in(&self.log())
+        bytes_in(&self.state())
     }
 
     /// [`set_aside`], for a caller that holds the lock.
@@ -132,7 +127,6 @@ impl Folder {
             None => self.0.join(KEPT),
             Some((last, _)) => self.0.join(format!("{KEPT}.{}", last + 1)),
         };
-        remove_if_present(&self.log())?;
         fs::rename(self.state(), &target)?;
         sync_folder(&self.0)?;
         Ok(target)

@@ -1,41 +1,39 @@
-//! What a node keeps on disk, in RocksDB, and nothing of why.
+//! What a node keeps on disk, and nothing of why.
 //!
-//! A data folder holds two more. `state/` is a database of everything that matters, behind one
-//! write-ahead log (`wal`), so that a crash loses only a suffix of the writes: `layout` lists its keys.
-//! `log/` has recently applied entries, which only save peers from fetching whole groups, and may be lost.
+//! Every change is appended to the [vote log](vote_log), which is the only write-ahead log, and is made in the
+//! [memory](memory) of its partition. Now and then a [checkpoint](checkpoint) writes all changes so far to
+//! [RocksDB](engine), sorted and atomically. A restart [replays](replay) the log from the last checkpoint, so a
+//! crash loses only a suffix of the changes. The older part of the log is kept for peers that catch up.
+//!
+//! The log and RocksDB's files share the folder `state/`, and are only ever copied, moved or deleted together.
+//! `docs/storage.md` describes the design.
 
-mod apply;
-mod background;
-mod cache;
+#![allow(rustdoc::private_intra_doc_links, reason = "the opening page is a map of the private modules")]
+
 mod cached;
+mod checkpoint;
 mod diverged;
 mod engine;
 mod error;
 mod folder;
-mod front;
-mod groups;
-mod indexer;
-mod layout;
-mod log;
+mod group;
+mod maintenance;
+mod memory;
 mod open;
-mod page;
+mod parts;
+mod replay;
 mod restore;
-mod rows;
-mod shredder;
-mod space;
 mod store;
 mod transfer;
-mod tuning;
-mod view;
-mod wal;
-mod write;
+mod vote_log;
 
 pub use cached::Cached;
-pub use engine::{Reach, Sizes};
+pub use engine::Sizes;
+pub use engine::reader::Reach;
+pub use engine::tuning::Options;
 pub use error::{Error, Result};
 pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_stores, set_aside};
+pub use group::view::{Checksum, View};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;
 pub use transfer::vet_page;
-pub use tuning::Options;
-pub use view::{Checksum, View};

@@ -1,102 +1,104 @@
 //! Opening `state/`: creating it, checking it, replaying its log, and clearing what a crash left behind.
 
-use std::collections::BTreeMap;
-use std::fs;
+use std::fs::File;
 use std::path::Path;
 
-use quorate_protocol::{GroupId, Partition, ReplicaRecord, Saved, Shard, Slot};
+use quorate_protocol::Saved;
 use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 
-use crate::engine::{Engine, Reach};
+use crate::engine::layout::{self, Family, Format};
+use crate::engine::reader::Reach;
+use crate::engine::tuning::Tuning;
+use crate::engine::{Engine, Purpose};
 use crate::folder::{Folder, sync_folder};
-use crate::layout::{self, Family, Format, GROUP_LEN};
-use crate::tuning::Tuning;
-use crate::wal::{self, Position};
-use crate::{Error, Result, transfer};
+use crate::memory::Memory;
+use crate::parts::Parts;
+use crate::transfer::install;
+use crate::vote_log::recover::{self, BadBlocks};
+use crate::vote_log::segments::SegmentLog;
+use crate::vote_log::{self, Cut};
+use crate::{Error, Options, Result, checkpoint, replay};
 
-/// Everything in the result is durable, because what is replayed is written into tables.
-pub fn open(folder: &Folder, tuning: &Tuning, format: Format) -> Result<(Engine, Vec<Saved>)> {
+/// Everything in the result is durable, because what is replayed goes into a checkpoint.
+pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Parts, Vec<Saved>)> {
     let lock = folder.lock()?;
     folder.clear_scratch()?;
     if !folder.has_store()? {
         // It is built elsewhere, so that a store which lacks anything is always a damaged one.
         let built = folder.scratch("new")?;
-        drop(create(&built, tuning, format)?);
+        drop(create(&built, tuning, options)?);
         folder.adopt(&built)?;
     }
     // An earlier start may have ended between renaming the store into place and making that durable.
     sync_folder(&folder.0)?;
-    let engine = reopen(folder, tuning, format).map_err(|error| folder.diagnose(error))?.holding(lock);
-
-    let mut tidy = WriteBatch::default();
-    transfer::discard_all_staged(&engine, &mut tidy)?;
-    let mut saved = Vec::new();
-    for partition in Partition::all(format.partitions) {
-        let stamp = engine.latest(Reach::Disk).record(Family::Meta, &layout::stamp_key(partition))?;
-        saved.push(Saved { stamp: stamp.unwrap_or_default(), ..Saved::default() });
-    }
-    let of_shard = |shard: Shard| shard.partition(format.partitions).index();
-    let of_group = |group: GroupId| of_shard(group.shard(format.shards));
-    for (shard, record) in seats(&engine)? {
-        saved[of_shard(shard)].replicas.push((shard, record));
-    }
-    for (group, slot) in drop_applied_votes(&engine, &mut tidy)? {
-        saved[of_group(group)].unsettled.push((group, slot));
-    }
-    for (group, stop) in crate::diverged::stopped(&engine)? {
-        saved[of_group(group)].stopped.push((group, stop));
-    }
-    engine.commit(tidy)?;
-    engine.sync()?;
-    Ok((engine, saved))
+    let parts = reopen(folder, tuning, options, lock).map_err(|error| folder.diagnose(error))?;
+    let saved = parts.memories().map(|memory| saved(&memory)).collect();
+    Ok((parts, saved))
 }
 
 /// Makes an empty store.
-pub fn create(folder: &Folder, tuning: &Tuning, format: Format) -> Result<Engine> {
-    let mut options = tuning.state()?;
-    options.create_if_missing(true);
-    options.create_missing_column_families(true);
-    let db = DB::open_cf_descriptors(&options, folder.state(), families(tuning, true))?;
+pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Parts> {
+    let mut settings = tuning.state()?;
+    settings.create_if_missing(true);
+    settings.create_missing_column_families(true);
+    let db = DB::open_cf_descriptors(&settings, folder.state(), families(tuning, true))?;
     let mut batch = WriteBatch::default();
-    batch.put(layout::FORMAT, layout::encode(&format));
+    batch.put(layout::FORMAT, layout::encode(&Format::of(options)));
     db.write_without_wal(batch)?;
-    Engine::start(db, folder, tuning, format.shards, 0)
+    let (engine, segments) =
+        (Engine::new(db, folder, Purpose::Serving, None), SegmentLog::open(&folder.state())?);
+    let parts = Parts::load(engine, segments, vote_log::draw(), options)?;
+    parts.log.begin_after(0)?;
+    checkpoint::take(&parts)?;
+    Ok(parts)
 }
 
-fn reopen(folder: &Folder, tuning: &Tuning, format: Format) -> Result<Engine> {
+fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Result<Parts> {
     folder.check_verdict()?;
     let state = folder.state();
-    let checkpoint = inspect(&state, tuning, format)?;
+    let cut = inspect(&state, tuning, Format::of(options))?;
+    let segments = SegmentLog::open(&state)?;
+    recover::check_beginning(&segments, cut)?;
     let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, true))?;
-    let read =
-        |path: &Path| fs::read(path).map_err(|error| Error::Io(format!("{}: {error}", path.display())));
-    let apply = |commit: &[u8]| Ok(db.write_without_wal(WriteBatch::from_data(commit))?);
-    let replayed = wal::replay(&state, checkpoint, read, apply)?;
-    replayed.gap.map_or(Ok(()), Err)?;
-    Engine::start(db, folder, tuning, format.shards, replayed.next)
+    let parts =
+        Parts::load(Engine::new(db, folder, Purpose::Serving, Some(lock)), segments, cut.salt, options)?;
+
+    let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Fail)?;
+    ending.gap.or(failed.into_values().next()).map_or(Ok(()), Err)?;
+    install::discard_staged(&parts, |_| true)?;
+    drop_applied_votes(&parts)?;
+    parts.indexer.load(&parts)?;
+
+    // The last frame may have been read from the kernel's cache, and never reach the disk. This checkpoint holds all
+    // that was replayed, so nothing will depend on that frame.
+    parts.log.begin_after(ending.position)?;
+    checkpoint::take(&parts)?;
+    if let Err(error) = parts.log.segments.free_unused(ending.position) {
+        tracing::warn!(%error, "could not free the unused part of the vote log");
+    }
+    Ok(parts)
 }
 
-/// Finds the checkpoint without changing a file. Opening for writing deletes the tables that RocksDB's
+/// Finds the last checkpoint without changing a file. Opening for writing deletes the tables that RocksDB's
 /// manifest does not name, and if the manifest is what is damaged, those are the ones worth keeping.
-fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<Position> {
+fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<Cut> {
     let mut options = tuning.state()?;
     options.set_max_open_files(64);
-    let checkpoint = read_checkpoint(&DB::open_for_read_only(&options, state, false)?, format)?;
+    let cut = read_cut(&DB::open_for_read_only(&options, state, false)?, format)?;
     let found = DB::list_cf(&options, state)?;
     if found != Family::ALL.map(Family::name) {
         return Err(Error::Damaged(format!("it has only the column families {found:?}")));
     }
-    wal::check_beginning(state, checkpoint)?;
-    Ok(checkpoint)
+    Ok(cut)
 }
 
-/// The position up to which the tables hold all commits. Also refuses a store that is not one for us.
-pub fn read_checkpoint(db: &DB, format: Format) -> Result<Position> {
+/// The place in the log up to which the tables hold all changes. Also refuses a store that is not one for us.
+pub fn read_cut(db: &DB, format: Format) -> Result<Cut> {
     let missing = |what| Error::Damaged(format!("its tables do not hold {what}"));
     let found = db.get(layout::FORMAT)?.ok_or_else(|| missing("its format"))?;
     check_format(&found, format)?;
-    let position = db.get(layout::POSITION)?.ok_or_else(|| missing("a position in the write-ahead log"))?;
-    Ok(postcard::from_bytes(&position)?)
+    let cut = db.get(layout::CUT)?.ok_or_else(|| missing("a position in the vote log"))?;
+    Ok(postcard::from_bytes(&cut)?)
 }
 
 /// The column families, with their settings.
@@ -132,30 +134,31 @@ fn check_format(stored: &[u8], wanted: Format) -> Result<()> {
     Ok(())
 }
 
-fn seats(engine: &Engine) -> Result<Vec<(Shard, ReplicaRecord)>> {
-    let mut seats = Vec::new();
-    engine.latest(Reach::Disk).each(Family::Meta, layout::meta_span(layout::SEAT), |key, value| {
-        let shard = Shard(u16::from_be_bytes(layout::field(key, layout::SEAT.len())?));
-        seats.push((shard, postcard::from_bytes(value)?));
-        Ok(())
-    })?;
-    Ok(seats)
+/// A vote may have been logged after its slot was applied, and deleting a vote is never logged.
+fn drop_applied_votes(parts: &Parts) -> Result<()> {
+    // No other thread has the store yet, so the locks may be held while the disk is read.
+    for mut memory in parts.memories() {
+        let mut groups = Vec::from_iter(memory.metadata.votes.keys().copied());
+        groups.sort_unstable();
+        for group in groups {
+            let head = memory.with_record(group, |record| record.state.head);
+            let head = head.map_or_else(|| memory.tables.within(Reach::Disk).head(group), Ok)?;
+            memory.metadata.drop_votes_through(group, head.applied);
+        }
+    }
+    Ok(())
 }
 
-/// Returns the highest vote of each group that has any left.
-fn drop_applied_votes(engine: &Engine, tidy: &mut WriteBatch) -> Result<Vec<(GroupId, Slot)>> {
-    let reader = engine.latest(Reach::Sweep);
-    let everything = layout::group_span(GroupId::default(), layout::LAST_GROUP);
-    let mut unsettled = BTreeMap::new();
-    reader.each(Family::Votes, everything, |key, _| {
-        let group = GroupId(layout::field(key, 0)?);
-        let slot = Slot(u64::from_be_bytes(layout::field(key, GROUP_LEN)?));
-        if slot <= reader.head(group)?.applied {
-            tidy.delete_cf(engine.family(Family::Votes), key);
-        } else {
-            unsettled.insert(group, slot);
-        }
-        Ok(())
-    })?;
-    Ok(unsettled.into_iter().collect())
+fn saved(memory: &Memory) -> Saved {
+    let metadata = &memory.metadata;
+    let highest = metadata.votes.iter().filter_map(|(&group, votes)| Some((group, votes.last()?.vote.slot)));
+    let mut unsettled = Vec::from_iter(highest);
+    unsettled.sort_unstable();
+    Saved {
+        stamp: metadata.stamp,
+        counter: None,
+        replicas: metadata.replicas.clone().into_iter().collect(),
+        unsettled,
+        stopped: metadata.stopped.clone().into_iter().collect(),
+    }
 }

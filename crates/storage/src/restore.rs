@@ -6,24 +6,31 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::ops::{ControlFlow, Range};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
-use quorate_protocol::{GroupId, Partition, ReplicaRecord, ReplicaStatus, Shard, Stamp};
-use rocksdb::{DB, ReadOptions, WriteBatch};
+use bytes::Bytes;
+use quorate_protocol::{AcceptorState, GroupId, Partition, ReplicaRecord, ReplicaStatus, Shard};
+use rocksdb::{DB, WriteBatch};
 
-use crate::engine::Engine;
+use crate::engine::layout::{self, Family};
+use crate::engine::tuning::Tuning;
+use crate::engine::{Engine, Purpose};
 use crate::folder::{Folder, VERDICT};
-use crate::layout::{self, Family, GROUP_LEN};
-use crate::tuning::Tuning;
-use crate::{Error, Options, Result, open, wal};
+use crate::group::record::ALL_KEYS;
+use crate::group::scan;
+use crate::memory::metadata::LoggedVote;
+use crate::parts::Parts;
+use crate::vote_log::record::Position;
+use crate::vote_log::recover::{self, BadBlocks};
+use crate::vote_log::segments::SegmentLog;
+use crate::{Error, Options, Reach, Result, View, checkpoint, open, replay};
 
 /// The name under which a restored store says so to its node, through [`Store::local`](crate::Store::local).
 pub const RESTORED: &str = "restored";
 /// The name under which a node says whose store this is, in words. [`restore`] never mixes two that differ.
 pub const IDENTITY: &str = "identity";
 const BATCH_BYTES: usize = 1 << 20;
-const CHECKPOINT_BYTES: u64 = 64 << 20;
 
 /// What [`restore`] did.
 #[derive(Debug, Default)]
@@ -39,7 +46,7 @@ pub struct Restored {
 /// Replaces the store in `dir`, which must be closed, with what can be read of the one in `kept`. Shards
 /// that the present store has already recovered are taken from that instead. Neither is deleted.
 ///
-/// The result matches no freshness counter, so all its seats recover before they vote.
+/// The result matches no freshness counter, so all its replicas recover before they vote.
 pub fn restore(dir: &Path, kept: &Path, options: &Options) -> Result<Restored> {
     let folder = Folder(dir.to_owned());
     let _lock = folder.lock()?;
@@ -53,18 +60,12 @@ pub fn restore(dir: &Path, kept: &Path, options: &Options) -> Result<Restored> {
 }
 
 fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Restored)> {
-    let (tuning, format, mut restored) =
-        (Tuning::new(options), layout::Format::of(options), Restored::default());
-    let old = Source::open(kept, &folder.scratch("old")?, &tuning, format, &mut restored.losses)?;
-    let mut sources = vec![old];
+    let (tuning, mut restored) = (Tuning::new(options), Restored::default());
+    let mut sources =
+        vec![Source::open(kept, &folder.scratch("old")?, &tuning, options, &mut restored.losses)?];
     if folder.has_store()? {
-        match Source::open(
-            &folder.state(),
-            &folder.scratch("present")?,
-            &tuning,
-            format,
-            &mut restored.losses,
-        ) {
+        let copy = folder.scratch("present")?;
+        match Source::open(&folder.state(), &copy, &tuning, options, &mut restored.losses) {
             Ok(present) => {
                 check_same_identity(&sources[0], &present)?;
                 sources.push(present);
@@ -75,38 +76,33 @@ fn build(folder: &Folder, kept: &Path, options: &Options) -> Result<(Folder, Res
     }
 
     let built = folder.scratch("new")?;
-    let engine = open::create(&built, &tuning, format)?;
-    let mut output = Output { engine: &engine, batch: WriteBatch::default() };
+    let parts = open::create(&built, &tuning, options)?;
     for source in &sources {
-        // The catalog and the progress of its indexes are left out, so that every group is looked at again.
-        for (key, value) in source.meta(layout::meta_span(layout::LOCAL))? {
-            output.put(Family::Meta, &key, &value)?;
+        for (mut new, old) in parts.memories().zip(source.parts.memories()) {
+            let (new, old) = (&mut new.metadata, &old.metadata);
+            new.stamp.seq = new.stamp.seq.max(old.stamp.seq);
+            // The catalog and the progress of its indexes are left out, so that every group is looked at again.
+            new.node_values
+                .extend(old.node_values.clone().into_iter().filter(|it| it.0.starts_with(layout::LOCAL)));
         }
     }
-    for key in Partition::all(format.partitions).map(layout::stamp_key) {
-        let mut stamp = Stamp::default();
-        for source in &sources {
-            let found: Option<Stamp> =
-                source.db.get(&key)?.map(|it| postcard::from_bytes(&it)).transpose()?;
-            stamp.seq = stamp.seq.max(found.unwrap_or_default().seq);
-        }
-        output.put(Family::Meta, &key, &layout::encode(&stamp))?;
-    }
-    output.put(Family::Meta, &layout::local_key(RESTORED), &[1])?;
-    for (shard, (source, seat)) in choose_seats(&sources)? {
-        output.put(Family::Meta, &layout::seat_key(shard), &layout::encode(&seat))?;
+    let mark = (layout::local_key(RESTORED).into(), Bytes::from_static(&[1]));
+    parts.memory(Partition(0)).metadata.node_values.extend([mark]);
+    let mut output = Output { parts: &parts, batch: WriteBatch::default() };
+    for (shard, (source, replica)) in choose_replicas(&sources) {
+        parts.memory(shard.partition(options.partitions)).metadata.replicas.insert(shard, replica);
         source.copy_shard(shard, &mut output, &mut restored)?;
     }
-    output.commit()?;
-    engine.checkpoint()?;
+    output.write()?;
+    checkpoint::take(&parts)?;
     Ok((built, restored))
 }
 
 /// The result gets the present store's identity. Another cluster's groups would then replace this
 /// cluster's in every region, and another node's disk would be counted twice.
 fn check_same_identity(kept: &Source, present: &Source) -> Result<()> {
-    let identity = |source: &Source| source.db.get(layout::local_key(IDENTITY));
-    match (identity(kept)?, identity(present)?) {
+    let identity = |source: &Source| source.parts.node_value(&layout::local_key(IDENTITY));
+    match (identity(kept), identity(present)) {
         (Some(kept), Some(present)) if kept != present => Err(Error::Incompatible(format!(
             "that store belongs to {}, and this is {}. A store can be put back only at its own node",
             String::from_utf8_lossy(&kept),
@@ -116,17 +112,15 @@ fn check_same_identity(kept: &Source, present: &Source) -> Result<()> {
     }
 }
 
-/// For each shard, the newest store that has had all of it, and the record that the seat gets.
-fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, ReplicaRecord)>> {
-    let mut seats = BTreeMap::<Shard, (&Source, ReplicaRecord)>::new();
+/// For each shard, the newest store that has had all of it, and the record that the replica gets.
+fn choose_replicas(sources: &[Source]) -> BTreeMap<Shard, (&Source, ReplicaRecord)> {
+    let mut replicas = BTreeMap::<Shard, (&Source, ReplicaRecord)>::new();
     for source in sources {
-        for (key, value) in source.meta(layout::meta_span(layout::SEAT))? {
-            let shard = Shard(u16::from_be_bytes(layout::field(&key, layout::SEAT.len())?));
-            let newer: ReplicaRecord = postcard::from_bytes(&value)?;
-            let chosen = seats.entry(shard).or_insert((source, newer.clone()));
-            let table = std::array::from_fn(|seat| chosen.1.table[seat].max(newer.table[seat]));
+        for (shard, newer) in source.parts.memories().flat_map(|memory| memory.metadata.replicas.clone()) {
+            let chosen = replicas.entry(shard).or_insert((source, newer.clone()));
+            let table = std::array::from_fn(|region| chosen.1.table[region].max(newer.table[region]));
             // A copy from before a salvage has another history, which the newer table would disguise.
-            let salvages = |seat: &ReplicaRecord| seat.salvage.map(|salvage| salvage.number);
+            let salvages = |replica: &ReplicaRecord| replica.salvage.map(|salvage| salvage.number);
             if newer.status != (ReplicaStatus::Recovering { blank: true })
                 || salvages(&newer) > salvages(&chosen.1)
             {
@@ -136,37 +130,37 @@ fn choose_seats(sources: &[Source]) -> Result<BTreeMap<Shard, (&Source, ReplicaR
             chosen.1.table = table;
         }
     }
-    for (_, seat) in seats.values_mut() {
-        seat.cursors = Default::default();
-        if seat.status == ReplicaStatus::Good {
-            seat.status = ReplicaStatus::Recovering { blank: false };
+    for (_, replica) in replicas.values_mut() {
+        replica.cursors = Default::default();
+        if replica.status == ReplicaStatus::Good {
+            replica.status = ReplicaStatus::Recovering { blank: false };
         }
     }
-    Ok(seats)
+    replicas
 }
 
-/// The new store.
+/// The new store. Nothing in it counts until it is complete, so groups go straight into its tables.
 struct Output<'a> {
-    engine: &'a Engine,
+    parts: &'a Parts,
     batch: WriteBatch,
 }
 
 impl Output<'_> {
     fn put(&mut self, family: Family, key: &[u8], value: &[u8]) -> Result<()> {
-        self.batch.put_cf(self.engine.family(family), key, value);
-        if self.batch.size_in_bytes() > BATCH_BYTES { self.commit() } else { Ok(()) }
+        self.batch.put_cf(self.parts.engine.family(family), key, value);
+        if self.batch.size_in_bytes() > BATCH_BYTES { self.write() } else { Ok(()) }
     }
 
-    fn commit(&mut self) -> Result<()> {
-        self.engine.commit(std::mem::take(&mut self.batch))?;
-        self.engine.checkpoint_beyond(CHECKPOINT_BYTES)
+    fn write(&mut self) -> Result<()> {
+        Ok(self.parts.engine.db.write_without_wal(std::mem::take(&mut self.batch))?)
     }
 }
 
 /// A disposable copy of a store, opened with no checks that can be done without.
 struct Source {
-    db: DB,
-    shards: u16,
+    parts: Parts,
+    /// The groups whose part of the log could not be replayed.
+    failed: BTreeMap<GroupId, Error>,
 }
 
 impl Source {
@@ -174,7 +168,7 @@ impl Source {
         from: &Path,
         copy: &Folder,
         tuning: &Tuning,
-        format: layout::Format,
+        options: &Options,
         losses: &mut Vec<String>,
     ) -> Result<Source> {
         let state = copy.state();
@@ -183,105 +177,73 @@ impl Source {
             let (path, target) = (file.path(), state.join(file.file_name()));
             // RocksDB may write over `LOG`, the file with its own messages.
             if file.file_name() != VERDICT && file.file_name() != "LOG" && path.is_file() {
-                // RocksDB never changes a file that it has finished, so the two stores can share them.
+                // RocksDB never changes a file that it has finished, and the copy's log is only read.
                 fs::hard_link(&path, &target).or_else(|_| fs::copy(&path, &target).map(drop))?;
             }
         }
         let open = |extra: &str| -> Result<DB> {
-            let options =
+            let settings =
                 tuning.state()?.get_options_from_string(format!("paranoid_checks=false;{extra}"))?;
-            let db = DB::open_cf_descriptors(&options, &state, open::families(tuning, false));
+            let db = DB::open_cf_descriptors(&settings, &state, open::families(tuning, false));
             db.map_err(|error| copy.diagnose(error.into()))
         };
         // The second way finds the newest checkpoint whose files are all there, if there is one.
         let db = open("").or_else(|error| open("best_efforts_recovery=true").map_err(|_| error))?;
-        let checkpoint = open::read_checkpoint(&db, format)?;
-        let read = |path: &Path| Ok(read_around_bad_blocks(path)?);
-        let apply = |commit: &[u8]| Ok(db.write_without_wal(WriteBatch::from_data(commit))?);
-        let gap = wal::replay(&state, checkpoint, read, apply)?.gap;
-        if let Some(Error::Damaged(why)) = gap.or(wal::check_beginning(&state, checkpoint).err()) {
-            losses.push(format!("the newest writes: {why}"));
+        let cut = open::read_cut(&db, layout::Format::of(options))?;
+        let engine = Engine::new(db, copy, Purpose::Salvage, None);
+        let parts = Parts::load(engine, SegmentLog::open(&state)?, cut.salt, options)?;
+        let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Skip)?;
+        if let Some(gap) = ending.gap.or(recover::check_beginning(&parts.log.segments, cut).err()) {
+            losses.push(format!("the newest writes: {}", gap.cause()));
         }
-        Ok(Source { db, shards: format.shards })
-    }
-
-    fn meta(&self, span: Range<Vec<u8>>) -> Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let mut rows = Vec::new();
-        self.scan(Family::Meta, &span, |key, value| {
-            rows.push((key.to_vec(), value.to_vec()));
-            Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(rows)
-    }
-
-    fn scan(
-        &self,
-        family: Family,
-        span: &Range<Vec<u8>>,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>,
-    ) -> Result<()> {
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(span.end.as_slice());
-        let handle = self.db.cf_handle(family.name()).expect("every family is opened with the database");
-        let mut cursor = self.db.raw_iterator_cf_opt(handle, options);
-        cursor.seek(&span.start);
-        while let Some((key, value)) = cursor.item() {
-            if visit(key, value)?.is_break() {
-                return Ok(());
-            }
-            cursor.next();
-        }
-        Ok(cursor.status()?)
+        Ok(Source { parts, failed })
     }
 
     fn copy_shard(&self, shard: Shard, output: &mut Output<'_>, restored: &mut Restored) -> Result<()> {
-        let (first, last) = shard.bounds(self.shards);
-        let mut rest = layout::group_span(first, last);
-        loop {
-            let mut next = None;
-            let listed = self.scan(Family::Groups, &rest, |key, _| {
-                next = Some(GroupId(layout::field::<GROUP_LEN>(key, 0)?));
-                Ok(ControlFlow::Break(()))
-            });
-            if let Err(error) = listed {
-                restored.losses.push(format!("the remaining groups of shard {}: {}", shard.0, error.cause()));
-            }
-            let Some(group) = next else { return Ok(()) };
-            let span = layout::group_span(group, group);
+        let ((first, last), mut copied) = (shard.bounds(self.parts.format.shards), Ok(()));
+        let listed = scan::scan(&self.parts, first, last, &mut |group, acceptor_state, _| {
             // It is read twice, because a group may not fit in memory, and half of one must not be copied.
-            match self.each_row(&span, |_, _, _| Ok(())) {
-                Ok(()) => {
-                    self.each_row(&span, |family, key, value| output.put(family, key, value))?;
-                    for key in [layout::staged_key(group), layout::stopped_key(group)] {
-                        self.db.get(&key)?.map_or(Ok(()), |value| output.put(Family::Meta, &key, &value))?;
-                    }
+            match self.read_whole(group) {
+                Ok(view) => {
+                    copied = self.copy_group(&view, acceptor_state, output);
                     restored.groups += 1;
                 }
                 Err(error) => restored.losses.push(format!("group {group}: {}", error.cause())),
             }
-            rest.start = span.end;
+            if copied.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        if let Err(error) = listed {
+            restored.losses.push(format!("the remaining groups of shard {}: {}", shard.0, error.cause()));
         }
+        copied
     }
 
-    fn each_row(
-        &self,
-        span: &Range<Vec<u8>>,
-        mut visit: impl FnMut(Family, &[u8], &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        Family::KEYED_BY_GROUP.into_iter().try_for_each(|family| {
-            self.scan(family, span, |key, value| visit(family, key, value).map(ControlFlow::Continue))
-        })
+    fn read_whole(&self, group: GroupId) -> Result<View> {
+        self.failed.get(&group).cloned().map_or(Ok(()), Err)?;
+        let view = View::new(&self.parts, group, Reach::Sweep)?;
+        view.scan_overflow(ALL_KEYS, false, &mut |_, _| ControlFlow::Continue(()))?;
+        Ok(view)
     }
-}
 
-/// Reads a file, with zeros for each block that the disk cannot give back.
-fn read_around_bad_blocks(path: &Path) -> std::io::Result<Vec<u8>> {
-    use std::os::unix::fs::FileExt;
-    const BLOCK: usize = 4096;
-    let file = fs::File::open(path)?;
-    let mut bytes = vec![0; file.metadata()?.len() as usize];
-    for (index, block) in bytes.chunks_mut(BLOCK).enumerate() {
-        let _ = file.read_exact_at(block, (index * BLOCK) as u64);
+    fn copy_group(&self, view: &View, acceptor_state: AcceptorState, output: &mut Output<'_>) -> Result<()> {
+        let (group, mut record, mut written) = (view.group(), view.record().clone(), Ok(()));
+        view.scan_overflow(ALL_KEYS, false, &mut |row, value| {
+            written = output.put(Family::Rows, &layout::row_key(group, record.state.generation, row), value);
+            if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        written?;
+        // The new store has a log of its own, which has none of the group's history.
+        (record.state.pointers, record.state.last_entry) = Default::default();
+        output.put(Family::Records, &group.0, &record.encoded())?;
+        output.put(Family::Groups, &layout::acceptor_key(group), &layout::encode(&acceptor_state))?;
+        output.put(Family::Groups, &layout::head_key(group), &layout::encode(&view.head()))?;
+
+        let (old, mut new) = (self.parts.memory_of(group), output.parts.memory_of(group));
+        new.metadata.stopped.extend(old.metadata.stopped.get(&group).map(|stop| (group, *stop)));
+        for logged in old.metadata.votes.get(&group).into_iter().flatten() {
+            new.metadata
+                .add_vote(group, LoggedVote { position: Position::default(), vote: logged.vote.clone() });
+        }
+        Ok(())
     }
-    Ok(bytes)
 }

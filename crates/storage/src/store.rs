@@ -1,105 +1,105 @@
 //! The face of this crate.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use quorate_entity::{Catalog, Index, Wish};
+use quorate_entity::{Catalog, Index, Read, Reply, Wish};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
     Partition, Saved, Slot, Stamp, Stored,
 };
-use rocksdb::WriteBatch;
+use rocksdb::Cache;
 
-use crate::apply::Applier;
-use crate::background::{Background, Parts};
+use crate::engine::layout;
+use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
-use crate::indexer::Indexer;
-use crate::layout::{self, Family};
-use crate::log::Log;
-use crate::shredder::Shredder;
-use crate::tuning::Tuning;
-use crate::{Cached, Error, Options, Reach, Result, Sizes, View, diverged, groups, open, write};
+use crate::group::{apply, batch, load, scan};
+use crate::maintenance::Background;
+use crate::memory::listings;
+use crate::parts::Parts;
+use crate::transfer::install;
+use crate::{Cached, Error, Options, Reach, Result, Sizes, View, checkpoint, diverged, open};
 
-/// One node's data. The folder stays locked until this and all its [`View`]s are dropped.
+/// One node's data. The folder may stay locked until this and all its [`View`]s are dropped.
 pub struct Store {
-    _background: Background,
+    background: Background,
     parts: Arc<Parts>,
-    /// The batches that wait for the next sync.
-    appended: Mutex<Vec<(Partition, Batch)>>,
+    blocks: Cache,
 }
 
 impl Store {
-    /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After [`Error::Damaged`], call
-    /// [`set_aside`](crate::set_aside) and open it again.
+    /// Opens the store in `dir`, or makes an empty one, and returns what each partition has saved. After
+    /// [`Error::Damaged`], call [`set_aside`](crate::set_aside) and open it again.
     pub fn open(dir: &Path, options: &Options) -> Result<(Store, Vec<Saved>)> {
-        let folder = Folder(dir.to_owned());
         let tuning = Tuning::new(options);
-        let (engine, saved) = open::open(&folder, &tuning, layout::Format::of(options))?;
-        let parts = Arc::new(Parts {
-            log: Log::open(&folder.log())?,
-            indexer: Indexer::load(&engine)?,
-            engine: Arc::new(engine),
-            shredder: Shredder::new(folder.state()).into(),
-            space: Default::default(),
-            blocks: tuning.cache,
-            cache_bytes: options.cache_bytes,
-            transfers: Default::default(),
-            windows: Default::default(),
-            forgotten: Default::default(),
-        });
-        let _background = Background::start(&parts)?;
-        Ok((Store { _background, parts, appended: Mutex::default() }, saved))
+        let (parts, saved) = open::open(&Folder(dir.to_owned()), &tuning, options)?;
+        let parts = Arc::new(parts);
+        let background = Background::start(&parts, tuning.cache.clone(), options.cache_bytes)?;
+        Ok((Store { background, parts, blocks: tuning.cache }, saved))
     }
 
-    /// Queues a partition's next batch for [`Store::sync`]. It never blocks.
+    /// Makes a partition's next batch visible, and leaves it for [`Store::sync`]. It never waits for the disk.
     pub fn append(&self, partition: Partition, batch: Batch) {
-        self.appended.lock().push((partition, batch));
+        batch::append(&self.parts, partition, batch);
     }
 
     /// Makes the batches that have been appended durable, with all that was visible before them, and returns the
     /// new stamp of each partition that had any. Only one thread may call it at a time. Once any write has
     /// failed, or any read has found damage, it always fails.
     pub fn sync(&self) -> Result<Vec<(Partition, Stamp)>> {
-        let Parts { engine, transfers, forgotten, .. } = &*self.parts;
-        let batches = std::mem::take(&mut *self.appended.lock());
-        for shard in write::commit(engine, &batches)? {
-            transfers.forget(|group| group.shard(engine.shards) == shard);
-            forgotten.lock().insert(shard);
-        }
-        engine.sync()?;
-        Ok(write::last_stamps(&batches))
+        // The stamps are taken first, so the sync covers their batches.
+        let partitions = (0..).map(Partition).zip(&self.parts.partitions);
+        let stamps = partitions.filter_map(|(id, it)| Some((id, it.unsynced_stamp.lock().take()?))).collect();
+        self.parts.sync().map(|()| stamps)
+    }
+
+    /// Takes a checkpoint now, and waits until it is durable. The store does that by itself when it needs to.
+    pub fn checkpoint(&self) -> Result<()> {
+        checkpoint::take(&self.parts)
     }
 
     /// The store as far as it is in memory, for threads that must not block.
     pub fn cached(&self) -> Cached<'_> {
-        Cached(self)
+        Cached(&self.parts)
     }
 
+    /// A snapshot of a group as it is now.
     pub fn view(&self, group: GroupId, reach: Reach) -> Result<View> {
-        View::new(&self.parts.engine, group, reach)
+        View::new(&self.parts, group, reach)
+    }
+
+    /// The answer that a query would get from the group as it is now, if the store has kept it. It never blocks.
+    /// It stands in for a view and a read of it, and so for nothing that has to happen before a view is taken.
+    pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<Reply> {
+        listings::find(&self.parts, group, read)
+    }
+
+    /// Lets the store keep the answer that a read got from a view, if that is a query's and is still current.
+    /// It never blocks.
+    pub fn offer_listing(&self, view: &View, read: &Read, reply: &Reply) {
+        listings::offer(&self.parts, view, read, reply);
     }
 
     /// [`Disk::load`], with a choice of reach.
     pub fn load_within(&self, group: GroupId, reach: Reach) -> Result<Stored> {
-        groups::load(&self.parts.engine, group, reach)
+        load::load(&self.parts, group, reach)
     }
 
     /// The group's entries that are still logged, from `last` downwards.
     pub fn logged(&self, group: GroupId, last: Slot) -> Result<impl Iterator<Item = (Slot, Entry)>> {
-        let front = self.parts.engine.front(group, Reach::Disk)?;
-        Ok(self.parts.log.newest(group, front.state, last))
+        Ok(self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?).entries(last))
     }
 
+    /// The declared indexes.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.parts.indexer.catalog()
     }
 
     /// Keeps the catalog, and brings all groups in line with it in the background. Cheap if unchanged.
     pub fn set_catalog(&self, catalog: Catalog) -> Result<()> {
-        self.parts.indexer.set_catalog(&self.parts.engine, catalog)
+        self.parts.indexer.set_catalog(&self.parts, catalog)
     }
 
     /// How much of that work is done, from 0 to 1. `None` once all of it is.
@@ -114,14 +114,14 @@ impl Store {
 
     /// Asks for an index that a long scan would have liked. Never blocks.
     pub fn want_index(&self, group: GroupId, index: Index) {
-        self.parts.indexer.want(group, Some(index));
+        self.parts.indexer.want(&self.parts, group, Some(index));
     }
 
     /// Does what a long scan has asked for, in the background. Never blocks.
     pub fn grant(&self, group: GroupId, wish: Wish) {
         match wish {
             Wish::Build(index) => self.want_index(group, index),
-            Wish::MakeRoom => self.parts.indexer.want_room(group),
+            Wish::MakeRoom => self.parts.indexer.want_room(&self.parts, group),
         }
     }
 
@@ -136,36 +136,31 @@ impl Store {
         Ok(outcomes)
     }
 
-    fn applier(&self) -> Applier<'_> {
-        let Parts { engine, log, indexer, windows, .. } = &*self.parts;
-        Applier { engine, log, indexer, windows }
-    }
-
-    /// Something that the node keeps for itself.
+    /// Something that the node keeps for itself. It never waits for the disk.
     pub fn local(&self, name: &str) -> Result<Option<Vec<u8>>> {
-        self.parts.engine.latest(Reach::Disk).get(Family::Meta, &layout::local_key(name), <[u8]>::to_vec)
+        Ok(self.parts.node_value(&layout::local_key(name)).map(Vec::from))
     }
 
-    /// Durable when it returns.
+    /// Sets such a thing. It is durable when this returns.
     pub fn set_local(&self, name: &str, value: &[u8]) -> Result<()> {
-        let engine = &self.parts.engine;
-        let mut batch = WriteBatch::default();
-        batch.put_cf(engine.family(Family::Meta), layout::local_key(name), value);
-        engine.commit(batch)?;
-        engine.sync()
+        self.parts.set_node_values([(layout::local_key(name), value.to_vec())])?;
+        self.parts.sync()
     }
 
     /// What all its files take. It looks at each, so it may block.
     pub fn folder_bytes(&self) -> u64 {
-        let deleted = self.parts.shredder.lock().held();
+        let deleted = self.background.deleter.lock().held();
         deleted + self.parts.engine.folder.bytes()
     }
 
+    /// What its parts take, on disk and in memory.
     pub fn sizes(&self) -> Sizes {
+        let (sizes, records) = (self.parts.engine.sizes(), self.parts.memories().map(|it| it.cached_bytes()));
         Sizes {
-            log: self.parts.log.tape.bytes(),
-            cache: self.parts.blocks.get_usage() as u64 + self.parts.engine.fronts.bytes(),
-            ..self.parts.engine.sizes()
+            log: self.parts.log.segments.bytes(),
+            cache: self.blocks.get_usage() as u64 + records.sum::<u64>(),
+            changes: self.parts.usage.bytes(),
+            ..sizes
         }
     }
 }
@@ -177,50 +172,59 @@ impl Disk for Store {
         self.load_within(group, Reach::Disk)
     }
 
+    fn prefetch(&self, groups: &mut dyn Iterator<Item = GroupId>) {
+        load::prefetch(&self.parts, groups, true);
+    }
+
     fn scan(
         &self,
         first: GroupId,
         last: GroupId,
         visit: &mut dyn FnMut(GroupId, AcceptorState, Head) -> ControlFlow<()>,
     ) -> Result<()> {
-        groups::scan(&self.parts.engine, first, last, visit)
+        scan::scan(&self.parts, first, last, visit)
     }
 
     fn advance(&self, advance: &Advance, effort: Effort) -> Result<Advanced> {
-        match effort {
-            Effort::Quick => Ok(self.advance_in_bulk(std::slice::from_ref(advance), true)?.remove(0)),
-            Effort::Long => self.applier().apply_at_length(advance),
-        }
+        Ok(apply::apply_all(&self.parts, std::slice::from_ref(advance), effort, true)?.remove(0))
     }
 
     fn advance_in_bulk(&self, advances: &[Advance], in_use: bool) -> Result<Vec<Advanced>> {
-        self.applier().apply_quickly(advances, in_use)
+        apply::apply_all(&self.parts, advances, Effort::Quick, in_use)
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>> {
-        let state = self.parts.engine.front(group, Reach::Sweep)?.state;
-        Ok(self.parts.log.digests(group, state, slot).next())
+        load::digest(&self.parts, group, slot, Reach::Sweep)
     }
 
     fn history(&self, group: GroupId) -> Result<History> {
-        let state = self.parts.engine.front(group, Reach::Disk)?.state;
-        let digests = self.parts.log.digests(group, state, state.head.applied);
+        let state = load::state(&self.parts, group, Reach::Disk)?;
+        let digests = self.parts.history(group, state).digests(state.head.applied);
         let digests = digests.take(History::MAX_DIGESTS).collect();
         Ok(History { applied: state.head.applied, installed: state.installed, digests })
     }
 
     fn keep_aside(&self, group: GroupId) -> Result<()> {
-        self.parts.transfers.withdraw(group);
-        self.parts.windows.forget(group);
-        diverged::keep_aside(&self.parts.engine, group)
+        self.parts.exports.withdraw(group);
+        diverged::keep_aside(&self.parts.engine.folder, &self.view(group, Reach::Sweep)?)
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {
-        Ok(self.logged(group, slot)?.next().filter(|(found, _)| *found == slot).map(|(_, entry)| entry))
+        Ok(self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?).entry(slot))
+    }
+
+    fn entries(
+        &self,
+        group: GroupId,
+        slots: RangeInclusive<Slot>,
+        visit: &mut dyn FnMut(Entry) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?).visit_entries(slots, visit);
+        Ok(())
     }
 
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
-        self.parts.transfers.export(&self.parts.engine, group, from)
+        self.parts.exports.page(&self.parts, group, from)
     }
 
     fn install(&self, group: GroupId, page: &Page) -> Result<()> {
@@ -228,6 +232,6 @@ impl Disk for Store {
     }
 
     fn install_in_bulk(&self, pages: &[(GroupId, &Page)]) -> Result<()> {
-        self.parts.transfers.install(&self.parts.engine, pages)
+        install::install(&self.parts, pages)
     }
 }

@@ -37,7 +37,7 @@ const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
 const NANOS_PER_REPLY_BYTE: u64 = 2;
 /// The memory of smaller replies is bounded by the number of requests in progress.
-const LARGE_REPLY: usize = 16 << 10;
+pub(crate) const LARGE_REPLY: usize = 16 << 10;
 
 /// One try at a read, which can be sent to another thread.
 struct Attempt {
@@ -85,6 +85,7 @@ impl Worker {
                             && reply.body.len() <= LARGE_REPLY
                             && reply.wish.is_none() =>
                     {
+                        self.shared.store.offer_listing(&view, &request.read, &reply);
                         return Ok(Evaluation::Done(reply, view));
                     }
                     Err(Error::WouldBlock) => Err(Some(view)),
@@ -124,6 +125,7 @@ impl Worker {
                 (reply, view, Class::MediumRead)
             }
         };
+        self.shared.store.offer_listing(&view, &request.read, &reply);
         if let Some(wish) = reply.wish.take() {
             self.shared.store.grant(request.group, wish);
         }

@@ -9,7 +9,7 @@ use quorate_admission::{Class, Request};
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, ReplicaStatus};
 use quorate_storage::Reach;
 
-use crate::evaluate::Evaluation;
+use crate::evaluate::{Evaluation, LARGE_REPLY};
 use crate::{AttemptError, Consistency, Driver, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker};
 
 impl Worker {
@@ -86,6 +86,16 @@ impl Worker {
         };
         if answer != Answer::Readable {
             return Err(self.explain(group, answer));
+        }
+        // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
+        if snapshot != SnapshotUse::Keep
+            && driver.deletions() == deletions
+            && let Some(mut reply) = self.shared.store.cached_listing(group, read)
+        {
+            if reply.body.len() > LARGE_REPLY {
+                reply.body = Box::pin(self.count_reply(tenant, reply.body)).await?;
+            }
+            return Ok((reply, None));
         }
         let finish = move |(reply, view)| {
             if driver.deletions() != deletions {

@@ -46,8 +46,9 @@ impl Snapshots {
         self.0.remove(&number);
     }
 
+    /// Drops the snapshots that are too old, and those whose memory the store wants back.
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|_, snapshot| now <= snapshot.taken + MAX_AGE && now <= snapshot.used + MAX_IDLE);
+        self.0.retain(|_, it| now <= it.taken + MAX_AGE && now <= it.used + MAX_IDLE && !it.view.is_burden());
     }
 }
 

@@ -54,7 +54,8 @@ impl Page {
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
         self.one("pending_compaction_bytes", "What compaction has yet to rewrite.", sizes.pending_compaction);
-        let memory = [("cache", sizes.cache), ("write_buffers", sizes.write_buffers)];
+        let memory =
+            [("cache", sizes.cache), ("changes", sizes.changes), ("write_buffers", sizes.write_buffers)];
         self.by("store_memory_bytes", "The store's memory.", "part", memory);
     }
 

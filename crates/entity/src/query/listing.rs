@@ -147,6 +147,7 @@ impl Listing {
         wire::put_number(&mut batch, SKIPPED, seen.min(self.offset) as u64);
         wire::put_number(&mut batch, RESULT_TYPE, self.shape.result_type() as u64);
         wire::put_number(&mut batch, MORE_RESULTS, more as u64);
+        // This comes last, so that a `CachedListing` can replace it.
         wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
         Ok((into_response(batch), stopped.then_some(edge)))
     }

@@ -82,11 +82,15 @@ async fn a_power_cut_tears_a_write_in_every_region() {
         cut_power(&rig, region).await;
         let files =
             fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
-        let logs = files.filter(|file| file.extension() == Some("log".as_ref()));
-        let log = logs.max_by_key(|file| file.metadata().unwrap().len()).unwrap();
-        let mut bytes = fs::read(&log).unwrap();
+        let mut logs = Vec::from_iter(files.filter(|file| file.extension() == Some("log".as_ref())));
+        logs.sort();
+        // Segments are filled with zeros beforehand, and this test writes too little for one to be recycled.
+        let written = |log: std::path::PathBuf| {
+            let bytes = fs::read(&log).unwrap();
+            bytes.iter().rposition(|&byte| byte != 0).map(|last| (log, bytes, last + 1))
+        };
+        let (log, mut bytes, end) = logs.into_iter().rev().find_map(written).unwrap();
         // The write that is being synced is at least this long.
-        let end = bytes.len();
         bytes[end - 24..end - 8].iter_mut().for_each(|byte| *byte = !*byte);
         fs::write(log, bytes).unwrap();
     }

@@ -102,11 +102,10 @@ fn damage_that_a_read_found_is_remembered_until_the_store_is_set_aside() {
 }
 
 #[test]
-fn a_ruined_log_of_entries_costs_only_those_entries() {
+fn ruined_old_segments_cost_only_their_entries() {
     let (dir, checksums) = filled();
-    for file in fs::read_dir(dir.path().join("log")).unwrap() {
-        fs::write(file.unwrap().path(), "garbage").unwrap();
-    }
+    assert!(!files(dir.path(), "old").is_empty());
+    files(dir.path(), "old").into_iter().for_each(|file| fs::write(file, "garbage").unwrap());
     let disk = Fixture::open(dir);
     assert_eq!(disk.store.entry(group(1), Slot(1)).unwrap(), None);
     assert_eq!(disk.checksum(1), checksums[0]);

@@ -6,11 +6,16 @@ use prost::Message;
 use quorate_entity::pb::key::{PathElement, path_element::IdType};
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Commit, Mutation, Read, ReadSet, Scope, pb};
-use quorate_protocol::{Batch, Disk, Entry, GroupId, Head, Record, Saved, Seq, Slot, Stamp, TxnId};
+use quorate_protocol::{
+    AcceptorState, Ballot, Batch, Disk, Entry, GroupId, Head, Record, Saved, Seq, Slot, Stamp, TxnId, Vote,
+};
 use quorate_storage::{Checksum, Options, Reach, Result, Store, View};
 use tempfile::TempDir;
 
 pub const OPTIONS: Options = Options { shards: 4, partitions: 1, cache_bytes: 16 << 20 };
+
+/// With so little memory, checkpoints are frequent, and the log keeps only its last few hundred kilobytes.
+pub const CRAMPED: Options = Options { cache_bytes: 512 << 10, ..OPTIONS };
 
 pub struct Fixture {
     pub store: Store,
@@ -64,11 +69,11 @@ impl Fixture {
     }
 }
 
-fn scope() -> Scope<'static> {
+pub fn scope() -> Scope<'static> {
     Scope::new("p", "").unwrap()
 }
 
-fn key(user: i64, message: Option<i64>) -> pb::Key {
+pub fn key(user: i64, message: Option<i64>) -> pb::Key {
     let element = |kind: &str, id| PathElement { kind: kind.into(), id_type: Some(IdType::Id(id)) };
     let path = [Some(element("User", user)), message.map(|id| element("Message", id))];
     let partition_id = Some(pb::PartitionId { project_id: "p".into(), ..Default::default() });
@@ -77,6 +82,11 @@ fn key(user: i64, message: Option<i64>) -> pb::Key {
 
 pub fn group(user: i64) -> GroupId {
     quorate_entity::group_of(&key(user, None)).unwrap()
+}
+
+/// An entry that deletes one message.
+pub fn deletion(user: i64, message: i64) -> Entry {
+    entry_of(pb::mutation::Operation::Delete(key(user, Some(message))))
 }
 
 /// An entry that stores one message, of `size` bytes that do not compress.
@@ -91,8 +101,11 @@ pub fn delivery(user: i64, message: i64, size: usize) -> Entry {
         ("time".into(), value(ValueType::IntegerValue(message), false)),
     ];
     let entity = pb::Entity { key: Some(key(user, Some(message))), properties: properties.into() };
-    let mutation =
-        pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+    entry_of(pb::mutation::Operation::Upsert(entity))
+}
+
+pub fn entry_of(operation: pb::mutation::Operation) -> Entry {
+    let mutation = pb::Mutation { operation: Some(operation), ..Default::default() };
     let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
     let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, ReadSet::default(), mutations);
     Entry { txns: [commit.into_txn()].into(), lease_regions: None }
@@ -102,6 +115,13 @@ pub fn has_message(view: &View, user: i64, message: i64) -> Result<bool> {
     let (_, read) = Read::lookups(scope(), vec![key(user, Some(message))], None).unwrap().remove(0);
     let reply = quorate_entity::read(view, view.head().applied, &read)?;
     Ok(!pb::LookupResponse::decode(reply.body).unwrap().found.is_empty())
+}
+
+/// The records with which a replica votes for an entry.
+pub fn vote_for(user: i64, slot: u64, entry: &Entry) -> Vec<Record> {
+    let vote = Vote { slot: Slot(slot), ballot: Ballot::default(), entry: entry.clone() };
+    let state = AcceptorState { highest: Slot(slot), ..AcceptorState::default() };
+    vec![Record::Vote(group(user), vote), Record::AcceptorState(group(user), state)]
 }
 
 pub fn head(applied: u64) -> Head {

@@ -102,7 +102,7 @@ fn a_missing_column_family_is_damage() {
     let dir = folder_with(&History::of(2, 4).files());
     let (state, options) = (dir.path().join("state"), rocksdb::Options::default());
     let families = rocksdb::DB::list_cf(&options, &state).unwrap();
-    rocksdb::DB::open_cf(&options, &state, families).unwrap().drop_cf("votes").unwrap();
+    rocksdb::DB::open_cf(&options, &state, families).unwrap().drop_cf("records").unwrap();
     assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
 }
 
@@ -119,18 +119,19 @@ fn a_file_that_cannot_be_read_is_damage() {
     }
 }
 
-/// What was written since the last sync may reach the disk in part, and in any order.
+/// What a sync writes may reach the disk in part, and in any order, if the power fails before it has returned.
 #[test]
 fn a_power_cut_that_tears_unsynced_writes_is_only_a_crash() {
-    // With this much memory the store does not sync these writes of its own accord.
+    // With this much memory the store takes no checkpoint of its own accord.
     let roomy = Options { cache_bytes: 512 << 20, ..OPTIONS };
     let disk = Fixture::open_with(folder_with(&History::of(1, 8).files()), &roomy);
     disk.write(9, Vec::new());
     let (synced, before) = (read_files(disk.path()), contents(&disk.store).unwrap());
+    // Nor does it sync this little before it is closed.
     for message in 1..=30 {
         disk.apply(
             USERS + message,
-            delivery(USERS + message, 1, if message % 3 == 0 { 350_000 } else { 99 }),
+            delivery(USERS + message, 1, if message % 3 == 0 { 150_000 } else { 99 }),
         );
     }
     let written = read_files(disk.close().path());
@@ -141,7 +142,7 @@ fn a_power_cut_that_tears_unsynced_writes_is_only_a_crash() {
         for (path, bytes) in &mut files {
             let unsynced = synced.get(path).map_or(0, Vec::len)..bytes.len();
             // Small changes are those of background work, which syncs what it writes.
-            if unsynced.len() > 1 << 20 {
+            if unsynced.len() > 200_000 {
                 tear(bytes, unsynced, trial, &mut random);
             }
         }

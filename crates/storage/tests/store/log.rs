@@ -4,7 +4,7 @@ use std::fs;
 
 use quorate_protocol::{Disk, Entry, Slot};
 
-use crate::fixture::{Fixture, delivery, group, head};
+use crate::fixture::{Fixture, delivery, files, group, head};
 
 /// Applies entries to two users in turn, and returns the first user's.
 fn fill(disk: &Fixture, count: usize) -> Vec<Entry> {
@@ -32,6 +32,19 @@ fn every_entry_of_a_long_log_is_found_before_and_after_a_restart() {
     entries.extend(fill(&disk, 100));
     assert_eq!(found(&disk, &entries), 4300);
     assert_eq!(disk.store.entry(group(1), Slot(0)).unwrap(), None);
+
+    for (first, last) in [(1, 4300), (15, 17), (16, 16), (33, 300), (4290, 5000), (4301, 4302)] {
+        let mut visited = Vec::new();
+        let mut visit = |entry| {
+            visited.push(entry);
+            std::ops::ControlFlow::Continue(())
+        };
+        disk.store.entries(group(1), Slot(first)..=Slot(last), &mut visit).unwrap();
+        assert!(
+            visited == entries[first as usize - 1..entries.len().min(last as usize)],
+            "{first} to {last}"
+        );
+    }
 }
 
 #[test]
@@ -44,13 +57,13 @@ fn a_torn_or_flipped_log_loses_entries_and_invents_none() {
     for spoil in spoilers {
         let disk = Fixture::new();
         let mut entries = fill(&disk, 100);
-        let dir = disk.close();
-        for file in fs::read_dir(dir.path().join("log")).unwrap().map(|file| file.unwrap().path()) {
+        // A restart takes a checkpoint, after which no replay needs these segments.
+        let dir = disk.reopen().close();
+        for file in files(dir.path(), "old") {
             let mut bytes = fs::read(&file).unwrap();
             spoil(&mut bytes);
             fs::write(file, bytes).unwrap();
         }
-        // These take the places that old trails still lead to.
         let disk = Fixture::open(dir);
         entries.extend(fill(&disk, 100));
         assert!((100..200).contains(&found(&disk, &entries)));

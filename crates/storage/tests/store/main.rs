@@ -1,5 +1,6 @@
 //! The store against its contract, on a real disk.
 
+mod checkpoints;
 mod damage;
 mod fixture;
 mod gaps;
@@ -7,6 +8,9 @@ mod groups;
 mod history;
 mod indexes;
 mod kept;
+mod listings;
 mod log;
+mod model;
 mod moments;
 mod transfer;
+mod workers;

@@ -1,0 +1,158 @@
+//! Checkpoints, which move the changes from memory into RocksDB, and so shorten what a restart must replay.
+//!
+//! The order of the steps is what makes a crash lose only a suffix of the changes:
+//!
+//! 1. With all partitions locked, the log's open frame is closed and the changes are frozen. That is the *cut*: the
+//!    frozen changes are the effects of exactly the records before it.
+//! 2. The log is synced up to the cut.
+//! 3. The stopped groups of forgotten shards are kept aside.
+//! 4. The changes, the metadata and the cut go to RocksDB in one batch, in the order of their keys. The metadata
+//!    includes the undecided votes, so nothing before the cut is needed any more.
+//! 5. Readers change over to the new tables, and the frozen changes are freed.
+//! 6. RocksDB flushes all families atomically, and the cut is read back from its tables.
+//! 7. Only then do the segments before the cut become old, so that they may be recycled.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use quorate_protocol::Shard;
+use rocksdb::WriteBatch;
+
+use crate::engine::layout::{self, Family, Generation};
+use crate::engine::reader::{Reach, Tables};
+use crate::memory::change_set::{ChangeSet, ShardChanges};
+use crate::memory::metadata::Metadata;
+use crate::parts::Parts;
+use crate::{Result, diverged};
+
+/// Takes a checkpoint of all that has been made visible, and waits until it is durable. If it fails, nothing more is
+/// written to the store.
+pub fn take(parts: &Parts) -> Result<()> {
+    let (engine, mut saved_metadata) = (&parts.engine, parts.checkpointing.lock());
+    let (cut, frozen, bytes) = engine.write(|| {
+        parts.log.sync_at_cut(|close_frame| {
+            let mut memories = Vec::from_iter(parts.memories());
+            let (cut, bytes) = (close_frame(), parts.usage.note_cut());
+            parts.last_cut.store(cut.position, SeqCst);
+            let frozen: Vec<(Arc<ChangeSet>, Metadata)> =
+                memories.iter_mut().map(|memory| (memory.freeze(), memory.metadata.clone())).collect();
+            (cut, frozen, bytes)
+        })
+    })?;
+
+    let mut shards = Vec::from_iter(frozen.iter().flat_map(|(changes, _)| &changes.shards));
+    shards.sort_unstable_by_key(|(shard, _)| **shard);
+    let forgotten = Vec::from_iter(shards.iter().filter(|(_, it)| it.is_cleared).map(|(shard, _)| **shard));
+    engine.write(|| {
+        for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
+            diverged::keep_aside(&engine.folder, &captured.clone().into_view(Reach::Sweep)?)?;
+        }
+        let mut batch = WriteBatch::with_capacity_bytes(bytes as usize);
+        // RocksDB inserts a run of ascending keys without searching, so each family is written in one go.
+        for family in Family::KEYED_BY_GROUP {
+            shards.iter().for_each(|(shard, changes)| add_shard(parts, &mut batch, family, **shard, changes));
+        }
+        saved_metadata.update(frozen.iter().map(|(_, metadata)| metadata), &mut batch);
+        batch.put(layout::CUT, layout::encode(&cut));
+        Ok(engine.db.write_without_wal(batch)?)
+    })?;
+
+    let tables = Tables::latest(engine);
+    let mut replaced = None;
+    for mut memory in parts.memories() {
+        (memory.frozen, replaced) = (None, Some(std::mem::replace(&mut memory.tables, tables.clone())));
+    }
+    let groups = shards.iter().flat_map(|(_, changes)| changes.groups.values());
+    let pinned = Vec::from_iter(groups.flat_map(|changes| &changes.rows).filter_map(|rows| rows.pinned()));
+    drop(frozen);
+    parts.usage.note_written();
+    let mut retired = parts.retired.lock();
+    retired.tables.extend(replaced);
+    retired.rows.extend(pinned);
+    retired.sweep(parts);
+    drop(retired);
+
+    engine.write(|| engine.flush_through(cut))?;
+    parts.log.segments.retire_before(cut.position);
+    parts.forgotten.lock().extend(forgotten);
+    parts.maintenance.ring();
+    Ok(())
+}
+
+/// Adds one shard's changes to one family, in the order of their keys. Nothing is read, so no bad block can stop it.
+fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard, changes: &ShardChanges) {
+    let (engine, handle) = (&parts.engine, parts.engine.family(family));
+    if changes.is_cleared {
+        // A tombstone hides only what was written before it, so the shard's later changes stand.
+        let (first, last) = shard.bounds(parts.format.shards);
+        engine.delete_span(batch, family, &layout::group_span(first, last));
+    }
+    let mut groups = Vec::from_iter(changes.groups.iter().map(|(group, changes)| (*group, changes)));
+    groups.sort_unstable_by_key(|(group, _)| u128::from_be_bytes(group.0));
+    let (mut buffer, mut small) = (Vec::new(), [0; 128]);
+    for (group, changes) in groups {
+        match family {
+            Family::Groups => {
+                if let Some(state) = &changes.acceptor_state {
+                    let value = postcard::to_slice(state, &mut small).expect("an acceptor state is small");
+                    batch.put_cf(handle, layout::acceptor_key(group), value);
+                }
+                if let Some(record) = &changes.record {
+                    let value = postcard::to_slice(&record.state.head, &mut small).expect("a head is small");
+                    batch.put_cf(handle, layout::head_key(group), value);
+                }
+            }
+            Family::Records => {
+                if let Some(record) = &changes.record {
+                    record.encode(&mut buffer);
+                    batch.put_cf(handle, group.0, &buffer);
+                }
+            }
+            Family::Rows => {
+                for (generation, rows) in Generation::BOTH.into_iter().zip(&changes.rows) {
+                    if rows.is_cleared {
+                        engine.delete_span(batch, family, &layout::row_span(group, generation));
+                    }
+                    for (row, value) in rows.all() {
+                        buffer.clear();
+                        buffer.extend_from_slice(&layout::row_prefix(group, generation));
+                        buffer.extend_from_slice(row);
+                        match value {
+                            Some(value) => batch.put_cf(handle, &buffer, value),
+                            None => batch.delete_cf(handle, &buffer),
+                        }
+                    }
+                }
+            }
+            Family::Meta => unreachable!("it is not keyed by group"),
+        }
+    }
+}
+
+/// What views keep alive of the time before the last checkpoint.
+#[derive(Default)]
+pub struct Retired {
+    /// Releasing a snapshot takes RocksDB's mutex, so the last reference to each is kept here, and not by a worker.
+    tables: Vec<Arc<Tables>>,
+    /// The flags by which views of changed rows are told to go, each with the size of those rows.
+    rows: Vec<(Weak<AtomicBool>, u64)>,
+}
+
+impl Retired {
+    /// Lets go of what no view needs any more. If too many rows are left, the views that keep most are marked as
+    /// burdens. Returns whether anything is left.
+    pub fn sweep(&mut self, parts: &Parts) -> bool {
+        self.tables.retain(|tables| Arc::strong_count(tables) > 1);
+        self.rows.retain(|(flag, _)| flag.strong_count() > 0);
+        self.rows.sort_unstable_by_key(|(_, bytes)| *bytes);
+        let mut total = 0;
+        for (flag, bytes) in &self.rows {
+            total += bytes;
+            if let Some(flag) = flag.upgrade().filter(|_| total > parts.limits.pinned_bytes) {
+                flag.store(true, Relaxed);
+            }
+        }
+        parts.usage.note_pinned(total);
+        !self.tables.is_empty() || !self.rows.is_empty()
+    }
+}

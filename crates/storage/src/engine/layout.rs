@@ -1,0 +1,194 @@
+//! Every key and value in RocksDB. Values are postcard; numbers in keys are big-endian.
+//!
+//! | Family    | Key                        | Value                                                  |
+//! |-----------|----------------------------|--------------------------------------------------------|
+//! | `groups`  | group, 0                   | `AcceptorState`                                        |
+//! | `groups`  | group, 1                   | `Head`, as in the group's record: for scans            |
+//! | `records` | group                      | [`State`] and some rows: see `group/record.rs`         |
+//! | `rows`    | group, generation, row key | an overflow row, which is one that the record lacks    |
+//! | `meta`    | `format`                   | [`Format`]                                             |
+//! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
+//! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
+//! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
+//! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
+//! | `meta`    | `staged/`, group           | nothing: the spare generation has rows                 |
+//! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
+//! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
+//! | `meta`    | `node/sweep`               | which of those are built                               |
+//! | `meta`    | `node/local/`, name        | whatever the node keeps under that name                |
+
+use std::ops::Range;
+
+use quorate_protocol::{Digest, GroupId, Head, Partition, Shard, Slot};
+use serde::{Deserialize, Serialize};
+
+use crate::vote_log::record::{Position, SkipPointers};
+use crate::{Error, Options, Result};
+
+pub const VERSION: u32 = 6;
+pub const GROUP_LEN: usize = size_of::<GroupId>();
+pub const ROW_PREFIX_LEN: usize = GROUP_LEN + 1;
+
+pub const LAST_GROUP: GroupId = GroupId([u8::MAX; GROUP_LEN]);
+
+pub const FORMAT: &[u8] = b"format";
+pub const CUT: &[u8] = b"cut";
+pub const STAMP: &[u8] = b"stamp/";
+pub const NODE: &[u8] = b"node/";
+pub const CATALOG: &[u8] = b"node/catalog";
+pub const SWEEP: &[u8] = b"node/sweep";
+pub const REPLICA: &[u8] = b"replica/";
+pub const VOTE: &[u8] = b"vote/";
+pub const STAGED: &[u8] = b"staged/";
+pub const LOCAL: &[u8] = b"node/local/";
+pub const STOPPED: &[u8] = b"stopped/";
+
+pub const ACCEPTOR_TAG: u8 = 0;
+pub const HEAD_TAG: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    Meta,
+    /// Small and apart from the rows, so that a scan of all groups reads little.
+    Groups,
+    Records,
+    Rows,
+}
+
+impl Family {
+    pub const ALL: [Family; 4] = [Family::Meta, Family::Groups, Family::Records, Family::Rows];
+    pub const KEYED_BY_GROUP: [Family; 3] = [Family::Groups, Family::Records, Family::Rows];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Family::Meta => rocksdb::DEFAULT_COLUMN_FAMILY_NAME,
+            Family::Groups => "groups",
+            Family::Records => "records",
+            Family::Rows => "rows",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Format {
+    pub version: u32,
+    pub shards: u16,
+    pub partitions: u16,
+}
+
+impl Format {
+    pub fn of(options: &Options) -> Format {
+        Format { version: VERSION, shards: options.shards, partitions: options.partitions }
+    }
+}
+
+/// One of a group's two places for rows. A transfer fills the spare one, and then the two swap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Generation(bool);
+
+impl Generation {
+    /// Both of them, in the order of their keys.
+    pub const BOTH: [Generation; 2] = [Generation(false), Generation(true)];
+
+    /// The other one.
+    pub fn spare(self) -> Generation {
+        Generation(!self.0)
+    }
+
+    /// Its place in an array that has an item for each.
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// What a group's rows are the result of, and where they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct State {
+    pub head: Head,
+    /// A running hash of every entry applied so far, which outlives the trimming of the log.
+    pub log_digest: u64,
+    /// A running hash of those entries and of what they did, which replicas compare all the time.
+    pub digest: Digest,
+    /// The slot of the last state that was installed from a peer.
+    pub installed: Slot,
+    pub generation: Generation,
+    /// Lead to the records of the group's applied slots in the vote log.
+    pub pointers: SkipPointers,
+    /// Where the vote log has the last entry. Most peers that are behind lack only that one.
+    pub last_entry: Position,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = vec![0; postcard::experimental::serialized_size(value).expect("records are plain data")];
+    postcard::to_slice(value, &mut bytes).expect("the value was measured");
+    bytes
+}
+
+fn tagged(group: GroupId, tag: u8) -> [u8; GROUP_LEN + 1] {
+    let mut key = [tag; GROUP_LEN + 1];
+    key[..GROUP_LEN].copy_from_slice(&group.0);
+    key
+}
+
+pub fn acceptor_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
+    tagged(group, ACCEPTOR_TAG)
+}
+
+pub fn head_key(group: GroupId) -> [u8; GROUP_LEN + 1] {
+    tagged(group, HEAD_TAG)
+}
+
+pub fn vote_key(group: GroupId, slot: Slot) -> Vec<u8> {
+    [VOTE, &group.0, &slot.0.to_be_bytes()].concat()
+}
+
+/// What the keys of one generation's rows begin with.
+pub fn row_prefix(group: GroupId, generation: Generation) -> [u8; ROW_PREFIX_LEN] {
+    tagged(group, generation.0.into())
+}
+
+pub fn row_key(group: GroupId, generation: Generation, row: &[u8]) -> Vec<u8> {
+    [&row_prefix(group, generation), row].concat()
+}
+
+/// All rows of one generation. Both ends begin with the group, so that its Bloom filters apply.
+pub fn row_span(group: GroupId, generation: Generation) -> Range<Vec<u8>> {
+    let tag = u8::from(generation.0);
+    tagged(group, tag).to_vec()..tagged(group, tag + 1).to_vec()
+}
+
+/// All keys of these groups, in any family that is keyed by group.
+pub fn group_span(first: GroupId, last: GroupId) -> Range<Vec<u8>> {
+    first.0.to_vec()..tagged(last, u8::MAX).to_vec()
+}
+
+pub fn replica_key(shard: Shard) -> Vec<u8> {
+    [REPLICA, &shard.0.to_be_bytes()].concat()
+}
+
+pub fn stamp_key(partition: Partition) -> Vec<u8> {
+    [STAMP, &partition.0.to_be_bytes()].concat()
+}
+
+pub fn staged_key(group: GroupId) -> Vec<u8> {
+    [STAGED, &group.0].concat()
+}
+
+pub fn stopped_key(group: GroupId) -> Vec<u8> {
+    [STOPPED, &group.0].concat()
+}
+
+pub fn local_key(name: &str) -> Vec<u8> {
+    [LOCAL, name.as_bytes()].concat()
+}
+
+/// The `N` bytes of a key from `offset` on.
+pub fn field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N]> {
+    let bytes = key.get(offset..).and_then(<[u8]>::first_chunk);
+    bytes.copied().ok_or_else(|| Error::Unreadable(format!("the key {key:02x?} is too short")))
+}
+
+/// Extends a running hash.
+pub fn chain(digest: u64, bytes: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(bytes, digest)
+}

@@ -1,0 +1,181 @@
+//! RocksDB, which holds the store as of its last checkpoint, and the record of whether the store has failed.
+
+pub mod layout;
+pub mod reader;
+pub mod tuning;
+
+use std::fs::File;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use layout::Family;
+use parking_lot::Mutex;
+use quorate_protocol::Shard;
+use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
+use serde::Serialize;
+use tuning::Settings;
+
+use crate::folder::Folder;
+use crate::vote_log::Cut;
+use crate::{Error, Result};
+
+/// Bytes, for metrics.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Sizes {
+    /// An estimate of the rows that have not been overwritten or deleted, as compressed.
+    pub live: u64,
+    /// All tables and blob files.
+    pub tables: u64,
+    /// All segments of the vote log.
+    pub log: u64,
+    /// The cached blocks and group records.
+    pub cache: u64,
+    /// The changes that wait in memory for a checkpoint, and those that views keep alive after it.
+    pub changes: u64,
+    /// RocksDB's own buffers, which hold a checkpoint until it has been flushed.
+    pub write_buffers: u64,
+    /// RocksDB's estimate of what compaction has yet to rewrite.
+    pub pending_compaction: u64,
+}
+
+/// What an engine is opened for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Damage stops the store, and is written down in its folder.
+    Serving,
+    /// The store is known to be damaged, and whatever can be read of it is wanted.
+    Salvage,
+}
+
+/// The open database.
+pub(crate) struct Engine {
+    pub db: DB,
+    pub folder: Folder,
+    purpose: Purpose,
+    wanted_settings: Mutex<Option<Settings>>,
+    /// Damage, or a failed write. After either, nothing more is written: when a sync has failed, the
+    /// kernel may drop the pages and let the next one succeed.
+    fatal: OnceLock<Error>,
+    /// The lock on the data folder. It comes last, so that it is released after the files are closed.
+    _lock: Option<File>,
+}
+
+impl Engine {
+    /// Takes over a database, and keeps the data folder's `lock` for as long as that is open.
+    pub fn new(db: DB, folder: &Folder, purpose: Purpose, lock: Option<File>) -> Engine {
+        Engine {
+            db,
+            folder: folder.clone(),
+            purpose,
+            wanted_settings: Mutex::default(),
+            fatal: OnceLock::new(),
+            _lock: lock,
+        }
+    }
+
+    pub fn family(&self, family: Family) -> &ColumnFamily {
+        self.db.cf_handle(family.name()).expect("every family is opened with the database")
+    }
+
+    /// Every failed read passes through here, so that damage is remembered whoever finds it.
+    pub fn failed(&self, error: impl Into<Error>) -> Error {
+        match self.folder.diagnose(error.into()) {
+            damage @ Error::Damaged(_) if self.purpose == Purpose::Serving => self.stop(damage),
+            other => other,
+        }
+    }
+
+    /// Ends all writing, RocksDB's own included. Returns the first error, of which later ones are only effects.
+    fn stop(&self, error: Error) -> Error {
+        if self.fatal.set(error.clone()).is_ok() {
+            self.db.cancel_all_background_work(false);
+            if let Error::Damaged(why) = &error {
+                self.folder.condemn(why);
+            }
+        }
+        self.fatal.get().cloned().unwrap_or(error)
+    }
+
+    /// Fails once a write has failed, or a read has found damage.
+    pub fn check_writable(&self) -> Result<()> {
+        self.fatal.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Every write to the store's files passes through here, so that the first to fail is the last.
+    pub fn write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.check_writable()?;
+        write().map_err(|error| self.stop(self.folder.diagnose(error)))
+    }
+
+    /// Has RocksDB take these settings with the next checkpoint.
+    pub fn want_settings(&self, settings: Settings) {
+        *self.wanted_settings.lock() = Some(settings);
+    }
+
+    /// Waits until the tables hold the checkpoint that was taken at `cut`, which has been written.
+    pub fn flush_through(&self, cut: Cut) -> Result<()> {
+        let Some(settings) = self.wanted_settings.lock().take() else { return self.flush(cut) };
+        // If RocksDB has just failed to save its manifest, it does not know which tables that names, and keeps them
+        // all. Changing a setting makes it forget that. A flush that succeeds proves that the manifest is sound.
+        self.db.disable_file_deletions()?;
+        for of_family in settings.chunk_by(|one, other| one.0 == other.0) {
+            let pairs = Vec::from_iter(of_family.iter().map(|(_, name, value)| (*name, value.as_str())));
+            self.db.set_options_cf(self.family(of_family[0].0), &pairs)?;
+        }
+        self.flush(cut)?;
+        Ok(self.db.enable_file_deletions()?)
+    }
+
+    fn flush(&self, cut: Cut) -> Result<()> {
+        let families = Family::ALL.map(|family| self.family(family));
+        let mut in_tables = ReadOptions::default();
+        in_tables.set_read_tier(ReadTier::Persisted);
+        // When an earlier flush is under way, RocksDB may report success as soon as that one has ended.
+        loop {
+            self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+            if self.db.get_opt(layout::CUT, &in_tables)? == Some(layout::encode(&cut)) {
+                return Ok(());
+            }
+        }
+    }
+
+    /// One tombstone, which slows every read until it is compacted away: keep it for rare, big things.
+    pub fn delete_span(&self, batch: &mut WriteBatch, family: Family, span: &Range<Vec<u8>>) {
+        batch.delete_range_cf(self.family(family), &span.start, &span.end);
+    }
+
+    /// Frees the space of a run of forgotten shards, in a cluster of `shards`. It may take minutes.
+    pub fn reclaim(&self, first: Shard, last: Shard, shards: u16) {
+        let span = layout::group_span(first.bounds(shards).0, last.bounds(shards).1);
+        let mut options = rocksdb::CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        // The tombstones may have reached the last level already, while a snapshot still needed what they cover.
+        options.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::ForceOptimized);
+        for family in Family::KEYED_BY_GROUP {
+            self.db.compact_range_cf_opt(self.family(family), Some(&span.start), Some(&span.end), &options);
+        }
+    }
+
+    /// Whether RocksDB is at work in the background, and so may delete files.
+    pub fn is_compacting(&self) -> bool {
+        self.db.property_int_value("rocksdb.num-running-compactions").is_ok_and(|count| count > Some(0))
+    }
+
+    /// RocksDB's own part of the sizes.
+    pub fn sizes(&self) -> Sizes {
+        let of = |family, name: &str| {
+            self.db.property_int_value_cf(self.family(family), name).ok().flatten().unwrap_or(0)
+        };
+        let all = |name| Family::ALL.into_iter().map(|family| of(family, name)).sum::<u64>();
+        let blobs = of(Family::Rows, "rocksdb.live-blob-file-size");
+        let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
+        let live = |family| of(family, "rocksdb.estimate-live-data-size");
+        Sizes {
+            live: live(Family::Records) + live(Family::Rows).saturating_sub(garbage),
+            tables: all("rocksdb.live-sst-files-size") + blobs,
+            write_buffers: all("rocksdb.size-all-mem-tables"),
+            pending_compaction: all("rocksdb.estimate-pending-compaction-bytes"),
+            ..Sizes::default()
+        }
+    }
+}

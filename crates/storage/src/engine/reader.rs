@@ -1,0 +1,163 @@
+//! Reading RocksDB. Every read goes through a snapshot that was taken just after a checkpoint.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_protocol::{AcceptorState, GroupId, Head};
+use rocksdb::{ReadOptions, ReadTier, Snapshot};
+use serde::de::DeserializeOwned;
+
+use super::Engine;
+use super::layout::{self, Family};
+use crate::group::record::GroupRecord;
+use crate::{Error, Result};
+
+const MAX_ROWS_FROM_MEMORY: usize = 1000;
+
+/// Where a read may look.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Never blocks: fails with [`Error::WouldBlock`] unless all that it needs is cached, and
+    /// its scans are short.
+    Memory,
+    /// Memory first, and then the disk. What is read is cached.
+    Disk,
+    /// The disk, leaving the cache as it is: for bulk work, which would push out what clients read.
+    Sweep,
+}
+
+/// Is shown a key and its value, and says whether to go on.
+pub type Visit<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>>;
+
+self_cell::self_cell!(
+    struct OwnedSnapshot {
+        owner: Arc<Engine>,
+        #[covariant]
+        dependent: Snapshot,
+    }
+);
+
+/// RocksDB's contents as of one checkpoint. Only checkpoints write to RocksDB, so all readers between two of
+/// them share one of these, and none has to take RocksDB's mutex for a snapshot of its own.
+pub struct Tables {
+    /// For gets, by [`Reach`].
+    options: [ReadOptions; 3],
+    snapshot: OwnedSnapshot,
+}
+
+impl Tables {
+    /// What RocksDB holds now.
+    pub fn latest(engine: &Arc<Engine>) -> Arc<Tables> {
+        let snapshot = OwnedSnapshot::new(engine.clone(), |engine| engine.db.snapshot());
+        let options = [Reach::Memory, Reach::Disk, Reach::Sweep].map(|reach| options(&snapshot, reach));
+        Arc::new(Tables { options, snapshot })
+    }
+
+    /// A way to read them.
+    pub fn within(&self, reach: Reach) -> Reader<'_> {
+        Reader { engine: self.snapshot.borrow_owner(), tables: self, reach }
+    }
+}
+
+fn options(snapshot: &OwnedSnapshot, reach: Reach) -> ReadOptions {
+    let mut options = ReadOptions::default();
+    options.set_snapshot(snapshot.borrow_dependent());
+    match reach {
+        Reach::Memory => {
+            options.set_read_tier(ReadTier::BlockCache);
+            options.set_max_skippable_internal_keys(MAX_ROWS_FROM_MEMORY as u64);
+        }
+        Reach::Disk => {}
+        Reach::Sweep => options.fill_cache(false),
+    }
+    options
+}
+
+/// [`Tables`] with a [`Reach`].
+#[derive(Clone, Copy)]
+pub struct Reader<'a> {
+    engine: &'a Engine,
+    tables: &'a Tables,
+    reach: Reach,
+}
+
+impl Reader<'_> {
+    /// What `take` makes of a key's value, if the key has one.
+    pub fn get<T>(self, family: Family, key: &[u8], take: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
+        let options = &self.tables.options[self.reach as usize];
+        match self.engine.db.get_pinned_cf_opt(self.engine.family(family), key, options) {
+            Ok(value) => Ok(value.map(|value| take(&value))),
+            Err(error) => Err(self.engine.failed(error)),
+        }
+    }
+
+    /// The values of several keys, read together. A key that cannot be read gives an error that has not been
+    /// reported to the engine, so the caller must either do without it or read that key again by itself.
+    pub fn get_many<K: AsRef<[u8]>>(self, family: Family, keys: &[K]) -> Vec<Result<Option<Bytes>>> {
+        let (family, options) = (self.engine.family(family), &self.tables.options[self.reach as usize]);
+        let values = self.engine.db.batched_multi_get_cf_opt(family, keys, false, options);
+        values.into_iter().map(|value| Ok(value?.map(|value| Bytes::copy_from_slice(&value)))).collect()
+    }
+
+    /// A key's value, decoded.
+    pub fn value<T: DeserializeOwned>(self, family: Family, key: &[u8]) -> Result<Option<T>> {
+        let value = self.get(family, key, |value| postcard::from_bytes(value))?;
+        value.transpose().map_err(|error| self.engine.failed(error))
+    }
+
+    /// A group's record, which is empty if nothing has been applied.
+    pub fn record(self, group: GroupId) -> Result<GroupRecord> {
+        let value = self.get(Family::Records, &group.0, Bytes::copy_from_slice)?;
+        value.map_or_else(|| Ok(GroupRecord::default()), GroupRecord::decode)
+    }
+
+    /// What the replica has promised in a group.
+    pub fn acceptor_state(self, group: GroupId) -> Result<AcceptorState> {
+        Ok(self.value(Family::Groups, &layout::acceptor_key(group))?.unwrap_or_default())
+    }
+
+    /// How far a group has been applied, without reading its record.
+    pub fn head(self, group: GroupId) -> Result<Head> {
+        Ok(self.value(Family::Groups, &layout::head_key(group))?.unwrap_or_default())
+    }
+
+    /// Visits the keys of a span in order. In `Rows`, the span must lie within one group.
+    pub fn scan(self, family: Family, span: Range<Vec<u8>>, reverse: bool, visit: Visit<'_>) -> Result<()> {
+        if span.is_empty() {
+            return Ok(());
+        }
+        let mut options = options(&self.tables.snapshot, self.reach);
+        options.set_iterate_lower_bound(span.start.as_slice());
+        options.set_iterate_upper_bound(span.end.as_slice());
+        let mut cursor = self.engine.db.raw_iterator_cf_opt(self.engine.family(family), options);
+        if reverse {
+            cursor.seek_for_prev(&span.end);
+        } else {
+            cursor.seek(&span.start);
+        }
+        let mut allowance = if self.reach == Reach::Memory { MAX_ROWS_FROM_MEMORY } else { usize::MAX };
+        while let Some((key, value)) = cursor.item() {
+            allowance = allowance.checked_sub(1).ok_or(Error::WouldBlock)?;
+            if visit(key, value).map_err(|error| self.engine.failed(error))?.is_break() {
+                return Ok(());
+            }
+            if reverse {
+                cursor.prev();
+            } else {
+                cursor.next();
+            }
+        }
+        cursor.status().map_err(|error| self.engine.failed(error))
+    }
+
+    /// [`Reader::scan`], forwards and to the end.
+    pub fn each(
+        self,
+        family: Family,
+        span: Range<Vec<u8>>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<()>,
+    ) -> Result<()> {
+        self.scan(family, span, false, &mut |key, value| visit(key, value).map(ControlFlow::Continue))
+    }
+}

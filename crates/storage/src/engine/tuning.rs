@@ -1,0 +1,219 @@
+//! The store's limits, and RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
+
+use std::time::Duration;
+
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
+    DBRecoveryMode, LogLevel, SliceTransform,
+};
+
+use crate::Result;
+use crate::engine::layout::{Family, GROUP_LEN};
+use crate::maintenance::space::Space;
+
+const MIB: usize = 1 << 20;
+pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
+
+/// How a store is opened.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster's number of shards. A folder that was made with another is refused.
+    pub shards: u16,
+    /// The cluster's number of partitions, which is fixed in the same way.
+    pub partitions: u16,
+    /// Holds group records, and all blocks, indexes and filters. Changes that wait for a checkpoint usually take
+    /// up to half as much again. A cache of under 8 MB is for tests, and makes the vote log as small too.
+    pub cache_bytes: usize,
+}
+
+/// When checkpoints are taken, and how large the vote log's files are.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    /// A checkpoint is due when the changes in memory take this many bytes.
+    pub changed_bytes: u64,
+    /// It is also due when executing them again at a restart might take this long, on one thread.
+    pub work: Duration,
+    /// How many threads' worth of that work a restart is counted on to do at once.
+    pub replay_speedup: u32,
+    /// And it is due when this much has been logged, or less if the store is small.
+    pub replayed_bytes: u64,
+    /// How many bytes of changed rows views may keep alive after their checkpoint.
+    pub pinned_bytes: u64,
+    /// The size of a store's first segments.
+    pub min_segment_bytes: u64,
+    /// The most that the log may keep for peers, however much room there is.
+    pub history_bytes: u64,
+}
+
+impl Limits {
+    pub fn new(options: &Options) -> Limits {
+        let (cache, mib) = (options.cache_bytes as u64, MIB as u64);
+        let changed_bytes = (cache / 8).max((cache / 4).min(2 * mib)).clamp(mib / 16, 64 * mib);
+        let replay_speedup = cores().min(4) as u32;
+        Limits {
+            changed_bytes,
+            work: Duration::from_millis(1500) * replay_speedup,
+            replay_speedup,
+            replayed_bytes: (4 * changed_bytes).min(128 * mib),
+            pinned_bytes: (4 * changed_bytes).max(128 * mib),
+            min_segment_bytes: (cache / 16).next_power_of_two().clamp(mib / 32, mib / 2),
+            history_bytes: if cache < 8 * mib { cache / 2 } else { u64::MAX },
+        }
+    }
+}
+
+/// Makes the settings of the database and its families, which share one cache.
+pub(crate) struct Tuning {
+    pub cache: Cache,
+    /// The size of a table. Write buffers have it too, but only checkpoints flush them.
+    buffer: usize,
+}
+
+impl Tuning {
+    pub fn new(options: &Options) -> Tuning {
+        Tuning {
+            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(MIN_BLOCK_BYTES), 0),
+            buffer: buffer(options.cache_bytes),
+        }
+    }
+
+    pub fn state(&self) -> Result<rocksdb::Options> {
+        let mut options = database()?;
+        // With this, the tables always hold a whole checkpoint. `checkpoint.rs` relies on that.
+        options.set_atomic_flush(true);
+        // RocksDB's own log stays empty, so nothing that is found in it can matter.
+        options.set_wal_recovery_mode(DBRecoveryMode::SkipAnyCorruptedRecord);
+        // RocksDB takes a torn append to its manifest for damage. With no room to grow, the manifest is
+        // written anew for each change, and comes into use by a rename only once it has been synced.
+        options.set_max_manifest_file_size(1);
+        options.set_max_background_jobs(cores().clamp(3, 6) as i32);
+        Ok(options
+            .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?)
+    }
+
+    pub fn family(&self, family: Family) -> rocksdb::Options {
+        let mut options = rocksdb::Options::default();
+        let mut table = self.table();
+        options.set_compression_type(DBCompressionType::Lz4);
+        // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
+        options.set_max_write_buffer_number(4);
+        options.set_level_zero_slowdown_writes_trigger(32);
+        options.set_level_zero_stop_writes_trigger(48);
+        options.set_target_file_size_base(self.buffer as u64);
+        options.set_max_bytes_for_level_base(4 * self.buffer as u64);
+        match family {
+            Family::Meta => options.set_write_buffer_size(self.buffer / 2),
+            Family::Groups => {
+                options.set_write_buffer_size(self.buffer / 2);
+                // Ids are random and values tiny, so there is little to gain, and scans would pay.
+                options.set_compression_type(DBCompressionType::None);
+                filter(&mut options, &mut table);
+            }
+            Family::Records => {
+                options.set_write_buffer_size(self.buffer);
+                filter(&mut options, &mut table);
+            }
+            Family::Rows => {
+                options.set_write_buffer_size(self.buffer);
+                // Rows repeat each other's names, so this takes a fifth less space than 4 KB.
+                table.set_block_size(16 << 10);
+                options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
+                options.add_compact_on_deletion_collector_factory(4096, 3072, 0.5);
+                filter(&mut options, &mut table);
+                self.keep_large_values_apart(&mut options);
+            }
+        }
+        options.set_block_based_table_factory(&table);
+        options
+    }
+
+    /// Compaction then moves only references to message bodies.
+    fn keep_large_values_apart(&self, options: &mut rocksdb::Options) {
+        options.set_enable_blob_files(true);
+        options.set_min_blob_size(1024);
+        options.set_blob_file_size(self.buffer as u64);
+        options.set_blob_compression_type(DBCompressionType::Lz4);
+        options.set_blob_cache(&self.cache);
+        // See `changing`.
+        options.set_level_zero_file_num_compaction_trigger(2);
+        options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
+        options.set_enable_blob_gc(true);
+        options.set_blob_gc_force_threshold(0.3);
+    }
+
+    /// Indexes and filters are split up and live in the cache, so an idle group takes no memory.
+    fn table(&self) -> BlockBasedOptions {
+        let mut table = BlockBasedOptions::default();
+        table.set_block_cache(&self.cache);
+        table.set_cache_index_and_filter_blocks(true);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_pin_top_level_index_and_filter(true);
+        table
+    }
+}
+
+fn buffer(cache_bytes: usize) -> usize {
+    (cache_bytes / 8).clamp(2 * MIB, 64 * MIB)
+}
+
+/// Some of RocksDB's settings, each with its family and its name.
+pub type Settings = Vec<(Family, &'static str, String)>;
+
+/// The settings that follow the data.
+pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
+    // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
+    // piece. They take up to 3% of the tables, so they are kept whole for as long as they fit the
+    // cache with room to spare.
+    let shape = if space.sizes.tables / 8 < cache_bytes as u64 {
+        "{partition_filters=false;index_type=kBinarySearch;}"
+    } else {
+        "{partition_filters=true;index_type=kTwoLevelIndexSearch;}"
+    };
+    let shaped = [Family::Groups, Family::Records, Family::Rows];
+    let shapes = shaped.map(|family| (family, "block_based_table_factory", shape.to_owned()));
+    // A deleted body is seen to be garbage only when compaction brings the deletion to its
+    // reference. References are small, so upper levels of the usual size would hide gigabytes.
+    let upper = buffer(cache_bytes) / if space.is_churning() { 6 } else { 2 };
+    // Each compaction copies this share of the blob files, and needs the room for both copies.
+    let collected = if space.is_churning() { 0.15 } else { 0.25 };
+    let rows = [
+        (Family::Rows, "max_bytes_for_level_base", upper.to_string()),
+        (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
+    ];
+    shapes.into_iter().chain(rows).collect()
+}
+
+fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
+    table.set_bloom_filter(10.0, false);
+    // A sweep caches nothing, and would otherwise read a whole filter for each group.
+    table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
+    table.set_partition_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
+    options.set_memtable_prefix_bloom_ratio(0.02);
+    options.set_memtable_whole_key_filtering(true);
+}
+
+fn database() -> Result<rocksdb::Options> {
+    let mut options = rocksdb::Options::default();
+    if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+        tracing::warn!(%error, "could not raise the limit on open files");
+    }
+    // All tables stay open: a cache-only read of a closed one would find an empty value, not fail.
+    options.set_max_open_files(-1);
+    // Tables trickle out, or else a vote's fsync would queue behind a whole one.
+    options.set_bytes_per_sync(MIB as u64 / 2);
+    options.set_avoid_unnecessary_blocking_io(true);
+    options.set_enable_write_thread_adaptive_yield(false);
+    // Waking each writer of a group to insert its own few rows costs more than inserting them.
+    options.set_allow_concurrent_memtable_write(false);
+    options.set_log_level(LogLevel::Warn);
+    options.set_keep_log_file_num(2);
+    options.set_max_log_file_size(4 * MIB);
+    options.set_stats_dump_period_sec(0);
+    options.set_stats_persist_period_sec(0);
+    Ok(options.get_options_from_string("allow_fallocate=false")?)
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

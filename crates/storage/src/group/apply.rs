@@ -1,0 +1,248 @@
+//! Chosen entries become rows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use quorate_entity::Window;
+use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
+
+use super::load;
+use super::lock::{GroupLock, GroupWrite};
+use crate::engine::layout::{self, State};
+use crate::engine::reader::Reach;
+use crate::memory::Memory;
+use crate::memory::usage::Class;
+use crate::parts::Parts;
+use crate::vote_log::record::{Applied, Logged, Position};
+use crate::{Error, Result};
+
+/// Only the hottest groups of a node need a window kept, and each may take megabytes.
+const MAX_WINDOWS: usize = 8;
+/// Entries of more than this are not applied by a worker, whose other requests would wait for them.
+const MAX_INLINE_BYTES: usize = 32 << 10;
+/// Nor does a worker add to a log that is this far behind.
+const MAX_INLINE_WAITING_BYTES: u64 = 32 << 20;
+
+/// The windows of recent changes that applies have left in one partition, the most recently used last.
+pub struct Windows {
+    kept: Vec<(GroupId, Window)>,
+    capacity: usize,
+}
+
+impl Windows {
+    /// For one of so many partitions.
+    pub fn new(partitions: u16) -> Windows {
+        Windows { kept: Vec::new(), capacity: (MAX_WINDOWS / usize::from(partitions)).max(2) }
+    }
+
+    fn place(&self, group: GroupId) -> Option<usize> {
+        self.kept.iter().position(|(of, _)| *of == group)
+    }
+
+    /// Returns the window that had to make room, which the caller frees outside the partition's lock.
+    fn keep(&mut self, group: GroupId, window: Window) -> Option<Window> {
+        self.kept.push((group, window));
+        (self.kept.len() > self.capacity).then(|| self.kept.remove(0).1)
+    }
+
+    /// Drops the windows of groups whose state is replaced or deleted.
+    pub fn forget(&mut self, is_gone: impl Fn(&GroupId) -> bool) {
+        self.kept.retain(|(group, _)| !is_gone(group));
+    }
+}
+
+/// Applies quick entries on a thread that must not block. It fails with [`Error::WouldBlock`], and changes nothing,
+/// unless memory has all that they need.
+pub fn apply_inline(parts: &Parts, advance: &Advance) -> Result<Advanced> {
+    if advance.entries.iter().map(Entry::size).sum::<usize>() > MAX_INLINE_BYTES
+        || !parts.usage.has_room(Class::Ordinary)
+        || parts.log.waiting_bytes() > MAX_INLINE_WAITING_BYTES
+        || parts.engine.check_writable().is_err()
+    {
+        return Err(Error::WouldBlock);
+    }
+    Ok(decide(parts, advance, Effort::Quick, Reach::Memory)?.commit(parts, Class::Ordinary, true)?.0)
+}
+
+/// Applies as much of each as the effort allows. If one of them cannot be decided, none is applied.
+pub fn apply_all(
+    parts: &Parts,
+    advances: &[Advance],
+    effort: Effort,
+    is_in_use: bool,
+) -> Result<Vec<Advanced>> {
+    let class = if effort == Effort::Quick && is_in_use { Class::Ordinary } else { Class::Heavy };
+    parts.usage.wait_for_room(class, &parts.engine)?;
+    if advances.len() > 1 {
+        load::prefetch(parts, advances.iter().map(|advance| advance.group), false);
+    }
+    let decide = |advance| decide(parts, advance, effort, Reach::Disk);
+    let (mut all, mut has_logged_entries) = (Vec::with_capacity(advances.len()), false);
+    for decided in advances.iter().map(decide).collect::<Result<Vec<_>>>()? {
+        let (advanced, has_logged_entry) = decided.commit(parts, class, is_in_use)?;
+        has_logged_entries |= has_logged_entry;
+        all.push(advanced);
+    }
+    if has_logged_entries || parts.log.waiting_bytes() > MAX_INLINE_WAITING_BYTES {
+        parts.sync_if_much_waits()?;
+    }
+    Ok(all)
+}
+
+/// Executes an entry again, whose `record` is in the log `at` that position. `entry` is given unless a vote holds it.
+pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>) -> Result<()> {
+    let Applied { group, slot, .. } = record;
+    let voted = || {
+        let memory = parts.memory_of(group);
+        let logged = memory.metadata.vote(group, slot).filter(|logged| logged.position == record.entry);
+        logged.map(|logged| logged.vote.entry.clone())
+    };
+    let missing =
+        || Error::Damaged(format!("the vote log lacks the entry of slot {} of group {group}", slot.0));
+    let entries = vec![entry.or_else(voted).ok_or_else(missing)?];
+    let advance = Advance { group, entries, head: Head { applied: slot, ..Head::default() } };
+    let decided = decide(parts, &advance, Effort::Long, Reach::Disk).map_err(|error| match error {
+        Error::Refused(why) => Error::Damaged(format!("the vote log does not continue the tables: {why}")),
+        other => other,
+    })?;
+    assert_eq!(decided.digests_before.len(), 1, "a long apply gets through its first entry");
+    if decided.digests_before[0] != record.digest_before {
+        tracing::warn!(%group, slot = slot.0, "executing this group's log again gave another digest than before");
+    }
+    decided.finish(parts, Class::Heavy, true, |_, state| {
+        (state.pointers, state.last_entry) = (record.earlier.after(slot, at), record.entry);
+    })?;
+    Ok(())
+}
+
+/// What some entries do to a group, which stays locked until that is committed.
+struct Decided<'a> {
+    lock: GroupLock<'a>,
+    /// Those that have been executed, each with the digest before it.
+    entries: &'a [Entry],
+    digests_before: Vec<Digest>,
+    before: State,
+    /// Its record has the new state, but for the pointers into the log.
+    write: GroupWrite,
+    outcomes: Vec<Option<Bytes>>,
+    needs_upkeep: bool,
+    window: Window,
+    work: Duration,
+}
+
+fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Decided<'a>> {
+    let &Advance { group, ref entries, head } = advance;
+    let (lock, view, (catalog, mut window)) =
+        GroupLock::acquire(parts, group, reach, reach != Reach::Memory, |memory| {
+            let window = match memory.windows.place(group) {
+                // The group is hot. An attempt that fails loses the window, which is costly to build again.
+                Some(_) if reach == Reach::Memory => return Err(Error::WouldBlock),
+                Some(place) => memory.windows.kept.remove(place).1,
+                None => Window::default(),
+            };
+            Ok((memory.catalog.clone(), window))
+        })?;
+    let before = view.record().state;
+    if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
+        return Err(Error::Refused(format!(
+            "{} entries do not lead from slot {} of group {group} to slot {}",
+            entries.len(),
+            before.head.applied.0,
+            head.applied.0
+        )));
+    }
+    let applied =
+        quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)?;
+
+    let entries = &entries[..applied.effects.len()];
+    let (mut state, mut digests_before) = (before, Vec::with_capacity(entries.len()));
+    for (entry, effects) in entries.iter().zip(&applied.effects) {
+        digests_before.push(state.digest);
+        state.head = state.head.after(entry);
+        state.log_digest = layout::chain(state.log_digest, &layout::encode(entry));
+        let words = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
+        state.digest = Digest(layout::chain(0, words.as_flattened()).to_le_bytes());
+    }
+    let mut write = GroupWrite::revising(view.record(), applied.changes);
+    write.record.iter_mut().for_each(|record| record.state = state);
+    let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
+    Ok(Decided { lock, entries, digests_before, before, write, outcomes, needs_upkeep, window, work })
+}
+
+impl Decided<'_> {
+    /// Logs the entries and makes their changes visible. Also returns whether any entry's bytes had to be logged.
+    fn commit(self, parts: &Parts, class: Class, is_in_use: bool) -> Result<(Advanced, bool)> {
+        let (partition, group, entries) = (self.lock.partition, self.lock.group, self.entries);
+        let (first, digests_before) = (self.before.head.applied.next(), self.digests_before.clone());
+        let mut records = Vec::with_capacity(2 * entries.len());
+        let advanced = self.finish(parts, class, is_in_use, |memory, state| {
+            for ((slot, entry), digest_before) in (first.0..).map(Slot).zip(entries).zip(digests_before) {
+                // This node may have voted for another entry than the one that was chosen. And a restored store
+                // has votes that its log never had.
+                let vote = memory.metadata.vote(group, slot).filter(|it| it.position != Position::default());
+                let vote = vote.filter(|logged| is_same(&logged.vote.entry, entry));
+                records.extend(vote.is_none().then(|| Logged::Entry(group, slot, entry.clone())));
+                let entry = vote.map(|logged| logged.position).unwrap_or_default();
+                records.push(Logged::Applied(Applied {
+                    group,
+                    slot,
+                    entry,
+                    digest_before,
+                    earlier: state.pointers,
+                }));
+            }
+            parts.log.append(partition, &mut records, |record, at| match record {
+                Logged::Applied(applied) => {
+                    if applied.entry == Position::default() {
+                        applied.entry = state.last_entry;
+                    }
+                    applied.earlier = state.pointers;
+                    (state.pointers, state.last_entry) =
+                        (state.pointers.after(applied.slot, at), applied.entry);
+                }
+                _ => state.last_entry = at,
+            });
+        })?;
+        Ok((advanced, records.len() > entries.len()))
+    }
+
+    /// Makes the changes visible. `point` runs under the partition's lock, and sets the new state's pointers.
+    fn finish(
+        self,
+        parts: &Parts,
+        class: Class,
+        is_in_use: bool,
+        point: impl FnOnce(&mut Memory, &mut State),
+    ) -> Result<Advanced> {
+        let Decided { lock, digests_before, before, write, outcomes, window, work, .. } = self;
+        let (group, mut after, mut displaced) = (lock.group, before, None);
+        let window = Some(window).filter(Window::is_worth_keeping);
+        if digests_before.is_empty() {
+            displaced = window.and_then(|window| parts.memory_of(group).windows.keep(group, window));
+        } else {
+            lock.commit(write, (class, work), is_in_use, |memory, record| {
+                let state = &mut record.expect("an apply changes the record").state;
+                point(memory, state);
+                after = *state;
+                displaced = window.and_then(|window| memory.windows.keep(group, window));
+                if let Some(mut cached) = memory.cache.peek_mut(&group) {
+                    for digest in digests_before {
+                        cached.earlier_digests = [Some(digest), cached.earlier_digests[0]];
+                    }
+                }
+            })?;
+        }
+        drop(displaced);
+        if self.needs_upkeep {
+            parts.indexer.want(parts, group, None);
+        }
+        Ok(Advanced { head: after.head, digest: after.digest, outcomes, is_damaged: false })
+    }
+}
+
+/// A vote and the chosen entry nearly always share their transactions, which saves comparing them.
+fn is_same(one: &Entry, other: &Entry) -> bool {
+    one.lease_regions == other.lease_regions
+        && (Arc::ptr_eq(&one.txns, &other.txns) || one.txns == other.txns)
+}

@@ -1,0 +1,101 @@
+//! The protocol's batches: promises, votes, and what a node keeps about its replicas.
+
+use std::time::Duration;
+
+use quorate_protocol::{Batch, GroupId, Partition, Record, Shard};
+
+use crate::memory::Memory;
+use crate::memory::change_set::{GroupChanges, ShardChanges};
+use crate::memory::metadata::LoggedVote;
+use crate::memory::usage::Class;
+use crate::parts::Parts;
+use crate::vote_log::record::{Logged, Position};
+
+/// Logs a batch and makes it visible. It never waits for the disk.
+pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
+    let forgets = batch.records.iter().any(|record| matches!(record, Record::Forget(_)));
+    let (mut records, mut groups) = (Vec::with_capacity(batch.records.len() + 1), 0);
+    let mut memory = parts.memory(partition);
+    for record in batch.records {
+        records.push(match record {
+            Record::AcceptorState(group, state) => {
+                groups += 1;
+                Logged::AcceptorState(group, state)
+            }
+            Record::Vote(group, vote) => {
+                // The slot was applied before this batch was taken. So the log has its entry already, and the same
+                // sync saves a head that stands in for the vote, unless this batch deletes that head.
+                let applied = memory.with_record(group, |record| record.state.head.applied);
+                if applied.is_some_and(|applied| vote.slot <= applied) && !forgets {
+                    continue;
+                }
+                Logged::Vote(group, vote)
+            }
+            // It needs no record, because opening the store drops the votes of applied slots anyway.
+            Record::Unvote(group, slot) if !forgets => {
+                memory.metadata.drop_votes_through(group, slot);
+                continue;
+            }
+            Record::Unvote(..) => continue,
+            Record::Replica(shard, replica) => Logged::Replica(shard, Box::new(replica)),
+            Record::Stop(group, stop) => Logged::Stop(group, stop),
+            Record::Forget(shard) => Logged::Forget(shard),
+        });
+    }
+    records.push(Logged::Stamp(partition, batch.stamp));
+    parts.log.append(partition, &mut records, |record, at| memory.perform(record, at));
+    parts.usage.add(Class::Ordinary, groups * size_of::<GroupChanges>() as u64, Duration::ZERO);
+    if forgets {
+        parts.usage.request_checkpoint();
+    }
+    *parts.partitions[partition.index()].unsynced_stamp.lock() = Some(batch.stamp);
+}
+
+impl Memory {
+    /// Makes the change that a record stands for, when it is logged or replayed. Records that change a group's rows
+    /// are not handled here, because they have to be executed.
+    pub fn perform(&mut self, record: &Logged, position: Position) {
+        match record {
+            &Logged::AcceptorState(group, state) => {
+                self.active.touch(self.shard_of(group), group).acceptor_state = Some(state);
+                if let Some(mut cached) = self.cache.peek_mut(&group) {
+                    cached.acceptor_state = Some(state);
+                }
+            }
+            Logged::Vote(group, vote) => {
+                self.metadata.add_vote(*group, LoggedVote { position, vote: vote.clone() })
+            }
+            Logged::Replica(shard, replica) => {
+                drop(self.metadata.replicas.insert(*shard, (**replica).clone()))
+            }
+            Logged::Stop(group, Some(stop)) => drop(self.metadata.stopped.insert(*group, *stop)),
+            Logged::Stop(group, None) => drop(self.metadata.stopped.remove(group)),
+            Logged::Forget(shard) => self.forget(*shard),
+            Logged::Stamp(_, stamp) => self.metadata.stamp = *stamp,
+            Logged::NodeValue(key, value) => {
+                drop(self.metadata.node_values.insert(key.clone(), value.clone()))
+            }
+            Logged::Entry(..) | Logged::Applied(_) | Logged::Page(..) => unreachable!("these are executed"),
+        }
+    }
+
+    /// Deletes a shard, which may be acquired again at once. Its stopped groups are kept aside by the next
+    /// checkpoint. Until that is durable, a restart finds them in the tables and the log, and captures them again.
+    fn forget(&mut self, shard: Shard) {
+        let (first, last) = shard.bounds(self.shards());
+        let is_gone = |group: &GroupId| (first..=last).contains(group);
+        let stopped = Vec::from_iter(self.metadata.stopped.extract_if(first..=last, |_, _| true));
+        for (group, _) in stopped {
+            let captured = self.capture(group, false);
+            self.active.to_keep_aside.push(captured);
+        }
+        self.metadata.replicas.remove(&shard);
+        self.metadata.votes.retain(|group, _| !is_gone(group));
+        self.metadata.staged.retain(|group, _| !is_gone(group));
+        self.active.shards.insert(shard, ShardChanges { is_cleared: true, ..ShardChanges::default() });
+        self.cache.retain(|group, _| !is_gone(group));
+        self.listings.forget(is_gone);
+        self.windows.forget(is_gone);
+        self.locked.iter_mut().for_each(|(group, is_forgotten)| *is_forgotten |= is_gone(group));
+    }
+}

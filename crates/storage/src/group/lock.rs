@@ -1,0 +1,160 @@
+//! Changing a group's rows: one writer at a time, and without holding the partition's lock while it works.
+
+use std::time::{Duration, Instant};
+
+use quorate_entity::Changes;
+use quorate_protocol::{GroupId, Partition};
+
+use super::record::GroupRecord;
+use super::view::View;
+use crate::engine::reader::Reach;
+use crate::memory::change_set::GroupChanges;
+use crate::memory::changed_rows::{ChangedRows, RowEdits};
+use crate::memory::usage::Class;
+use crate::memory::{CachedGroup, Memory};
+use crate::parts::Parts;
+use crate::{Error, Result};
+
+/// A restart finds nothing cached, so no change counts as less work than this.
+const MIN_WORK: Duration = Duration::from_micros(100);
+/// A restart replays groups side by side, but one group's changes one after the other. So once a group has taken
+/// this long, its work counts as if it kept all of the restart's threads busy.
+const SERIAL_WORK: Duration = Duration::from_millis(100);
+
+/// A change to one group, which becomes visible all at once.
+#[derive(Default)]
+pub struct GroupWrite {
+    /// The new record. Only a write that stages rows leaves the record as it is.
+    pub record: Option<GroupRecord>,
+    /// For each of the group's two generations.
+    pub rows: [RowEdits; 2],
+    /// The rows that differ afterwards. If this is `None` and there is a new record, any row may.
+    pub changes: Option<Changes>,
+}
+
+impl GroupWrite {
+    /// The write that makes these changes to the rows of a group that has this record.
+    pub fn revising(record: &GroupRecord, changes: Changes) -> GroupWrite {
+        let (revised, overflow) = record.revise(changes.iter().map(|(key, row)| (&key[..], row.as_deref())));
+        let mut write = GroupWrite { record: Some(revised), ..GroupWrite::default() };
+        write.rows[record.state.generation.index()].extend(&overflow);
+        GroupWrite { changes: Some(changes), ..write }
+    }
+}
+
+/// The right to change one group. It is given up when this is committed or dropped.
+pub struct GroupLock<'a> {
+    parts: &'a Parts,
+    pub partition: Partition,
+    pub group: GroupId,
+    /// The group's rows in the active change set, as of that many cuts. Nobody else can add to them.
+    active_rows: [ChangedRows; 2],
+    cuts: u64,
+    /// Since when the holder has been working on this group.
+    began: Instant,
+    is_held: bool,
+}
+
+impl<'a> GroupLock<'a> {
+    /// Locks a group, and returns a view of it and what `peek` takes from the partition's memory. If somebody else
+    /// has the lock, it waits only if `wait` is set, and otherwise fails with [`Error::WouldBlock`].
+    pub fn acquire<T>(
+        parts: &'a Parts,
+        group: GroupId,
+        reach: Reach,
+        wait: bool,
+        peek: impl FnOnce(&mut Memory) -> Result<T>,
+    ) -> Result<(GroupLock<'a>, View, T)> {
+        let partition = parts.partition_of(group);
+        let mut memory = parts.memory(partition);
+        while memory.locked.contains_key(&group) {
+            if !wait {
+                return Err(Error::WouldBlock);
+            }
+            parts.partitions[partition.index()].unlocked.wait(&mut memory);
+        }
+        let peeked = peek(&mut memory)?;
+        memory.locked.insert(group, false);
+        let (captured, cuts) = (memory.capture(group, true), memory.cuts);
+        let (changes, _) = memory.active.find(memory.shard_of(group), group);
+        let active_rows = changes.map(|changes| changes.rows.clone()).unwrap_or_default();
+        drop(memory);
+        let lock =
+            GroupLock { parts, partition, group, active_rows, cuts, began: Instant::now(), is_held: true };
+        Ok((lock, captured.into_view(reach)?, peeked))
+    }
+
+    /// How long the holder has had the lock.
+    pub fn held_for(&self) -> Duration {
+        self.began.elapsed()
+    }
+
+    /// Makes a write visible, which took `work` to decide. `log` runs first, under the same lock of the partition, so
+    /// that the write and its records fall on one side of any cut. It may set the new record's pointers.
+    /// Unless `is_in_use`, the group is not worth caching.
+    pub fn commit(
+        mut self,
+        write: GroupWrite,
+        (class, work): (Class, Duration),
+        is_in_use: bool,
+        log: impl FnOnce(&mut Memory, Option<&mut GroupRecord>),
+    ) -> Result<()> {
+        let (parts, group, GroupWrite { mut record, rows: edits, changes: changed }) =
+            (self.parts, self.group, write);
+        // A large write takes milliseconds to sort in, so that is done outside the lock.
+        let (mut memory, rows) = loop {
+            let rows = [0, 1].map(|n| (!edits[n].is_empty()).then(|| self.active_rows[n].after(&edits[n])));
+            let memory = parts.memory(self.partition);
+            if memory.cuts == self.cuts {
+                break (memory, rows);
+            }
+            (self.cuts, self.active_rows) = (memory.cuts, Default::default());
+        };
+        if self.release(&mut memory) {
+            return Err(Error::Refused(format!(
+                "the shard of group {group} was deleted while it was written"
+            )));
+        }
+        log(&mut memory, record.as_mut());
+
+        let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>() + size_of::<GroupChanges>() as u64;
+        if let Some(record) = &record {
+            memory.listings.note_write(group, changed.as_ref());
+            memory.metadata.drop_votes_through(group, record.state.head.applied);
+            let cached = memory.cache.peek_mut(&group).map(|mut cached| cached.record = record.clone());
+            if cached.is_none() && is_in_use {
+                memory.cache.insert(group, CachedGroup::new(record.clone()));
+            }
+            bytes += record.size() as u64;
+        }
+        let shard = memory.shard_of(group);
+        let changes = memory.active.touch(shard, group);
+        if let Some(replaced) = record.and_then(|record| changes.record.replace(record)) {
+            bytes = bytes.saturating_sub((replaced.size() + size_of::<GroupChanges>()) as u64);
+        }
+        for (old, new) in changes.rows.iter_mut().zip(rows) {
+            if let Some(new) = new {
+                *old = new;
+            }
+        }
+        changes.work += work;
+        let weight = if changes.work > SERIAL_WORK { parts.limits.replay_speedup } else { 1 };
+        parts.usage.add(class, bytes, (work * weight).max(MIN_WORK));
+        Ok(())
+    }
+
+    /// Returns whether the group's shard was forgotten while the lock was held.
+    fn release(&mut self, memory: &mut Memory) -> bool {
+        self.is_held = false;
+        self.parts.partitions[self.partition.index()].unlocked.notify_all();
+        memory.locked.remove(&self.group).expect("the lock was held")
+    }
+}
+
+impl Drop for GroupLock<'_> {
+    fn drop(&mut self) {
+        if self.is_held {
+            self.release(&mut self.parts.memory(self.partition));
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Reading and changing groups.
+
+pub mod apply;
+pub mod batch;
+pub mod load;
+pub mod lock;
+pub mod record;
+pub mod scan;
+pub mod view;

@@ -1,0 +1,206 @@
+//! A group's record: its state and its busiest rows, in one value.
+//!
+//! RocksDB's cost goes by keys, and hardly by bytes. So the rows that nearly every write changes share a key
+//! with the state, and so do all the small rows of a group that has few. Any other row is an *overflow row*,
+//! with a key of its own. No row is in both places.
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use bytes::Bytes;
+use quorate_entity::{RowChange, is_busy};
+
+use crate::engine::layout::State;
+use crate::{Error, Result};
+
+/// Of a key and its value. Every write to the group copies the record, so large rows overflow.
+const MAX_ROW_BYTES: usize = 1024;
+/// Beyond this, all but the busy rows overflow, for good.
+const MAX_BYTES: usize = 3072;
+/// Holds the key of every possible row.
+pub const ALL_KEYS: Range<&[u8]> = &[]..&[0xff];
+
+type Row<'a> = (&'a [u8], &'a [u8]);
+
+/// A group's state, and the rows that are stored with it. It is cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct GroupRecord {
+    pub state: State,
+    /// Pairs, as [`put_pair`] writes them. The first is the two ends of [`GroupRecord::overflow`], and the others
+    /// are the rows, in order. It is empty if the group has no rows.
+    pairs: Bytes,
+}
+
+impl GroupRecord {
+    /// The record of a group that has no rows.
+    pub fn empty(state: State) -> GroupRecord {
+        GroupRecord { state, pairs: Bytes::new() }
+    }
+
+    /// The record of a group that has only overflow rows.
+    pub fn bare(state: State) -> GroupRecord {
+        let mut pairs = Vec::new();
+        put_pair(&mut pairs, (ALL_KEYS.start, ALL_KEYS.end));
+        GroupRecord { state, pairs: pairs.into() }
+    }
+
+    /// Reads what [`GroupRecord::encode`] wrote.
+    pub fn decode(value: Bytes) -> Result<GroupRecord> {
+        let (state, mut rest) = postcard::take_from_bytes(&value)?;
+        let pairs = value.slice_ref(rest);
+        while !rest.is_empty() {
+            take_pair(&mut rest).ok_or_else(|| Error::Unreadable("a group's record is cut short".into()))?;
+        }
+        Ok(GroupRecord { state, pairs })
+    }
+
+    /// Replaces the contents of `out` with the record's value in RocksDB.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.clear();
+        let mut state = [0; 2 * size_of::<State>()];
+        out.extend_from_slice(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
+        out.extend_from_slice(&self.pairs);
+    }
+
+    /// [`GroupRecord::encode`], into a new buffer.
+    pub fn encoded(&self) -> Vec<u8> {
+        let mut value = Vec::new();
+        self.encode(&mut value);
+        value
+    }
+
+    /// The bytes that it takes, beside its state.
+    pub fn size(&self) -> usize {
+        self.pairs.len()
+    }
+
+    /// Whether both are clones of one record, which has rows. Every change makes a new one, and a record that is
+    /// still held cannot have given its memory to another.
+    pub fn is_same_version(&self, other: &GroupRecord) -> bool {
+        !self.pairs.is_empty() && self.pairs.as_ptr() == other.pairs.as_ptr() && self.state == other.state
+    }
+
+    fn pairs(&self) -> impl Iterator<Item = Row<'_>> {
+        let mut rest = &self.pairs[..];
+        std::iter::from_fn(move || take_pair(&mut rest))
+    }
+
+    /// The rows that it holds, in order.
+    pub fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        self.pairs().skip(1)
+    }
+
+    /// One of those rows.
+    pub fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows().find(|&(own, _)| own == key).map(|(_, value)| self.pairs.slice_ref(value))
+    }
+
+    /// A span that holds the key of every overflow row. It is empty if the group never had one.
+    pub fn overflow(&self) -> Range<&[u8]> {
+        let (start, end) = self.pairs().next().unwrap_or_default();
+        start..end
+    }
+
+    /// Returns the record that has these changes, and what must change among the overflow rows at the same time.
+    pub fn revise<'a>(
+        &'a self,
+        changes: impl Iterator<Item = RowChange<'a>>,
+    ) -> (GroupRecord, Vec<RowChange<'a>>) {
+        let (mut rows, mut passed, overflow) = (Vec::with_capacity(16), Vec::new(), self.overflow());
+        rows.extend(self.rows());
+        for (key, value) in changes {
+            let place = rows.binary_search_by_key(&key, |&(own, _)| own);
+            let may_overflow = place.is_err() && overflow.contains(&key);
+            // To move in from the overflow rows costs a deletion, which only a busy row earns back.
+            let fits = |value: &&[u8]| key.len() + value.len() <= MAX_ROW_BYTES;
+            let kept = value.filter(fits).filter(|_| !may_overflow || is_busy(key));
+            match (place, kept) {
+                (Ok(place), Some(value)) => rows[place].1 = value,
+                (Ok(place), None) => drop(rows.remove(place)),
+                (Err(place), Some(value)) => rows.insert(place, (key, value)),
+                (Err(_), None) => {}
+            }
+            let left = value.filter(|_| kept.is_none());
+            if left.is_some() || may_overflow {
+                passed.push((key, left));
+            }
+        }
+        let borrowed = |span: Range<&'a [u8]>| Cow::Borrowed(span.start)..Cow::Borrowed(span.end);
+        let written = passed.iter().filter(|(_, value)| value.is_some());
+        let mut overflow = written.fold(borrowed(overflow), |span, (key, _)| widened(span, key));
+        if size(&rows) + overflow.start.len() + overflow.end.len() > MAX_BYTES {
+            passed.extend(rows.extract_if(.., |(key, _)| !is_busy(key)).map(|(key, row)| (key, Some(row))));
+            overflow = borrowed(ALL_KEYS);
+        }
+        let ends = (&overflow.start[..], &overflow.end[..]);
+        let mut pairs = Vec::with_capacity(size(&[ends]) + size(&rows));
+        put_pair(&mut pairs, ends);
+        rows.into_iter().for_each(|row| put_pair(&mut pairs, row));
+        (GroupRecord { state: self.state, pairs: pairs.into() }, passed)
+    }
+}
+
+/// Extends a span of keys to hold one more.
+fn widened<'a>(span: Range<Cow<'a, [u8]>>, key: &'a [u8]) -> Range<Cow<'a, [u8]>> {
+    let start = if span.is_empty() || key < &span.start[..] { key.into() } else { span.start };
+    start..if key >= &span.end[..] { [key, &[0]].concat().into() } else { span.end }
+}
+
+fn size(rows: &[Row]) -> usize {
+    rows.iter().map(|(key, value)| 4 + key.len() + value.len()).sum()
+}
+
+fn put_pair(out: &mut Vec<u8>, (key, value): Row) {
+    for part in [key, value] {
+        out.extend(u16::try_from(part.len()).expect("a record holds only small things").to_le_bytes());
+        out.extend_from_slice(part);
+    }
+}
+
+fn take_pair<'a>(rest: &mut &'a [u8]) -> Option<Row<'a>> {
+    let mut take = || {
+        let (length, after) = rest.split_first_chunk()?;
+        let (part, after) = after.split_at_checked(u16::from_le_bytes(*length).into())?;
+        *rest = after;
+        Some(part)
+    };
+    Some((take()?, take()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn every_row_is_in_exactly_one_place_where_a_reader_will_look() {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let keys: Vec<Vec<u8>> =
+            (b'a'..=b'm').map(|byte| vec![byte]).chain([vec![b'c', 0], vec![b'k'; 5000]]).collect();
+        for _ in 0..2000 {
+            let (mut record, mut overflow, mut all) =
+                (GroupRecord::default(), BTreeMap::new(), BTreeMap::new());
+            for turn in 0..12 {
+                let value = vec![turn; rng.choice([0, 10, 10, 600, 1023, 1024]).unwrap()];
+                let change = |_| (&rng.choice(&keys).unwrap()[..], (rng.u8(..4) > 0).then_some(&value[..]));
+                let changes: BTreeMap<_, _> = (0..3).map(change).collect();
+                let (revised, passed) = record.revise(changes.clone().into_iter());
+                for (rows, changes) in [(&mut overflow, passed), (&mut all, Vec::from_iter(changes))] {
+                    for (key, value) in changes {
+                        rows.remove(key);
+                        rows.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+                    }
+                }
+                record = GroupRecord::decode(revised.encoded().into()).unwrap();
+
+                assert!(record.size() <= MAX_BYTES + 4 && record.rows().is_sorted());
+                assert!(overflow.keys().all(|key| record.overflow().contains(&&key[..])));
+                let mut found = Vec::from_iter(overflow.clone());
+                found.extend(record.rows().map(|(key, value)| (key.to_vec(), value.to_vec())));
+                found.sort();
+                assert_eq!(found, Vec::from_iter(all.clone()));
+            }
+        }
+    }
+}

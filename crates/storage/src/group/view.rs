@@ -1,0 +1,220 @@
+//! One group at one moment.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use quorate_entity::{Rows, Visit, scan_changed};
+use quorate_protocol::{GroupId, Head, Slot};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::record::{ALL_KEYS, GroupRecord};
+use crate::engine::layout::{self, Family, ROW_PREFIX_LEN, State};
+use crate::engine::reader::{Reach, Tables};
+use crate::memory::Memory;
+use crate::memory::changed_rows::ChangedRows;
+use crate::parts::Parts;
+use crate::{Error, Result};
+
+/// A snapshot of a group. If the group has overflow rows, it keeps their recent changes in memory, and makes
+/// compaction keep the old rows of *every* group, for as long as it is held.
+#[derive(Clone)]
+pub struct View {
+    group: GroupId,
+    record: GroupRecord,
+    /// Not needed if all rows are in the record.
+    overflow: Option<Overflow>,
+    reach: Reach,
+}
+
+/// The three layers of a group's overflow rows. They are captured under one lock, because a checkpoint moves rows
+/// from one to the next.
+#[derive(Clone)]
+struct Overflow {
+    /// The newest first.
+    changed: [ChangedRows; 2],
+    tables: Arc<Tables>,
+}
+
+/// A group at one moment, whose record may have yet to be read.
+#[derive(Clone)]
+pub(crate) enum Captured {
+    Warm(View),
+    /// The group has not changed since these tables were written.
+    Cold(GroupId, Arc<Tables>),
+}
+
+impl Memory {
+    /// Captures a group as it is now. It does no I/O.
+    pub(crate) fn capture(&self, group: GroupId, use_cache: bool) -> Captured {
+        let record =
+            if use_cache { self.with_record(group, Clone::clone) } else { self.changed_record(group) };
+        let Some(record) = record else { return Captured::Cold(group, self.tables.clone()) };
+        let overflow = (!record.overflow().is_empty()).then(|| Overflow {
+            changed: self.changed_rows(group, record.state.generation),
+            tables: self.tables.clone(),
+        });
+        Captured::Warm(View { group, record, overflow, reach: Reach::Memory })
+    }
+}
+
+impl Captured {
+    /// Reads the record, if that is necessary.
+    pub fn into_view(self, reach: Reach) -> Result<View> {
+        match self {
+            Captured::Warm(view) => Ok(View { reach, ..view }),
+            Captured::Cold(group, tables) => {
+                let record = tables.within(reach).record(group)?;
+                let overflow =
+                    (!record.overflow().is_empty()).then(|| Overflow { changed: Default::default(), tables });
+                Ok(View { group, record, overflow, reach })
+            }
+        }
+    }
+}
+
+/// What replicas that have applied equally far must agree on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checksum {
+    pub applied: Slot,
+    /// Of every entry ever applied, in order, and of who the readers now are.
+    pub log: u64,
+    /// Of the rows as they are stored, but for indexes, which each replica builds for itself.
+    pub rows: u64,
+}
+
+impl View {
+    pub(crate) fn new(parts: &Parts, group: GroupId, reach: Reach) -> Result<View> {
+        // A sweep is to see what the disk holds, and to leave the cache as it is.
+        let use_cache = reach != Reach::Sweep;
+        let captured = parts.memory_of(group).capture(group, use_cache);
+        let read_from = match &captured {
+            Captured::Cold(_, tables) if use_cache => Some(tables.clone()),
+            _ => None,
+        };
+        let view = captured.into_view(reach)?;
+        if let Some(tables) = read_from {
+            parts.memory_of(group).offer(&tables, group, Some(&view.record), None);
+        }
+        Ok(view)
+    }
+
+    /// The group that it shows.
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// How far the group's log had been applied.
+    pub fn head(&self) -> Head {
+        self.record.state.head
+    }
+
+    /// The same moment, with another reach.
+    #[must_use]
+    pub fn reaching(&self, reach: Reach) -> View {
+        View { reach, ..self.clone() }
+    }
+
+    /// Whether views keep too much memory alive, and this is among those that keep most. It goes on working, but
+    /// whoever holds views for long must drop such ones, because applies are delayed if the memory keeps growing.
+    pub fn is_burden(&self) -> bool {
+        self.overflow.iter().flat_map(|overflow| &overflow.changed).any(ChangedRows::is_burden)
+    }
+
+    /// Reads the whole group.
+    pub fn checksum(&self) -> Result<Checksum> {
+        let mut rows = Xxh3Default::new();
+        self.scan_from(&[], &mut |row, value| {
+            if let Some(value) = quorate_entity::replicated_part(row, value) {
+                for part in [row, value] {
+                    rows.update(&(part.len() as u64).to_le_bytes());
+                    rows.update(part);
+                }
+            }
+            ControlFlow::Continue(())
+        })?;
+        let State { head, log_digest, .. } = self.record.state;
+        Ok(Checksum {
+            applied: head.applied,
+            log: layout::chain(log_digest, &layout::encode(&head)),
+            rows: rows.digest(),
+        })
+    }
+
+    pub(crate) fn record(&self) -> &GroupRecord {
+        &self.record
+    }
+
+    pub(crate) fn scan_from(&self, row: &[u8], visit: &mut Visit<'_>) -> Result<()> {
+        self.scan(row..ALL_KEYS.end, false, visit)
+    }
+
+    fn key(&self, row: &[u8]) -> Vec<u8> {
+        layout::row_key(self.group, self.record.state.generation, row)
+    }
+
+    /// Visits those of the rows in `range` that are not in the record.
+    pub(crate) fn scan_overflow(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        let span = self.record.overflow();
+        let range = range.start.max(span.start)..range.end.min(span.end);
+        match &self.overflow {
+            Some(Overflow { changed, tables }) if !range.is_empty() => {
+                self.scan_layers(changed, tables, range, reverse, visit)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn scan_layers(
+        &self,
+        changed: &[ChangedRows],
+        tables: &Tables,
+        range: Range<&[u8]>,
+        reverse: bool,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        let Some((newest, older)) = changed.split_first() else {
+            let span = self.key(range.start)..self.key(range.end);
+            let mut visit = |key: &[u8], value: &[u8]| Ok(visit(&key[ROW_PREFIX_LEN..], value));
+            return tables.within(self.reach).scan(Family::Rows, span, reverse, &mut visit);
+        };
+        let below = |visit: &mut Visit<'_>| match newest.is_cleared {
+            true => Ok(()),
+            false => self.scan_layers(older, tables, range.clone(), reverse, visit),
+        };
+        if newest.is_empty() {
+            return below(visit);
+        }
+        scan_changed(newest.within(range.clone(), reverse), reverse, visit, below)
+    }
+}
+
+impl Rows for View {
+    type Error = Error;
+
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        match (self.record.get(key), &self.overflow) {
+            (None, Some(Overflow { changed, tables })) if self.record.overflow().contains(&key) => {
+                let stored =
+                    || tables.within(self.reach).get(Family::Rows, &self.key(key), Bytes::copy_from_slice);
+                changed.iter().find_map(|rows| rows.get(key)).map_or_else(stored, Ok)
+            }
+            (row, _) => Ok(row),
+        }
+    }
+
+    fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        let within = self.record.rows().filter(|(key, _)| range.contains(key));
+        let mut in_record: Vec<_> = within.map(|(key, value)| (key, Some(value))).collect();
+        if reverse {
+            in_record.reverse();
+        }
+        scan_changed(in_record.into_iter(), reverse, visit, |visit| self.scan_overflow(range, reverse, visit))
+    }
+}

@@ -1,0 +1,220 @@
+//! Builds and drops indexes, a step at a time, while the groups go on being written.
+//!
+//! No answer depends on this work, so a request that does not fit in the queue is just dropped. For the same
+//! reason its changes are not logged: a crash sets each group's indexes back to the last checkpoint, and the entries
+//! that are replayed keep up whichever indexes they find.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use quorate_entity::{Catalog, Changes, Index};
+use quorate_protocol::GroupId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::layout;
+use crate::engine::reader::Reach;
+use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::scan;
+use crate::memory::usage::Class;
+use crate::parts::Parts;
+use crate::{Error, Result, View, checkpoint};
+
+const MAX_WANTED: usize = 1024;
+const GROUPS_PER_STEP: usize = 64;
+/// How long the indexer waits when a group is being written, or memory is full.
+const BACK_OFF: Duration = Duration::from_millis(1);
+/// A group loses an automatic index to make room for another at most this often, and only so many groups do.
+const MAKE_ROOM_EVERY: Duration = Duration::from_secs(30);
+const MAX_CROWDED: usize = 64;
+
+/// A group that has lately asked for room.
+struct Crowded {
+    group: GroupId,
+    asked: Instant,
+    is_served: bool,
+}
+
+/// The catalog, and the work that is left to bring the groups in line with it.
+#[derive(Default)]
+pub struct Indexer {
+    catalog: RwLock<Arc<Catalog>>,
+    /// Groups with indexes that are half built or half deleted, and indexes that long scans have asked for.
+    wanted: Mutex<VecDeque<(GroupId, Option<Index>)>>,
+    crowded: Mutex<Vec<Crowded>>,
+    sweep: Mutex<Sweep>,
+}
+
+/// The pass that brings every group in line with the catalog. It is saved when it begins and ends.
+#[derive(Default, Serialize, Deserialize)]
+struct Sweep {
+    /// Where it has got to, if it is under way.
+    next: Option<GroupId>,
+    /// The declared indexes that an earlier pass has built.
+    built: BTreeSet<Index>,
+}
+
+impl Indexer {
+    /// Takes up the catalog and the sweep that the store has saved.
+    pub fn load(&self, parts: &Parts) -> Result<()> {
+        *self.catalog.write() = Arc::new(stored(parts, layout::CATALOG)?);
+        *self.sweep.lock() = stored(parts, layout::SWEEP)?;
+        Ok(())
+    }
+
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.read().clone()
+    }
+
+    pub fn set_catalog(&self, parts: &Parts, catalog: Catalog) -> Result<()> {
+        if *self.catalog() == catalog {
+            return Ok(());
+        }
+        let mut sweep = self.sweep.lock();
+        let anew = Sweep { next: Some(GroupId::default()), built: &sweep.built & &catalog.indexes };
+        parts.set_node_values([
+            (layout::CATALOG.to_vec(), layout::encode(&catalog)),
+            (layout::SWEEP.to_vec(), layout::encode(&anew)),
+        ])?;
+        share_stored_catalog(parts)?;
+        *self.catalog.write() = Arc::new(catalog);
+        *sweep = anew;
+        parts.maintenance.ring();
+        Ok(())
+    }
+
+    pub fn want(&self, parts: &Parts, group: GroupId, index: Option<Index>) {
+        let mut wanted = self.wanted.lock();
+        let request = (group, index);
+        if wanted.len() < MAX_WANTED && !wanted.contains(&request) {
+            wanted.push_back(request);
+            parts.maintenance.ring();
+        }
+    }
+
+    /// Asks for the oldest of a group's automatic indexes to be dropped.
+    pub fn want_room(&self, parts: &Parts, group: GroupId) {
+        let mut crowded = self.crowded.lock();
+        crowded.retain(|one| one.asked.elapsed() < MAKE_ROOM_EVERY);
+        if crowded.len() < MAX_CROWDED && crowded.iter().all(|one| one.group != group) {
+            crowded.push(Crowded { group, asked: Instant::now(), is_served: false });
+            parts.maintenance.ring();
+        }
+    }
+
+    /// Returns whether a group had asked.
+    fn make_room(&self, parts: &Parts) -> Result<bool> {
+        let next = self.crowded.lock().iter_mut().find(|one| !one.is_served).map(|one| {
+            one.is_served = true;
+            one.group
+        });
+        if let Some(group) = next {
+            revise(parts, group, |rows| quorate_entity::make_room(rows))?;
+            self.want(parts, group, None);
+        }
+        Ok(next.is_some())
+    }
+
+    /// From 0 to 1, while a sweep is under way. Ids are hashes, so they are spread evenly.
+    pub fn progress(&self) -> Option<f64> {
+        self.sweep.lock().next.map(|next| u128::from_be_bytes(next.0) as f64 / u128::MAX as f64)
+    }
+
+    pub fn is_built(&self, index: &Index) -> bool {
+        self.sweep.lock().built.contains(index)
+    }
+
+    /// A bounded amount of work. Returns whether there was any.
+    pub fn step(&self, parts: &Parts) -> Result<bool> {
+        let has_made_room = self.make_room(parts)?;
+        let request = self.wanted.lock().pop_front();
+        let Some((group, index)) = request else { return Ok(self.sweep_on(parts)? || has_made_room) };
+        if upkeep(parts, &self.catalog(), group, index.as_ref())? {
+            self.want(parts, group, index);
+        }
+        self.sweep_on(parts).map(|_| true)
+    }
+
+    fn sweep_on(&self, parts: &Parts) -> Result<bool> {
+        let (first, catalog) = match self.sweep.lock().next {
+            Some(first) => (first, self.catalog()),
+            None => return Ok(false),
+        };
+        let next = sweep_from(parts, &catalog, first)?;
+        if next.is_none() {
+            // The log may say that the indexes are built only once a crash cannot undo them.
+            checkpoint::take(parts)?;
+        }
+        let mut sweep = self.sweep.lock();
+        if Arc::ptr_eq(&catalog, &self.catalog()) {
+            sweep.next = next;
+            if next.is_none() {
+                sweep.built = catalog.indexes.clone();
+                parts.set_node_values([(layout::SWEEP.to_vec(), layout::encode(&*sweep))])?;
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Stops at the first group that needs more than one step. Returns where to go on.
+fn sweep_from(parts: &Parts, catalog: &Catalog, first: GroupId) -> Result<Option<GroupId>> {
+    let mut found = Vec::new();
+    scan::scan(parts, first, layout::LAST_GROUP, &mut |group, _, _| {
+        found.push(group);
+        if found.len() > GROUPS_PER_STEP { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    for &group in found.iter().take(GROUPS_PER_STEP) {
+        if upkeep(parts, catalog, group, None)? && upkeep(parts, catalog, group, None)? {
+            return Ok(Some(group));
+        }
+    }
+    Ok(found.get(GROUPS_PER_STEP).copied())
+}
+
+/// One step in one group. Returns whether more may be left to do.
+fn upkeep(parts: &Parts, catalog: &Catalog, group: GroupId, wanted: Option<&Index>) -> Result<bool> {
+    revise(parts, group, |rows| quorate_entity::upkeep(rows, catalog, wanted))
+}
+
+/// Writes the changes that `change` makes of a group's rows. Returns false if it has none to make.
+fn revise(
+    parts: &Parts,
+    group: GroupId,
+    change: impl FnOnce(&View) -> Result<Option<Changes>>,
+) -> Result<bool> {
+    let has_room =
+        |_: &mut _| if parts.usage.has_room(Class::Heavy) { Ok(()) } else { Err(Error::WouldBlock) };
+    let (lock, view, ()) = match GroupLock::acquire(parts, group, Reach::Sweep, false, has_room) {
+        Err(Error::WouldBlock) => {
+            std::thread::sleep(BACK_OFF);
+            return Ok(true);
+        }
+        acquired => acquired?,
+    };
+    let Some(changes) = change(&view)? else { return Ok(false) };
+    match lock.commit(
+        GroupWrite::revising(view.record(), changes),
+        (Class::Heavy, Duration::ZERO),
+        false,
+        |_, _| {},
+    ) {
+        // The group's shard has been forgotten.
+        Err(Error::Refused(_)) => Ok(false),
+        committed => committed.map(|()| true),
+    }
+}
+
+fn stored<T: DeserializeOwned + Default>(parts: &Parts, key: &[u8]) -> Result<T> {
+    Ok(parts.node_value(key).map(|value| postcard::from_bytes(&value)).transpose()?.unwrap_or_default())
+}
+
+/// Gives every partition a copy of the catalog that the store has saved, for the groups that are born from now on.
+pub fn share_stored_catalog(parts: &Parts) -> Result<()> {
+    let catalog: Catalog = stored(parts, layout::CATALOG)?;
+    parts.memories().for_each(|mut memory| memory.catalog = Arc::new(catalog.clone()));
+    Ok(())
+}

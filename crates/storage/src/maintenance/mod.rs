@@ -1,0 +1,284 @@
+//! The store's two threads. One takes checkpoints. The other does everything that nothing waits for, so a failure
+//! there is a warning and a retry. Both sleep while the store is idle.
+
+pub mod deleter;
+pub mod indexer;
+mod segments;
+pub mod space;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use deleter::PacedDeleter;
+use parking_lot::{Condvar, Mutex};
+use rocksdb::Cache;
+use space::Space;
+
+use crate::engine::tuning;
+use crate::parts::Parts;
+use crate::transfer::install;
+use crate::{Result, checkpoint};
+
+/// How often a store that is in use is tidied.
+const ROUND: Duration = Duration::from_secs(1);
+/// How often an idle one is, and how long work rests after a failure.
+const IDLE_ROUND: Duration = Duration::from_secs(10);
+/// A store that is written slowly still takes a checkpoint this often, so that its old segments can go.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(300);
+/// Sizing looks at every table, so for each this many bytes of them it skips one more round.
+const BYTES_PER_ROUND: u64 = 32 << 30;
+/// However small a shard is, freeing it rewrites all that is recent, and votes' syncs wait behind that. So shards
+/// that leave one after another are freed together. journal/moving-shards.md
+const RECLAIM_EVERY: Duration = Duration::from_secs(60);
+
+/// Wakes one of the threads.
+#[derive(Default)]
+pub struct Alarm {
+    state: Mutex<AlarmState>,
+    signal: Condvar,
+}
+
+#[derive(Default)]
+struct AlarmState {
+    has_rung: bool,
+    is_closing: bool,
+}
+
+impl Alarm {
+    /// Ends the thread's present wait, or its next one.
+    pub fn ring(&self) {
+        self.state.lock().has_rung = true;
+        self.signal.notify_one();
+    }
+
+    fn close(&self) {
+        self.state.lock().is_closing = true;
+        self.signal.notify_one();
+    }
+
+    /// Waits for a ring or the deadline. Returns false if the thread is to end.
+    fn wait_until(&self, deadline: Instant) -> bool {
+        let mut state = self.state.lock();
+        self.signal.wait_while_until(&mut state, |state| !state.has_rung && !state.is_closing, deadline);
+        state.has_rung = false;
+        !state.is_closing
+    }
+}
+
+/// Stops the threads when it is dropped.
+pub struct Background {
+    parts: Arc<Parts>,
+    pub deleter: Arc<Mutex<PacedDeleter>>,
+    checkpoints: Option<JoinHandle<()>>,
+    maintenance: Option<JoinHandle<()>>,
+}
+
+impl Background {
+    /// `blocks` is RocksDB's cache, which shares `cache_bytes` with the group records.
+    pub fn start(parts: &Arc<Parts>, blocks: Cache, cache_bytes: usize) -> Result<Background> {
+        let deleter = Arc::new(Mutex::new(PacedDeleter::new(parts.engine.folder.state())));
+        let mut maintenance = Maintenance {
+            parts: parts.clone(),
+            deleter: deleter.clone(),
+            blocks,
+            cache_bytes,
+            space: Space::default(),
+            settings: Vec::new(),
+            rounds: 0,
+            first_position: parts.log.synced(),
+            last_position: parts.log.synced(),
+            reclaiming: None,
+        };
+        let mut background =
+            Background { parts: parts.clone(), deleter, checkpoints: None, maintenance: None };
+        let (parts, named) = (parts.clone(), |name: &str| thread::Builder::new().name(name.into()));
+        background.checkpoints = Some(named("store-checkpoint").spawn(move || take_checkpoints(&parts))?);
+        background.maintenance = Some(named("store-tidy").spawn(move || maintenance.run())?);
+        Ok(background)
+    }
+}
+
+impl Drop for Background {
+    fn drop(&mut self) {
+        // A store that is closed in good order keeps its last changes.
+        let _ = self.parts.sync();
+        self.parts.usage.alarm.close();
+        self.parts.maintenance.close();
+        for thread in [self.checkpoints.take(), self.maintenance.take()].into_iter().flatten() {
+            let _ = thread.join();
+        }
+        let _ = self.parts.sync();
+    }
+}
+
+fn take_checkpoints(parts: &Parts) {
+    let mut deadline = Instant::now() + CHECKPOINT_EVERY;
+    while parts.usage.alarm.wait_until(deadline) {
+        let is_late = Instant::now() >= deadline;
+        let has_news = parts.usage.bytes() > 0 || parts.log.synced() > parts.last_cut.load(SeqCst);
+        if parts.usage.is_due() || (is_late && has_news) {
+            if let Err(error) = checkpoint::take(parts) {
+                // The next sync reports it to the node.
+                return tracing::error!(%error, "a checkpoint failed, so the store takes no more writes");
+            }
+        } else if !is_late {
+            continue;
+        }
+        deadline = Instant::now() + CHECKPOINT_EVERY;
+    }
+}
+
+/// The maintenance thread's own state.
+struct Maintenance {
+    parts: Arc<Parts>,
+    deleter: Arc<Mutex<PacedDeleter>>,
+    blocks: Cache,
+    cache_bytes: usize,
+    space: Space,
+    /// Those that RocksDB was last given.
+    settings: tuning::Settings,
+    rounds: u64,
+    /// Where the log was when the store was opened, and at the last round.
+    first_position: u64,
+    last_position: u64,
+    /// The thread that last freed the space of forgotten shards, and when it began.
+    reclaiming: Option<(JoinHandle<()>, Instant)>,
+}
+
+/// One of the maintenance thread's jobs.
+struct Task {
+    name: &'static str,
+    /// Does a little of it, and says how long to rest.
+    step: fn(&mut Maintenance) -> Result<Rest>,
+    /// After a failed write nothing more is written, but a full disk still needs its space back.
+    outlives_failure: bool,
+}
+
+/// How long a task rests after a step.
+struct Rest {
+    /// It takes no step before this has passed.
+    least: Duration,
+    /// It takes one when this has passed, or earlier if the thread is woken.
+    most: Duration,
+}
+
+impl Rest {
+    fn exactly(span: Duration) -> Rest {
+        Rest { least: span, most: span }
+    }
+
+    fn until_woken(least: Duration) -> Rest {
+        Rest { least, most: IDLE_ROUND }
+    }
+}
+
+const TASKS: [Task; 4] = [
+    Task { name: "tidying", step: Maintenance::tidy, outlives_failure: false },
+    Task { name: "preparing a segment", step: Maintenance::prepare_segment, outlives_failure: false },
+    Task { name: "freeing deleted files", step: Maintenance::free_deleted, outlives_failure: true },
+    Task { name: "building indexes", step: Maintenance::index, outlives_failure: false },
+];
+
+impl Maintenance {
+    fn run(&mut self) {
+        // For each task: the earliest and the latest time for its next step.
+        let mut schedule = [(Instant::now(), Instant::now()); TASKS.len()];
+        loop {
+            for (task, (earliest, latest)) in TASKS.iter().zip(&mut schedule) {
+                if Instant::now() < *earliest {
+                    // Whatever woke the thread may concern this task.
+                    *latest = *earliest;
+                    continue;
+                }
+                let may_run = task.outlives_failure || self.parts.engine.check_writable().is_ok();
+                let rest = if may_run { (task.step)(self) } else { Ok(Rest::until_woken(Duration::ZERO)) };
+                let rest = rest.unwrap_or_else(|error| {
+                    tracing::warn!(%error, task = task.name, "background work failed, and will be tried again");
+                    Rest::exactly(IDLE_ROUND)
+                });
+                (*earliest, *latest) = (Instant::now() + rest.least, Instant::now() + rest.most);
+            }
+            let next = schedule.iter().map(|(_, latest)| *latest).min().expect("there are tasks");
+            if !self.parts.maintenance.wait_until(next) {
+                break;
+            }
+        }
+        if let Some((thread, _)) = self.reclaiming.take() {
+            // Freeing a shard can take minutes, so it is cut short, once no checkpoint can be.
+            let _checkpointing = self.parts.checkpointing.lock();
+            self.parts.engine.db.cancel_all_background_work(false);
+            let _ = thread.join();
+        }
+    }
+
+    /// Keeps what is sized in proportion to the data in proportion, and expires what nobody uses any more.
+    fn tidy(&mut self) -> Result<Rest> {
+        let parts = self.parts.clone();
+        if self.rounds.is_multiple_of(1 + self.space.sizes.tables / BYTES_PER_ROUND) {
+            self.space.note(parts.engine.sizes());
+            parts.replayed_bytes.store(self.space.replayed_bytes().min(parts.limits.replayed_bytes), SeqCst);
+            let wanted = tuning::changing(&self.space, self.cache_bytes);
+            if self.settings != wanted {
+                parts.engine.want_settings(wanted.clone());
+                self.settings = wanted;
+            }
+        }
+        self.rounds += 1;
+        let records: u64 = parts.memories().map(|memory| memory.cached_bytes()).sum();
+        self.blocks
+            .set_capacity(self.cache_bytes.saturating_sub(records as usize).max(tuning::MIN_BLOCK_BYTES));
+        self.trim_log()?;
+
+        let position = parts.log.synced();
+        let is_written = std::mem::replace(&mut self.last_position, position) != position;
+        let is_transferring = parts.exports.age() | install::age(&parts)?;
+        let is_pinned = parts.retired.lock().sweep(&parts);
+        let is_busy = self.reclaim()? || is_written || is_transferring || is_pinned;
+        Ok(if is_busy || parts.engine.is_compacting() {
+            Rest::exactly(ROUND)
+        } else {
+            Rest::until_woken(ROUND)
+        })
+    }
+
+    /// Has the space of forgotten shards freed, by a thread that ends when it is done. Returns whether any wait.
+    fn reclaim(&mut self) -> Result<bool> {
+        if self.parts.forgotten.lock().is_empty() {
+            return Ok(false);
+        }
+        let is_over = |(thread, began): &(JoinHandle<()>, Instant)| {
+            thread.is_finished() && began.elapsed() > RECLAIM_EVERY
+        };
+        if self.reclaiming.as_ref().is_none_or(is_over) {
+            let (engine, count) = (self.parts.engine.clone(), self.parts.format.shards);
+            let shards = Vec::from_iter(std::mem::take(&mut *self.parts.forgotten.lock()));
+            let thread = thread::Builder::new().name("store-reclaim".into()).spawn(move || {
+                for neighbours in shards.chunk_by(|a, b| a.0 + 1 == b.0) {
+                    engine.reclaim(neighbours[0], neighbours[neighbours.len() - 1], count);
+                }
+            })?;
+            self.reclaiming = Some((thread, Instant::now()));
+        }
+        Ok(true)
+    }
+
+    fn free_deleted(&mut self) -> Result<Rest> {
+        let has_freed = self.deleter.lock().free_a_piece(self.space.deleted_bytes())?;
+        Ok(if has_freed || (self.space.is_churning() && self.parts.engine.is_compacting()) {
+            Rest::exactly(ROUND / 40)
+        } else if self.parts.engine.is_compacting() {
+            Rest::exactly(ROUND / 2)
+        } else {
+            Rest::until_woken(Duration::ZERO)
+        })
+    }
+
+    /// Rests as long as it works, so that it takes half a core at most, and writers get the group's lock.
+    fn index(&mut self) -> Result<Rest> {
+        let began = Instant::now();
+        let has_worked = self.parts.indexer.step(&self.parts)?;
+        Ok(if has_worked { Rest::exactly(began.elapsed()) } else { Rest::until_woken(Duration::ZERO) })
+    }
+}

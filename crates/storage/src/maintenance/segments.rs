@@ -1,0 +1,75 @@
+//! Keeping the vote log supplied with segments, and within its limits of age and space.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use super::{Maintenance, Rest};
+use crate::Result;
+use crate::vote_log::frame::BLOCK;
+
+/// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
+const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
+/// A segment that has expired waits this long to be recycled, before it is deleted instead.
+const RECYCLED_WITHIN: Duration = Duration::from_secs(5 * 60);
+/// For peers that are fetching a large state, the log may grow to twice its limit, or by this much if that is more.
+const MIN_TRANSFER_BYTES: u64 = 512 << 20;
+const MAX_SEGMENT_BYTES: u64 = 32 << 20;
+/// Frames this large are limited by the disk's bandwidth, of which writing zeros first would take half.
+const LARGE_FRAME_BYTES: u64 = 256 << 10;
+
+impl Maintenance {
+    /// The space that the whole log may take.
+    fn log_bytes(&self) -> u64 {
+        self.space.log_bytes().min(self.parts.limits.history_bytes) + self.parts.replayed_bytes.load(SeqCst)
+    }
+
+    /// Takes the oldest segment out of the log if the log takes more than `most_bytes`, or the segment is too old.
+    fn take_oldest(&self, most_bytes: u64, most_age: Duration) -> Option<PathBuf> {
+        let needed_from = self.parts.exports.needed_from().unwrap_or(u64::MAX);
+        self.parts.log.segments.take_oldest(|oldest, total_bytes| match oldest.end > needed_from {
+            true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
+            false => total_bytes > most_bytes || oldest.age() > most_age,
+        })
+    }
+
+    /// Adds a segment if the log will soon need one: the oldest, if that is due to go, and otherwise a new one.
+    pub(super) fn prepare_segment(&mut self) -> Result<Rest> {
+        let (parts, log) = (&self.parts, &self.parts.log);
+        if !log.is_short_of_room() {
+            return Ok(Rest::until_woken(Duration::ZERO));
+        }
+        // Segments grow with what has been written, so that a store which is little used stays small.
+        let least = parts.limits.min_segment_bytes;
+        let most = (self.log_bytes() / 8).clamp(least, MAX_SEGMENT_BYTES);
+        log.set_segment_bytes(((log.synced() - self.first_position) / 2).clamp(least, most));
+        let size = log.segment_bytes();
+
+        while let Some(path) = self.take_oldest(self.log_bytes().saturating_sub(size), KEPT_FOR) {
+            // A file that has another name too may be part of a backup.
+            let length = fs::metadata(&path).ok().filter(|it| it.nlink() == 1).map_or(0, |it| it.len());
+            if length >= size / 2 {
+                parts.engine.write(|| Ok(log.segments.extend_with(&path, length - length % BLOCK)?))?;
+                return Ok(Rest::exactly(Duration::ZERO));
+            }
+            self.deleter.lock().delete(path)?;
+        }
+        if log.usual_frame_bytes() > LARGE_FRAME_BYTES {
+            return Ok(Rest::until_woken(Duration::ZERO));
+        }
+        let spare = log.segments.fill_spare(size)?;
+        parts.engine.write(|| Ok(log.segments.extend_with(&spare, size)?))?;
+        Ok(Rest::exactly(Duration::ZERO))
+    }
+
+    /// Deletes the old segments that are not going to be recycled.
+    pub(super) fn trim_log(&mut self) -> Result<()> {
+        let most = self.log_bytes() + self.parts.log.segment_bytes();
+        while let Some(path) = self.take_oldest(most, KEPT_FOR + RECYCLED_WITHIN) {
+            self.deleter.lock().delete(path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,50 @@
+//! What has changed in one partition's groups between two checkpoints.
+
+use std::time::Duration;
+
+use quorate_protocol::{AcceptorState, GroupId, Shard};
+use rustc_hash::FxHashMap;
+
+use super::changed_rows::ChangedRows;
+use crate::group::record::GroupRecord;
+use crate::group::view::Captured;
+
+/// One group's changes. What is `None` has not changed.
+#[derive(Default)]
+pub struct GroupChanges {
+    pub acceptor_state: Option<AcceptorState>,
+    /// It is always there if a row of the live generation has changed.
+    pub record: Option<GroupRecord>,
+    /// For each of the group's two generations.
+    pub rows: [ChangedRows; 2],
+    /// How long making these changes took.
+    pub work: Duration,
+}
+
+/// One shard's changes.
+#[derive(Default)]
+pub struct ShardChanges {
+    /// The shard has been forgotten, so older change sets and the tables have nothing of it that counts.
+    pub is_cleared: bool,
+    pub groups: FxHashMap<GroupId, GroupChanges>,
+}
+
+/// One partition's changes.
+#[derive(Default)]
+pub struct ChangeSet {
+    pub shards: FxHashMap<Shard, ShardChanges>,
+    /// The stopped groups of forgotten shards, as they were. The checkpoint keeps them aside before it deletes them.
+    pub to_keep_aside: Vec<Captured>,
+}
+
+impl ChangeSet {
+    /// A group's changes, if it has any, and whether its shard was cleared before them.
+    pub fn find(&self, shard: Shard, group: GroupId) -> (Option<&GroupChanges>, bool) {
+        self.shards.get(&shard).map_or((None, false), |shard| (shard.groups.get(&group), shard.is_cleared))
+    }
+
+    /// A group's changes, to add to them.
+    pub fn touch(&mut self, shard: Shard, group: GroupId) -> &mut GroupChanges {
+        self.shards.entry(shard).or_default().groups.entry(group).or_default()
+    }
+}

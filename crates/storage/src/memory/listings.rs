@@ -1,0 +1,84 @@
+//! The answers to the queries that a partition's groups were last asked.
+//!
+//! A mailbox is listed again and again, and a listing reads several blocks. Every change to a group's rows passes
+//! through [`Listings::note_write`] under the partition's lock, and an answer is kept only if its group has not
+//! changed since it was read. So an answer that is found here is current.
+
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quorate_entity::{CachedListing, Changes, HEAD_ROW, Read, Reply};
+use quorate_protocol::GroupId;
+use rustc_hash::FxBuildHasher;
+
+use crate::View;
+use crate::parts::Parts;
+
+/// A group keeps the answers to this many different queries, such as one for each of a few folders.
+const MAX_PER_GROUP: usize = 4;
+/// What the cache, the allocator and a parsed query take for each answer.
+const OVERHEAD_BYTES: usize = 600;
+
+#[derive(Clone)]
+struct BySize;
+
+impl quick_cache::Weighter<GroupId, Vec<CachedListing>> for BySize {
+    fn weight(&self, _: &GroupId, listings: &Vec<CachedListing>) -> u64 {
+        (OVERHEAD_BYTES / 4 + listings.iter().map(|listing| OVERHEAD_BYTES + listing.size()).sum::<usize>())
+            as u64
+    }
+}
+
+/// One partition's answers, by group, the oldest first.
+pub struct Listings(Cache<GroupId, Vec<CachedListing>, BySize, FxBuildHasher>);
+
+impl Listings {
+    /// A cache that takes up to about this much memory.
+    pub fn new(bytes: usize) -> Listings {
+        Listings(Cache::with(bytes as u64, BySize, FxBuildHasher, DefaultLifecycle::default()))
+    }
+
+    /// Drops the answers that these changes to a group may alter. With `None`, its rows have been replaced.
+    pub fn note_write(&mut self, group: GroupId, changes: Option<&Changes>) {
+        if let Some(mut listings) = self.0.peek_mut(&group) {
+            listings.retain(|listing| changes.is_some_and(|changes| !listing.is_changed_by(changes)));
+        }
+    }
+
+    /// Drops all answers of the groups that are gone.
+    pub fn forget(&mut self, is_gone: impl Fn(&GroupId) -> bool) {
+        self.0.retain(|group, _| !is_gone(group));
+    }
+
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        self.0.weight()
+    }
+}
+
+/// The answer that `read` would get from the group as it is now, if that is kept.
+pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<Reply> {
+    read.is_cacheable().then_some(())?;
+    let mut memory = parts.memory_of(group);
+    let place = memory.listings.0.peek(&group)?.iter().position(|listing| listing.is_for(read))?;
+    let head = memory.with_record(group, |record| record.get(HEAD_ROW))?;
+    memory.listings.0.get_mut(&group)?[place].reply(head.as_deref())
+}
+
+/// Keeps the answer that `read` got from `view`, unless the group has changed since that was taken.
+pub fn offer(parts: &Parts, view: &View, read: &Read, reply: &Reply) {
+    // A group whose rows are all in its record is listed about as quickly as an answer is found.
+    if !read.is_cacheable() || view.record().overflow().is_empty() {
+        return;
+    }
+    let Some(listing) = CachedListing::new(&view.reaching(crate::Reach::Memory), read, reply) else { return };
+    let (group, mut memory) = (view.group(), parts.memory_of(view.group()));
+    if memory.with_record(group, |record| record.is_same_version(view.record())) != Some(true) {
+        return;
+    }
+    let mut listings =
+        memory.listings.0.peek_mut(&group).map(|mut it| std::mem::take(&mut *it)).unwrap_or_default();
+    listings.retain(|other| !other.is_for(read));
+    listings.drain(..listings.len().saturating_sub(MAX_PER_GROUP - 1));
+    listings.reserve_exact(1);
+    listings.push(listing);
+    memory.listings.0.insert(group, listings);
+}

@@ -1,0 +1,143 @@
+//! The small things that a partition always has in memory, and that each checkpoint saves in the `meta` family.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use quorate_protocol::{GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
+use rocksdb::WriteBatch;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::Result;
+use crate::engine::layout::{self, Family, Format};
+use crate::engine::reader::Reader;
+use crate::vote_log::record::Position;
+
+/// A vote, and where the log has it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LoggedVote {
+    pub position: Position,
+    pub vote: Vote,
+}
+
+/// A state of several pages that is being installed.
+#[derive(Clone, Default)]
+pub struct Staging {
+    /// The `from` of the page that must come next. No transfer outlives the process, so it is not saved.
+    pub next: Option<Bytes>,
+    /// The rounds of tidying since the last page.
+    pub idle_rounds: u32,
+}
+
+/// One partition's metadata.
+#[derive(Clone, Default)]
+pub struct Metadata {
+    pub stamp: Stamp,
+    pub replicas: BTreeMap<Shard, ReplicaRecord>,
+    /// The votes of slots that have not been applied, in order. Nearly all are applied before a checkpoint sees them.
+    pub votes: FxHashMap<GroupId, Vec<LoggedVote>>,
+    pub stopped: BTreeMap<GroupId, Stop>,
+    /// The groups whose spare generation has rows.
+    pub staged: BTreeMap<GroupId, Staging>,
+    /// What belongs to the whole node, by its key. Only the first partition has any.
+    pub node_values: BTreeMap<Bytes, Bytes>,
+}
+
+impl Metadata {
+    /// Records a vote, in place of any earlier one in its slot.
+    pub fn add_vote(&mut self, group: GroupId, logged: LoggedVote) {
+        let votes = self.votes.entry(group).or_insert_with(|| Vec::with_capacity(1));
+        match votes.binary_search_by_key(&logged.vote.slot, |it| it.vote.slot) {
+            Ok(place) => votes[place] = logged,
+            Err(place) => votes.insert(place, logged),
+        }
+    }
+
+    /// The vote in one slot.
+    pub fn vote(&self, group: GroupId, slot: Slot) -> Option<&LoggedVote> {
+        let votes = self.votes.get(&group)?;
+        votes.binary_search_by_key(&slot, |it| it.vote.slot).ok().map(|place| &votes[place])
+    }
+
+    /// Drops the votes up to an applied slot. The group's head stands in for them.
+    pub fn drop_votes_through(&mut self, group: GroupId, applied: Slot) {
+        if let Some(votes) = self.votes.get_mut(&group) {
+            votes.drain(..votes.partition_point(|it| it.vote.slot <= applied));
+            if votes.is_empty() {
+                self.votes.remove(&group);
+            }
+        }
+    }
+}
+
+/// The keys that the `meta` family holds, each with a fingerprint of its value. A checkpoint writes the difference.
+#[derive(Default)]
+pub struct SavedMetadata(FxHashMap<Vec<u8>, u128>);
+
+impl SavedMetadata {
+    /// Reads every partition's metadata.
+    pub fn load(reader: Reader<'_>, format: Format) -> Result<(SavedMetadata, Vec<Metadata>)> {
+        let (mut saved, mut all) =
+            (SavedMetadata::default(), vec![Metadata::default(); format.partitions.into()]);
+        let of_shard = |shard: Shard| shard.partition(format.partitions).index();
+        let of_group = |rest: &[u8]| -> Result<(usize, GroupId)> {
+            let group = GroupId(layout::field(rest, 0)?);
+            Ok((of_shard(group.shard(format.shards)), group))
+        };
+        reader.each(Family::Meta, Vec::new()..vec![u8::MAX], |key, value| {
+            let mut fingerprint = xxh3_128(value);
+            if let Some(rest) = key.strip_prefix(layout::STAMP) {
+                let partition = u16::from_be_bytes(layout::field(rest, 0)?) % format.partitions;
+                all[usize::from(partition)].stamp = postcard::from_bytes(value)?;
+            } else if let Some(rest) = key.strip_prefix(layout::REPLICA) {
+                let shard = Shard(u16::from_be_bytes(layout::field(rest, 0)?));
+                all[of_shard(shard)].replicas.insert(shard, postcard::from_bytes(value)?);
+            } else if let Some(rest) = key.strip_prefix(layout::VOTE) {
+                let ((partition, group), logged): (_, LoggedVote) =
+                    (of_group(rest)?, postcard::from_bytes(value)?);
+                fingerprint = logged.position.0.into();
+                all[partition].add_vote(group, logged);
+            } else if let Some(rest) = key.strip_prefix(layout::STOPPED) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].stopped.insert(group, postcard::from_bytes(value)?);
+            } else if let Some(rest) = key.strip_prefix(layout::STAGED) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].staged.insert(group, Staging::default());
+            } else if key.starts_with(layout::NODE) {
+                all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+            } else {
+                return Ok(());
+            }
+            saved.0.insert(key.to_vec(), fingerprint);
+            Ok(())
+        })?;
+        Ok((saved, all))
+    }
+
+    /// Adds to `batch` what makes the `meta` family, which is RocksDB's default one, hold exactly `all`.
+    pub fn update<'a>(&mut self, all: impl Iterator<Item = &'a Metadata>, batch: &mut WriteBatch) {
+        let mut before = std::mem::take(&mut self.0);
+        let mut save = |key: Vec<u8>, fingerprint: u128, value: &dyn Fn() -> Vec<u8>| {
+            if before.remove(&key) != Some(fingerprint) {
+                batch.put(&key, value());
+            }
+            self.0.insert(key, fingerprint);
+        };
+        for (partition, metadata) in (0..).map(Partition).zip(all) {
+            for (&group, votes) in &metadata.votes {
+                // A vote can have megabytes, and its position identifies it.
+                for it in votes {
+                    save(layout::vote_key(group, it.vote.slot), it.position.0.into(), &|| layout::encode(it));
+                }
+            }
+            let mut save = |key, value: &[u8]| save(key, xxh3_128(value), &|| value.to_vec());
+            save(layout::stamp_key(partition), &layout::encode(&metadata.stamp));
+            metadata.replicas.iter().for_each(|(&id, it)| save(layout::replica_key(id), &layout::encode(it)));
+            metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
+            metadata.staged.keys().for_each(|&group| save(layout::staged_key(group), &[]));
+            metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
+        }
+        before.into_keys().for_each(|key| batch.delete(key));
+    }
+}

@@ -1,0 +1,191 @@
+//! What a partition holds in memory.
+//!
+//! The newest version of anything is in the first of three layers that has it: the *active* change set, which
+//! takes all changes; the *frozen* one, which a checkpoint is writing; and the *tables*, as of the checkpoint before.
+//! All three are behind one lock, so a reader that looks at them together sees one moment. In front of them is a
+//! cache, which every change keeps current.
+
+pub mod change_set;
+pub mod changed_rows;
+pub mod listings;
+pub mod metadata;
+pub mod usage;
+
+use std::sync::Arc;
+
+use change_set::{ChangeSet, GroupChanges};
+use changed_rows::ChangedRows;
+use listings::Listings;
+use metadata::Metadata;
+use quick_cache::unsync::{Cache, DefaultLifecycle};
+use quorate_entity::Catalog;
+use quorate_protocol::{AcceptorState, Digest, GroupId, Shard};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use crate::engine::layout::Generation;
+use crate::engine::reader::Tables;
+use crate::group::apply::Windows;
+use crate::group::record::GroupRecord;
+
+/// What the cache and the allocator take for each group, beside its rows.
+const OVERHEAD_BYTES: usize = 400;
+const USUAL_BYTES: usize = 1200;
+
+/// What is cached of a group that has been used lately.
+pub struct CachedGroup {
+    pub record: GroupRecord,
+    /// `None` until a load has needed it.
+    pub acceptor_state: Option<AcceptorState>,
+    /// The digests after the slots before the record's, the latest first. A peer's digest is often a slot behind.
+    pub earlier_digests: [Option<Digest>; 2],
+}
+
+impl CachedGroup {
+    pub fn new(record: GroupRecord) -> CachedGroup {
+        CachedGroup { record, acceptor_state: None, earlier_digests: [None; 2] }
+    }
+}
+
+/// Weighs what is cached by its size.
+#[derive(Clone)]
+pub struct BySize;
+
+impl quick_cache::Weighter<GroupId, CachedGroup> for BySize {
+    fn weight(&self, _: &GroupId, cached: &CachedGroup) -> u64 {
+        (OVERHEAD_BYTES + cached.record.size()) as u64
+    }
+}
+
+/// One partition's memory. Its lock is never held across I/O, or while an entry is executed.
+pub struct Memory {
+    /// The cluster's number of shards.
+    shards: u16,
+    pub active: ChangeSet,
+    pub frozen: Option<Arc<ChangeSet>>,
+    pub tables: Arc<Tables>,
+    /// How many times the active change set has been frozen.
+    pub cuts: u64,
+    pub cache: Cache<GroupId, CachedGroup, BySize, FxBuildHasher>,
+    pub listings: Listings,
+    pub metadata: Metadata,
+    /// The groups that somebody is about to change, each with whether its shard has been forgotten meanwhile.
+    pub locked: FxHashMap<GroupId, bool>,
+    pub windows: Windows,
+    /// This partition's own copy, so that workers share no reference count.
+    pub catalog: Arc<Catalog>,
+}
+
+impl Memory {
+    /// Group records may take half of `cache_bytes`, and listings a quarter. What they leave is for RocksDB's blocks.
+    pub fn new(
+        shards: u16,
+        tables: Arc<Tables>,
+        metadata: Metadata,
+        cache_bytes: usize,
+        windows: Windows,
+    ) -> Memory {
+        let record_bytes = cache_bytes / 2;
+        let groups = record_bytes / USUAL_BYTES + 1;
+        let mut cache = Cache::with(record_bytes as u64, BySize, FxBuildHasher, DefaultLifecycle::default());
+        // Growing would hold up the partition's worker. Memory that is reserved costs nothing until it is used.
+        cache.reserve(groups.min(1 << 20));
+        Memory {
+            shards,
+            active: ChangeSet::default(),
+            frozen: None,
+            tables,
+            cuts: 0,
+            cache,
+            listings: Listings::new(cache_bytes / 4),
+            metadata,
+            locked: FxHashMap::default(),
+            windows,
+            catalog: Arc::default(),
+        }
+    }
+
+    /// The memory that its caches take.
+    pub fn cached_bytes(&self) -> u64 {
+        self.cache.weight() + self.listings.bytes()
+    }
+
+    /// The cluster's number of shards.
+    pub fn shards(&self) -> u16 {
+        self.shards
+    }
+
+    /// The shard that holds a group.
+    pub fn shard_of(&self, group: GroupId) -> Shard {
+        group.shard(self.shards)
+    }
+
+    /// The change sets, the newest first.
+    pub fn change_sets(&self) -> impl Iterator<Item = &ChangeSet> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref())
+    }
+
+    /// The newest version of one part of a group, unless the tables have it.
+    fn changed<T: Default>(&self, group: GroupId, part: impl Fn(&GroupChanges) -> Option<T>) -> Option<T> {
+        self.change_sets().find_map(|set| {
+            let (changes, is_cleared) = set.find(self.shard_of(group), group);
+            changes.and_then(&part).or_else(|| is_cleared.then(T::default))
+        })
+    }
+
+    /// A group's record, unless the tables have its newest version.
+    pub fn changed_record(&self, group: GroupId) -> Option<GroupRecord> {
+        self.changed(group, |changes| changes.record.clone())
+    }
+
+    /// What `take` makes of a group's record, unless that has to be read from the tables.
+    pub fn with_record<T: Default>(&self, group: GroupId, take: impl Fn(&GroupRecord) -> T) -> Option<T> {
+        let cached = self.cache.get(&group).map(|cached| take(&cached.record));
+        cached.or_else(|| self.changed(group, |changes| changes.record.as_ref().map(&take)))
+    }
+
+    /// A group's acceptor state, unless that has to be read from the tables.
+    pub fn acceptor_state(&self, group: GroupId) -> Option<AcceptorState> {
+        let cached = self.cache.peek(&group).and_then(|cached| cached.acceptor_state);
+        cached.or_else(|| self.changed(group, |changes| changes.acceptor_state))
+    }
+
+    /// The changed rows of one generation of a group: those of the active change set, and of the frozen one.
+    pub fn changed_rows(&self, group: GroupId, generation: Generation) -> [ChangedRows; 2] {
+        [Some(&self.active), self.frozen.as_deref()].map(|set| {
+            let (changes, is_cleared) =
+                set.map_or((None, false), |set| set.find(self.shard_of(group), group));
+            let mut rows =
+                changes.map(|changes| changes.rows[generation.index()].clone()).unwrap_or_default();
+            rows.is_cleared |= is_cleared;
+            rows
+        })
+    }
+
+    /// Caches what has been read from `tables`, as far as it is still the newest version.
+    pub fn offer(
+        &mut self,
+        tables: &Arc<Tables>,
+        group: GroupId,
+        record: Option<&GroupRecord>,
+        acceptor_state: Option<AcceptorState>,
+    ) {
+        if !Arc::ptr_eq(tables, &self.tables) {
+            return;
+        }
+        let acceptor_state = self.acceptor_state(group).or(acceptor_state);
+        if let Some(mut cached) = self.cache.peek_mut(&group) {
+            cached.acceptor_state = acceptor_state;
+            return;
+        }
+        if let Some(record) = self.changed_record(group).or_else(|| record.cloned()) {
+            self.cache.insert(group, CachedGroup { acceptor_state, ..CachedGroup::new(record) });
+        }
+    }
+
+    /// Freezes the active change set, and begins a new one.
+    pub fn freeze(&mut self) -> Arc<ChangeSet> {
+        assert!(self.frozen.is_none(), "one checkpoint is written at a time");
+        self.cuts += 1;
+        self.frozen.insert(Arc::new(std::mem::take(&mut self.active))).clone()
+    }
+}

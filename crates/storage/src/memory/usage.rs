@@ -1,0 +1,140 @@
+//! How much waits for the next checkpoint. This decides when one is due, and when applies must wait for it.
+//!
+//! A short entry can change a megabyte or take a second, so the size of the log bounds neither memory nor the time
+//! that a restart takes. Bytes and work are therefore counted too.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::Result;
+use crate::engine::Engine;
+use crate::engine::tuning::Limits;
+use crate::maintenance::Alarm;
+
+/// While one checkpoint is being written, the changes for the next may grow to this many times their limit.
+const OVERDRAFT: u64 = 2;
+
+/// Who makes a change. The two are counted apart, so that heavy work alone never makes ordinary writes wait.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Class {
+    /// Promises, and quick applies in groups that are in use.
+    Ordinary,
+    /// Long applies, catch-up, installs and index builds.
+    Heavy,
+}
+
+/// The size and the cost of the changes since the last cut, over all partitions.
+pub struct Usage {
+    limits: Limits,
+    /// By [`Class`].
+    bytes: [AtomicU64; 2],
+    work_micros: [AtomicU64; 2],
+    /// The size of the changes that a checkpoint is writing.
+    frozen_bytes: AtomicU64,
+    /// The size of the changed rows that only views keep alive.
+    pinned_bytes: AtomicU64,
+    is_due: AtomicBool,
+    /// Wakes the thread that takes checkpoints.
+    pub alarm: Alarm,
+    waiting: Mutex<()>,
+    room_made: Condvar,
+}
+
+impl Usage {
+    pub fn new(limits: Limits) -> Usage {
+        Usage {
+            limits,
+            bytes: Default::default(),
+            work_micros: Default::default(),
+            frozen_bytes: AtomicU64::default(),
+            pinned_bytes: AtomicU64::default(),
+            is_due: AtomicBool::default(),
+            alarm: Alarm::default(),
+            waiting: Mutex::default(),
+            room_made: Condvar::new(),
+        }
+    }
+
+    /// Counts a change. The caller holds its partition's lock, so the change and its count fall on one side of a cut.
+    pub fn add(&self, class: Class, bytes: u64, work: Duration) {
+        self.bytes[class as usize].fetch_add(bytes, SeqCst);
+        self.work_micros[class as usize].fetch_add(work.as_micros() as u64, SeqCst);
+        if self.has_reached(1, &[Class::Ordinary, Class::Heavy]) {
+            self.request_checkpoint();
+        }
+    }
+
+    fn has_reached(&self, times: u64, classes: &[Class]) -> bool {
+        let sum =
+            |of: &[AtomicU64; 2]| classes.iter().map(|&class| of[class as usize].load(SeqCst)).sum::<u64>();
+        sum(&self.bytes) >= times * self.limits.changed_bytes
+            || sum(&self.work_micros) >= times * self.limits.work.as_micros() as u64
+    }
+
+    /// Has a checkpoint taken soon. It never blocks.
+    pub fn request_checkpoint(&self) {
+        if !self.is_due() && !self.is_due.swap(true, SeqCst) {
+            self.alarm.ring();
+        }
+    }
+
+    /// Whether a checkpoint has been requested since the last cut.
+    pub fn is_due(&self) -> bool {
+        self.is_due.load(SeqCst)
+    }
+
+    /// Whether one more change may be made.
+    pub fn has_room(&self, class: Class) -> bool {
+        let counted = &[Class::Ordinary, Class::Heavy][..=class as usize];
+        !self.has_reached(OVERDRAFT, counted)
+            && self.pinned_bytes.load(SeqCst) < OVERDRAFT * self.limits.pinned_bytes
+    }
+
+    /// Waits until one more change may be made, or the store has failed.
+    pub fn wait_for_room(&self, class: Class, engine: &Engine) -> Result<()> {
+        while engine.check_writable().map(|()| !self.has_room(class))? {
+            let mut waiting = self.waiting.lock();
+            if !self.has_room(class) {
+                self.room_made.wait_for(&mut waiting, Duration::from_millis(100));
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts counting anew, and returns the size of the changes so far. The caller holds every partition's lock.
+    pub fn note_cut(&self) -> u64 {
+        let bytes = self.bytes.iter().map(|bytes| bytes.swap(0, SeqCst)).sum();
+        self.frozen_bytes.store(bytes, SeqCst);
+        self.work_micros.iter().for_each(|work| work.store(0, SeqCst));
+        self.is_due.store(false, SeqCst);
+        self.wake_waiting();
+        bytes
+    }
+
+    /// Notes that the changes before the last cut have left memory.
+    pub fn note_written(&self) {
+        self.frozen_bytes.store(0, SeqCst);
+    }
+
+    /// Notes how many bytes of changed rows only views keep alive.
+    pub fn note_pinned(&self, bytes: u64) {
+        self.pinned_bytes.store(bytes, SeqCst);
+        self.wake_waiting();
+    }
+
+    fn wake_waiting(&self) {
+        let _waiting = self.waiting.lock();
+        self.room_made.notify_all();
+    }
+
+    /// About how much memory all changes take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+            .iter()
+            .chain([&self.frozen_bytes, &self.pinned_bytes])
+            .map(|bytes| bytes.load(SeqCst))
+            .sum()
+    }
+}

@@ -1,0 +1,151 @@
+//! What the parts of an open store share.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use quorate_protocol::{GroupId, Partition, Shard, Stamp};
+
+use crate::checkpoint::Retired;
+use crate::engine::Engine;
+use crate::engine::layout::{Format, State};
+use crate::engine::reader::{Reach, Tables};
+use crate::engine::tuning::Limits;
+use crate::group::apply::Windows;
+use crate::maintenance::Alarm;
+use crate::maintenance::indexer::Indexer;
+use crate::memory::Memory;
+use crate::memory::metadata::SavedMetadata;
+use crate::memory::usage::Usage;
+use crate::transfer::export::Exports;
+use crate::vote_log::VoteLog;
+use crate::vote_log::history::GroupHistory;
+use crate::vote_log::record::Logged;
+use crate::vote_log::segments::SegmentLog;
+use crate::{Options, Result};
+
+/// Work in the background that has logged this much without a sync writes it out before it goes on.
+const MAX_WAITING_BYTES: u64 = 2 << 20;
+
+/// One partition's share of the store. It has cache lines of its own, because each belongs to another worker.
+#[repr(align(128))]
+pub struct PartitionState {
+    pub memory: Mutex<Memory>,
+    /// Signalled when a group is unlocked.
+    pub unlocked: Condvar,
+    /// The stamp of the last batch, until a sync has taken it.
+    pub unsynced_stamp: Mutex<Option<Stamp>>,
+}
+
+/// An open store, without its threads.
+pub struct Parts {
+    pub format: Format,
+    pub limits: Limits,
+    pub engine: Arc<Engine>,
+    pub log: VoteLog,
+    pub partitions: Box<[PartitionState]>,
+    pub usage: Usage,
+    /// Held for the whole of a checkpoint.
+    pub checkpointing: Mutex<SavedMetadata>,
+    /// The position in the log of the last cut.
+    pub last_cut: AtomicU64,
+    /// How much may be logged after that before the next checkpoint is due.
+    pub replayed_bytes: AtomicU64,
+    pub retired: Mutex<Retired>,
+    /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
+    pub forgotten: Mutex<BTreeSet<Shard>>,
+    pub exports: Exports,
+    pub indexer: Indexer,
+    /// Wakes the maintenance thread.
+    pub maintenance: Alarm,
+}
+
+impl Parts {
+    /// The store as of its last checkpoint, whose log has this `salt`. It changes no file.
+    pub fn load(engine: Engine, segments: SegmentLog, salt: u64, options: &Options) -> Result<Parts> {
+        let (format, limits, engine) = (Format::of(options), Limits::new(options), Arc::new(engine));
+        let tables = Tables::latest(&engine);
+        let (saved, metadata) = SavedMetadata::load(tables.within(Reach::Sweep), format)?;
+        let cache_bytes = options.cache_bytes / metadata.len();
+        let partition = |metadata| {
+            let windows = Windows::new(format.partitions);
+            let memory =
+                Mutex::new(Memory::new(format.shards, tables.clone(), metadata, cache_bytes, windows));
+            PartitionState { memory, unlocked: Condvar::new(), unsynced_stamp: Mutex::default() }
+        };
+        Ok(Parts {
+            format,
+            limits,
+            log: VoteLog::new(segments, salt, format.partitions, limits.min_segment_bytes),
+            partitions: metadata.into_iter().map(partition).collect(),
+            engine,
+            usage: Usage::new(limits),
+            checkpointing: Mutex::new(saved),
+            last_cut: AtomicU64::default(),
+            replayed_bytes: limits.replayed_bytes.into(),
+            retired: Mutex::default(),
+            forgotten: Mutex::default(),
+            exports: Exports::default(),
+            indexer: Indexer::default(),
+            maintenance: Alarm::default(),
+        })
+    }
+
+    /// The partition that holds a group.
+    pub fn partition_of(&self, group: GroupId) -> Partition {
+        group.shard(self.format.shards).partition(self.format.partitions)
+    }
+
+    /// Locks a partition's memory.
+    pub fn memory(&self, partition: Partition) -> MutexGuard<'_, Memory> {
+        self.partitions[partition.index()].memory.lock()
+    }
+
+    /// Locks the memory of a group's partition.
+    pub fn memory_of(&self, group: GroupId) -> MutexGuard<'_, Memory> {
+        self.memory(self.partition_of(group))
+    }
+
+    /// Locks each partition's memory, in order, when the iterator comes to it.
+    pub fn memories(&self) -> impl Iterator<Item = MutexGuard<'_, Memory>> {
+        self.partitions.iter().map(|partition| partition.memory.lock())
+    }
+
+    /// The history that a group's state points to.
+    pub fn history(&self, group: GroupId, state: State) -> GroupHistory<'_> {
+        GroupHistory { log: &self.log, partition: self.partition_of(group), group, state }
+    }
+
+    /// Makes all that has been logged durable.
+    pub fn sync(&self) -> Result<()> {
+        self.engine.write(|| self.log.sync())?;
+        if self.log.synced().saturating_sub(self.last_cut.load(SeqCst)) > self.replayed_bytes.load(SeqCst) {
+            self.usage.request_checkpoint();
+        }
+        if self.log.is_short_of_room() {
+            self.maintenance.ring();
+        }
+        Ok(())
+    }
+
+    /// Syncs if much is waiting. Catch-up logs entries and pages, and may do so for long without a batch.
+    pub fn sync_if_much_waits(&self) -> Result<()> {
+        if self.log.waiting_bytes() > MAX_WAITING_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    /// A value that belongs to the whole node.
+    pub fn node_value(&self, key: &[u8]) -> Option<Bytes> {
+        self.memory(Partition(0)).metadata.node_values.get(key).cloned()
+    }
+
+    /// Sets such values, atomically. The next sync makes them durable.
+    pub fn set_node_values(&self, values: impl IntoIterator<Item = (Vec<u8>, Vec<u8>)>) -> Result<()> {
+        self.engine.check_writable()?;
+        let logged = values.into_iter().map(|(key, value)| Logged::NodeValue(key.into(), value.into()));
+        let (mut records, mut memory) = (Vec::from_iter(logged), self.memory(Partition(0)));
+        self.log.append(Partition(0), &mut records, |record, at| memory.perform(record, at));
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! Sending a group's state.
+
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quorate_protocol::{GroupId, Page};
+use serde::{Deserialize, Serialize};
+
+use super::page::Content;
+use crate::engine::layout::{self, State};
+use crate::engine::reader::Reach;
+use crate::parts::Parts;
+use crate::{Result, View};
+
+const PAGE_BYTES: usize = 1 << 20;
+/// Each holds a view. There is room for all that four peers have in their catch-up windows, so
+/// that transfers which take turns cannot push each other out.
+const MAX_EXPORTS: usize = 4 * 8192;
+/// Ages count rounds of tidying, about a second each, so that a pause of the process expires nothing.
+const MAX_IDLE_ROUNDS: u32 = 120;
+
+/// What [`Page::next`] holds.
+#[derive(Serialize, Deserialize)]
+struct Bookmark<'a> {
+    export: u64,
+    row: &'a [u8],
+}
+
+struct Export {
+    group: GroupId,
+    /// `None` once the last page has been sent.
+    view: Option<View>,
+    /// Where the log was when the transfer began.
+    began_at: u64,
+    idle_rounds: u32,
+}
+
+/// The states of more than one page that peers are fetching, or have just fetched.
+#[derive(Default)]
+pub struct Exports(Mutex<HashMap<u64, Export>>);
+
+impl Exports {
+    /// The first page of a group, or the one that a bookmark names. `None` if that transfer has expired.
+    pub fn page(&self, parts: &Parts, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
+        let position = parts.log.synced();
+        let (view, start) = match from {
+            None => {
+                // Random, so that a bookmark from before a restart names no transfer after it.
+                let export = RandomState::new().hash_one(group);
+                (View::new(parts, group, Reach::Sweep)?, Bookmark { export, row: &[] })
+            }
+            Some(from) => match self.resume(group, from) {
+                Some(resumed) => resumed,
+                None => return Ok(None),
+            },
+        };
+        let (mut packed, mut lengths, mut next) = (Vec::new(), Vec::new(), None);
+        view.scan_from(start.row, &mut |row, value| {
+            let bytes = packed.len() + 4 * lengths.len() + row.len() + value.len();
+            if bytes > PAGE_BYTES && !lengths.is_empty() {
+                next = Some(layout::encode(&Bookmark { export: start.export, row }).into());
+                return ControlFlow::Break(());
+            }
+            packed.extend_from_slice(row);
+            packed.extend_from_slice(value);
+            lengths.push((row.len(), value.len()));
+            ControlFlow::Continue(())
+        })?;
+        let State { head, log_digest, digest, .. } = view.record().state;
+        if next.is_some() {
+            self.pin(start.export, view, position);
+        } else if from.is_some() {
+            let mut exports = self.0.lock();
+            exports.entry(start.export).and_modify(|export| (export.view, export.idle_rounds) = (None, 0));
+        }
+        let mut rest = &packed[..];
+        let mut take = |length| rest.split_off(..length).expect("the rows were packed with these lengths");
+        let rows = lengths.into_iter().map(|(row, value)| (take(row), take(value))).collect();
+        Ok(Some(Page { head, from: from.cloned(), next, rows: Content { log_digest, digest, rows }.pack() }))
+    }
+
+    fn resume<'a>(&self, group: GroupId, from: &'a [u8]) -> Option<(View, Bookmark<'a>)> {
+        let bookmark: Bookmark = postcard::from_bytes(from).ok()?;
+        let view = self.0.lock().get(&bookmark.export)?.view.clone()?;
+        (view.group() == group).then_some((view, bookmark))
+    }
+
+    fn pin(&self, export: u64, view: View, position: u64) {
+        let mut exports = self.0.lock();
+        if exports.len() >= MAX_EXPORTS && !exports.contains_key(&export) {
+            let idlest = exports
+                .iter()
+                .max_by_key(|(_, it)| (it.view.is_none(), it.idle_rounds))
+                .map(|(&export, _)| export);
+            exports.retain(|&export, _| Some(export) != idlest);
+        }
+        let new = Export { group: view.group(), view: Some(view), began_at: position, idle_rounds: 0 };
+        exports.entry(export).or_insert(new).idle_rounds = 0;
+    }
+
+    /// The position from which peers need the log. A peer that fetches a large state needs the entries that were
+    /// applied meanwhile, or it would have to fetch the state again.
+    pub fn needed_from(&self) -> Option<u64> {
+        self.0.lock().values().map(|export| export.began_at).min()
+    }
+
+    /// Ends the transfers of a state that is about to be replaced, so that no peer completes a copy of it.
+    pub fn withdraw(&self, group: GroupId) {
+        self.0.lock().retain(|_, export| export.group != group);
+    }
+
+    /// One round of tidying: ends the transfers that peers have abandoned, and those that keep too much memory
+    /// alive. Returns whether any are left.
+    pub fn age(&self) -> bool {
+        let mut exports = self.0.lock();
+        exports.retain(|_, export| {
+            export.idle_rounds += 1;
+            export.idle_rounds < MAX_IDLE_ROUNDS && !export.view.as_ref().is_some_and(View::is_burden)
+        });
+        !exports.is_empty()
+    }
+}

@@ -1,0 +1,174 @@
+//! Replacing a group's state with a peer's.
+//!
+//! Every page is logged like any other change, and a restart installs it again. So a state is durable no later than
+//! whatever follows it, and a large one passes through memory a checkpoint at a time.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use quorate_protocol::{GroupId, Page};
+
+use super::page::Content;
+use crate::engine::layout::State;
+use crate::engine::reader::Reach;
+use crate::group::load;
+use crate::group::lock::{GroupLock, GroupWrite};
+use crate::group::record::{ALL_KEYS, GroupRecord};
+use crate::memory::metadata::Staging;
+use crate::memory::usage::Class;
+use crate::parts::Parts;
+use crate::vote_log::record::Logged;
+use crate::{Error, Result, View};
+
+/// Far longer than an export lasts, in rounds of tidying, so that no page can follow.
+const MAX_IDLE_ROUNDS: u32 = 1800;
+/// A group with more rows than this is replaced through its spare generation, not row by row.
+const MAX_ROWS_REPLACED: usize = 10_000;
+
+/// Where a page comes from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Peer,
+    /// It was checked before it was logged.
+    Log,
+}
+
+/// Installs a page of each of several groups. If one of them is refused, none is installed.
+pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
+    parts.usage.wait_for_room(Class::Heavy, &parts.engine)?;
+    if pages.len() > 1 {
+        load::prefetch(parts, pages.iter().map(|&(group, _)| group), false);
+    }
+    let prepare = |&(group, page)| prepare(parts, group, page, Source::Peer);
+    for prepared in pages.iter().map(prepare).collect::<Result<Vec<_>>>()? {
+        prepared.commit(parts, Source::Peer)?;
+    }
+    parts.sync_if_much_waits()
+}
+
+/// Installs a page that the log has.
+pub fn replay(parts: &Parts, group: GroupId, page: &Page) -> Result<()> {
+    prepare(parts, group, page, Source::Log)?.commit(parts, Source::Log)
+}
+
+/// What a page does to a group, which stays locked until that is committed.
+struct Prepared<'a> {
+    lock: GroupLock<'a>,
+    page: &'a Page,
+    write: GroupWrite,
+    work: Duration,
+}
+
+fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source) -> Result<Prepared<'a>> {
+    let refuse = |why: &str| Error::Refused(format!("a page of group {group} {why}"));
+    let (lock, old, staging) = GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
+        Ok(memory.metadata.staged.get(&group).cloned())
+    })?;
+    let mut buffer = Vec::new();
+    let content =
+        Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
+    let State { head, generation: live, .. } = old.record().state;
+    if page.next.is_none() && page.head.applied < head.applied {
+        return Err(refuse("is older than the stored state"));
+    }
+    let expected = staging.as_ref().and_then(|staging| staging.next.as_ref());
+    if page.from.is_some() && page.from.as_ref() != expected && source == Source::Peer {
+        return Err(refuse("does not follow the one before it"));
+    }
+
+    let mut write = GroupWrite::default();
+    write.rows[live.spare().index()].clear = page.from.is_none() && staging.is_some();
+    let state = State {
+        head: page.head,
+        log_digest: content.log_digest,
+        digest: content.digest,
+        installed: page.head.applied,
+        generation: live,
+        ..State::default()
+    };
+    let is_whole = page.from.is_none() && page.next.is_none();
+    if !(is_whole && replace(&old, state, &content, &mut write)?) {
+        write.rows[live.spare().index()].extend(&Vec::from_iter(content.changes()));
+        if page.next.is_none() {
+            write.rows[live.index()].clear = !old.record().overflow().is_empty();
+            write.record = Some(GroupRecord::bare(State { generation: live.spare(), ..state }));
+        }
+    }
+    Ok(Prepared { work: lock.held_for(), lock, page, write })
+}
+
+/// Adds the new record and the rows that differ to `write`, unless there are too many old rows to look through.
+/// A recovery installs millions of small groups, and a range tombstone for each would cripple reads.
+fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> Result<bool> {
+    let empty = GroupRecord::empty(state);
+    let (record, overflow) = empty.revise(new.changes());
+    let (mut wanted, mut absent) = (BTreeMap::from_iter(overflow), Vec::new());
+    old.scan_overflow(ALL_KEYS, false, &mut |row, value| {
+        match wanted.get(row) {
+            Some(&new) if new == Some(value) => drop(wanted.remove(row)),
+            Some(_) => {}
+            None => absent.push(row.to_vec()),
+        }
+        if absent.len() > MAX_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    })?;
+    if absent.len() > MAX_ROWS_REPLACED {
+        return Ok(false);
+    }
+    let changes = Vec::from_iter(absent.iter().map(|row| (&row[..], None)).chain(wanted));
+    write.rows[state.generation.index()].extend(&changes);
+    write.record = Some(record);
+    Ok(true)
+}
+
+impl Prepared<'_> {
+    fn commit(self, parts: &Parts, source: Source) -> Result<()> {
+        let Prepared { lock, page, write, work } = self;
+        let (partition, group) = (lock.partition, lock.group);
+        lock.commit(write, (Class::Heavy, work), false, |memory, _| {
+            if source == Source::Peer {
+                parts.log.append(partition, &mut [Logged::Page(group, Box::new(page.clone()))], |_, _| {});
+            }
+            if page.next.is_some() {
+                memory.metadata.staged.insert(group, Staging { next: page.next.clone(), idle_rounds: 0 });
+                return;
+            }
+            memory.metadata.staged.remove(&group);
+            // The new state may have other rows under the same digest, and has no history here.
+            memory.windows.forget(|hot| *hot == group);
+            memory.cache.remove(&group);
+        })
+    }
+}
+
+/// One round of tidying: discards the rows of transfers that peers have abandoned. Returns whether any are left.
+pub fn age(parts: &Parts) -> Result<bool> {
+    let mut is_staging = false;
+    for mut memory in parts.memories() {
+        memory.metadata.staged.values_mut().for_each(|staging| staging.idle_rounds += 1);
+        is_staging |= !memory.metadata.staged.is_empty();
+    }
+    discard_staged(parts, |staging| staging.idle_rounds >= MAX_IDLE_ROUNDS).map(|()| is_staging)
+}
+
+/// Deletes the rows of the transfers that `is_over` selects. That needs no record in the log: a restart ends
+/// all transfers, and a first page that is replayed discards whatever was staged before it.
+pub fn discard_staged(parts: &Parts, is_over: impl Fn(&Staging) -> bool) -> Result<()> {
+    let mut over = Vec::new();
+    for memory in parts.memories() {
+        over.extend(memory.metadata.staged.iter().filter(|(_, it)| is_over(it)).map(|(&group, _)| group));
+    }
+    for group in over {
+        let (lock, view, is_still_over) = GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
+            Ok(memory.metadata.staged.get(&group).is_some_and(&is_over))
+        })?;
+        if is_still_over {
+            let mut write = GroupWrite::default();
+            write.rows[view.record().state.generation.spare().index()].clear = true;
+            lock.commit(write, (Class::Heavy, Duration::ZERO), false, |memory, _| {
+                memory.metadata.staged.remove(&group);
+            })?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,44 @@
+//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a version, a length, and an LZ4 block.
+//!
+//! Rows repeat their keys and their text compresses, so a small group packs to about the size of the
+//! entries that it stands in for.
+
+use bytes::Bytes;
+use quorate_entity::RowChange;
+use quorate_protocol::Digest;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::layout;
+
+/// Far more than a page holds. It keeps a spoiled length from taking all memory.
+const MAX_BYTES: usize = 64 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub struct Content<'a> {
+    /// As in [`State`](layout::State).
+    pub log_digest: u64,
+    pub digest: Digest,
+    #[serde(borrow)]
+    pub rows: Vec<(&'a [u8], &'a [u8])>,
+}
+
+impl<'a> Content<'a> {
+    pub fn changes(&self) -> impl Iterator<Item = RowChange<'a>> {
+        self.rows.iter().map(|&(key, value)| (key, Some(value)))
+    }
+
+    pub fn pack(&self) -> Bytes {
+        let plain = layout::encode(self);
+        [layout::encode(&(layout::VERSION, plain.len())), lz4_flex::block::compress(&plain)].concat().into()
+    }
+
+    /// The rows are borrowed from `buffer`.
+    pub fn unpack(packed: &[u8], buffer: &'a mut Vec<u8>) -> Option<Content<'a>> {
+        let ((layout::VERSION, length @ ..=MAX_BYTES), block) = postcard::take_from_bytes(packed).ok()?
+        else {
+            return None;
+        };
+        *buffer = lz4_flex::block::decompress(block, length).ok()?;
+        postcard::from_bytes(buffer).ok()
+    }
+}

@@ -1,0 +1,270 @@
+//! The files of the vote log.
+//!
+//! A segment holds a range of the log's positions, and is named for it: `votes-START-END.log`. Once a checkpoint
+//! covers it, it is renamed to end in `.old`. It then only serves peers that catch up, and may be lost.
+//!
+//! A segment is filled with zeros before it is used, or else is an old one under a new name. Either way its
+//! blocks are allocated already, so a sync does not have to wait for the file system's journal.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{Advice, OFlags, fadvise};
+
+use super::frame::{AlignedBuffer, BLOCK};
+use crate::folder::sync_folder;
+
+/// The file that is being filled with zeros, and is not a segment yet.
+const SPARE: &str = "votes-spare.tmp";
+/// Zeros are written in pieces of this size, so that a vote's write never queues behind many of them.
+const FILL_BYTES: u64 = 256 << 10;
+
+/// One file of the log.
+#[derive(Clone)]
+pub struct Segment {
+    /// The position of its first byte.
+    pub start: u64,
+    /// The position after the last byte that it has room for.
+    pub end: u64,
+    /// No restart needs it any more.
+    is_old: bool,
+    /// The space that it takes, or will take when it is full.
+    bytes: u64,
+    file: Arc<File>,
+}
+
+impl Segment {
+    fn name(start: u64, end: u64, is_old: bool) -> String {
+        format!("votes-{start:018}-{end:018}.{}", if is_old { "old" } else { "log" })
+    }
+
+    fn parse(name: &str) -> Option<(u64, u64, bool)> {
+        let (range, extension) = name.strip_prefix("votes-")?.split_once('.')?;
+        let (start, end) = range.split_once('-')?;
+        let [start, end] = [start, end].map(|number| number.parse::<u64>().ok());
+        let (start, end, is_old) = (start?, end?, extension == "old");
+        let is_plausible = start < end && end < u64::MAX / 2 && (start | end).is_multiple_of(BLOCK);
+        (is_plausible && name == Segment::name(start, end, is_old)).then_some((start, end, is_old))
+    }
+
+    fn open(folder: &Path, (start, end, is_old): (u64, u64, bool)) -> io::Result<Segment> {
+        let path = folder.join(Segment::name(start, end, is_old));
+        let file = File::open(&path).map_err(|error| naming(&path, error))?;
+        // Reading ahead would put blocks in the kernel's cache that are about to be written past it.
+        let _ = fadvise(&file, 0, None, Advice::Random);
+        let bytes = if is_old { file.metadata()?.len() } else { end - start };
+        Ok(Segment { start, end, is_old, bytes, file: file.into() })
+    }
+
+    /// The time since it was last written.
+    pub fn age(&self) -> Duration {
+        let written = self.file.metadata().and_then(|about| about.modified());
+        written.map_or(Duration::MAX, |written| written.elapsed().unwrap_or_default())
+    }
+
+    /// Makes later reads go to the disk, and not to what the kernel remembers of it.
+    pub fn drop_cached(&self) {
+        let _ = fadvise(&*self.file, 0, None, Advice::DontNeed);
+    }
+}
+
+/// The log as one range of bytes, which has gaps where segments are missing.
+pub struct SegmentLog {
+    folder: PathBuf,
+    /// By their starts. This lock is never held across I/O.
+    list: RwLock<BTreeMap<u64, Segment>>,
+    /// Held while a segment is added, so that two never get the same range.
+    adding: Mutex<()>,
+}
+
+impl SegmentLog {
+    /// Finds the segments in a folder, and changes nothing.
+    pub fn open(folder: &Path) -> io::Result<SegmentLog> {
+        let mut list = BTreeMap::new();
+        for file in fs::read_dir(folder)? {
+            let Some(name @ (start, _, is_old)) = file?.file_name().to_str().and_then(Segment::parse) else {
+                continue;
+            };
+            match Segment::open(folder, name) {
+                Ok(segment) => drop(list.insert(start, segment)),
+                Err(error) if is_old => tracing::warn!(%error, "an old segment of the vote log is left out"),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(SegmentLog { folder: folder.to_owned(), list: RwLock::new(list), adding: Mutex::default() })
+    }
+
+    fn path(&self, segment: &Segment) -> PathBuf {
+        self.folder.join(Segment::name(segment.start, segment.end, segment.is_old))
+    }
+
+    /// The segments that end at or after a position, in order.
+    pub fn reaching(&self, position: u64) -> Vec<Segment> {
+        self.list.read().values().filter(|segment| segment.end >= position).cloned().collect()
+    }
+
+    fn holding(&self, position: u64) -> Option<Segment> {
+        let list = self.list.read();
+        list.range(..=position).next_back().map(|(_, it)| it).filter(|it| position < it.end).cloned()
+    }
+
+    /// The position after the last segment.
+    pub fn end(&self) -> u64 {
+        self.list.read().last_key_value().map_or(0, |(_, segment)| segment.end)
+    }
+
+    /// The space that all segments take.
+    pub fn bytes(&self) -> u64 {
+        self.list.read().values().map(|segment| segment.bytes).sum()
+    }
+
+    /// Fills `out` from the log, up to the first byte that no file has. Returns how many bytes that was.
+    pub fn read(&self, position: u64, out: &mut [u8]) -> io::Result<usize> {
+        let mut done = 0;
+        while done < out.len() {
+            let at = position + done as u64;
+            let Some(segment) = self.holding(at) else { break };
+            let length = (out.len() - done).min((segment.end - at) as usize);
+            match segment.file.read_at(&mut out[done..][..length], at - segment.start) {
+                Ok(0) => break,
+                Ok(read) => done += read,
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                Err(error) => return Err(naming(&self.path(&segment), error)),
+            }
+        }
+        Ok(done)
+    }
+
+    /// Opens the segment that holds a position. If none has been prepared, an empty one of `size` begins there.
+    pub fn open_to_write(&self, position: u64, size: u64) -> io::Result<SegmentWriter> {
+        let segment = match self.holding(position) {
+            Some(segment) => segment,
+            None => {
+                let _adding = self.adding.lock();
+                let create = |path: &Path| File::create_new(path).map(drop);
+                self.holding(position).map_or_else(|| self.add(position, size, create), Ok)?
+            }
+        };
+        SegmentWriter::open(self.path(&segment), segment.start, segment.end)
+    }
+
+    /// Adds the file that `make` puts at a path. It is used only once its name is durable.
+    fn add(&self, start: u64, size: u64, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<Segment> {
+        make(&self.folder.join(Segment::name(start, start + size, false)))?;
+        sync_folder(&self.folder)?;
+        let segment = Segment::open(&self.folder, (start, start + size, false))?;
+        self.list.write().insert(start, segment.clone());
+        Ok(segment)
+    }
+
+    /// Makes a file of zeros, for [`SegmentLog::extend_with`]. A failure leaves nothing behind.
+    pub fn fill_spare(&self, size: u64) -> io::Result<PathBuf> {
+        let path = self.folder.join(SPARE);
+        let _ = fs::remove_file(&path);
+        let fill = || {
+            File::create_new(&path)?;
+            let (mut writer, mut zeros) =
+                (SegmentWriter::open(path.clone(), 0, size)?, AlignedBuffer::default());
+            for at in (0..size).step_by(FILL_BYTES as usize) {
+                writer.write(at, zeros.take(FILL_BYTES.min(size - at) as usize))?;
+            }
+            writer.sync()
+        };
+        fill().inspect_err(|_| drop(fs::remove_file(&path)))?;
+        Ok(path)
+    }
+
+    /// Makes a file the next segment, by renaming it. Nothing more may be written to the log if this fails.
+    pub fn extend_with(&self, file: &Path, size: u64) -> io::Result<()> {
+        let _adding = self.adding.lock();
+        self.add(self.end(), size, |path| fs::rename(file, path)).map(drop)
+    }
+
+    /// Marks the segments that end before a durable checkpoint's position as old.
+    pub fn retire_before(&self, position: u64) {
+        let is_due = |segment: &&Segment| !segment.is_old && segment.end < position;
+        let due: Vec<_> = self.list.read().values().filter(is_due).cloned().collect();
+        for segment in due {
+            let bytes = segment.file.metadata().map_or(segment.bytes, |about| about.len());
+            let old = Segment { is_old: true, bytes, ..segment.clone() };
+            match fs::rename(self.path(&segment), self.path(&old)) {
+                Ok(()) => drop(self.list.write().insert(old.start, old)),
+                Err(error) => tracing::warn!(%error, "could not mark a segment of the vote log as old"),
+            }
+        }
+    }
+
+    /// Takes the oldest segment out of the log, if no restart needs it, and if `is_due` says so when it is shown that
+    /// segment and the size of the whole log. The caller recycles or deletes the file.
+    pub fn take_oldest(&self, is_due: impl FnOnce(&Segment, u64) -> bool) -> Option<PathBuf> {
+        let oldest = self.list.read().values().find(|segment| segment.is_old)?.clone();
+        is_due(&oldest, self.bytes()).then(|| {
+            self.list.write().remove(&oldest.start);
+            self.path(&oldest)
+        })
+    }
+
+    /// Gives back the room that an earlier run had prepared and did not use, which begins at `unused`.
+    pub fn free_unused(&self, unused: u64) -> io::Result<()> {
+        let _ = fs::remove_file(self.folder.join(SPARE));
+        for segment in self.reaching(unused).into_iter().filter(|segment| segment.is_old) {
+            let (path, bytes) = (self.path(&segment), unused.saturating_sub(segment.start));
+            if bytes == 0 {
+                self.list.write().remove(&segment.start);
+                fs::remove_file(path)?;
+            } else if bytes < segment.bytes && segment.file.metadata()?.nlink() == 1 {
+                File::options().write(true).open(path)?.set_len(bytes)?;
+                self.list.write().insert(segment.start, Segment { bytes, ..segment });
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A segment that is open for writing. It bypasses the kernel's cache where the file system allows that.
+pub struct SegmentWriter {
+    path: PathBuf,
+    start: u64,
+    /// The position after the last byte that it has room for.
+    pub end: u64,
+    file: File,
+    is_direct: bool,
+}
+
+impl SegmentWriter {
+    fn open(path: PathBuf, start: u64, end: u64) -> io::Result<SegmentWriter> {
+        let direct = File::options().write(true).custom_flags(OFlags::DIRECT.bits() as i32).open(&path);
+        let is_direct = direct.is_ok();
+        let file = direct.or_else(|_| File::options().write(true).open(&path))?;
+        Ok(SegmentWriter { path, start, end, file, is_direct })
+    }
+
+    /// Writes whole blocks, from memory that is aligned to a block.
+    pub fn write(&mut self, position: u64, blocks: &[u8]) -> io::Result<()> {
+        match self.file.write_all_at(blocks, position - self.start) {
+            // Some file systems accept the flag and then refuse the write. A write that was cut short by a
+            // full disk ends up here too, because its rest is not aligned.
+            Err(error) if self.is_direct && error.kind() == ErrorKind::InvalidInput => {
+                (self.file, self.is_direct) = (File::options().write(true).open(&self.path)?, false);
+                self.write(position, blocks)
+            }
+            written => written,
+        }
+    }
+
+    /// Makes the writes durable. A direct write may still be in the drive's own cache.
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_data()
+    }
+}
+
+/// Adds the file's name to an error, by which [`Folder::diagnose`](crate::folder::Folder::diagnose) finds it.
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
