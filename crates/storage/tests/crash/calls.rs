@@ -164,8 +164,8 @@ impl TracedFolder {
             links.push((self.name(source.as_ref()?)?, None));
         }
         self.inode(source.as_ref().unwrap_or(&target))?;
-        links.push((self.name(&target)?, source.and_then(|source| self.inode(&source))));
-        self.call(verb, &target, false, Action::Relink(links))
+        links.push((self.name(&target)?, source.as_ref().and_then(|source| self.inode(source))));
+        self.call(verb, &source.unwrap_or(target), false, Action::Relink(links))
     }
 
     fn write(&self, file: Descriptor, offset: Option<usize>, call_flags: i32) -> Option<Call> {

@@ -41,7 +41,7 @@ fn roomy_options() -> Options {
 
 /// Options with limits so small that a short run passes each of them many times.
 fn options(seed: u64) -> Options {
-    Options { cache_bytes: [0, 16 << 20][seed as usize % 2], ..roomy_options() }
+    Options { cache_bytes: [1 << 20, 0, 4 << 20, 1 << 20, 16 << 20][seed as usize % 5], ..roomy_options() }
 }
 
 #[test]
@@ -56,11 +56,13 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_synced() {
         "a forgotten shard",
         "a crash while running: sync data/state/#.sst",
         "a crash while opening: sync data/state",
+        "running: rename data/state/votes-#-#.old",
     ];
     trials::run(12, &wanted, |seed| {
         let (mut machine, mut random) = (Machine::new(seed), Rng::with_seed(seed));
         for steps in [40, 4, 25, 4] {
             let run = machine.run(steps, Fault::None, &mut random);
+            run.trace.steps.keys().for_each(|step| reached(step));
             let points = run.crash_points();
             run.killed_at(points.clone()).for_each(|killed| killed.check_power_cuts(1, &mut random));
             // The next run begins with what this one has left, so it also crashes while recovering from a crash.

@@ -78,7 +78,7 @@ pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
     if plan.steps == 0 {
         return;
     }
-    let other = |name| Store::open(&peers.join(name), &options).unwrap().0;
+    let other = |name| Store::open(&peers.join(name), &crate::roomy_options()).unwrap().0;
     let synced = state.records.iter().map(|records| records.stamp.seq).collect();
     let node = &Node {
         store,
@@ -239,7 +239,9 @@ impl Node<'_> {
 
     fn keep_configuring(&self, mut counter: u64, plan: &Plan, mut random: Rng) -> Result<()> {
         while self.rest(8, plan, &mut random) {
-            if random.bool() {
+            if random.u8(..8) == 0 {
+                self.store.checkpoint()?;
+            } else if random.bool() {
                 counter += 1;
                 self.notes.say(Note::Counting(counter));
                 self.store.set_local(COUNTER, &counter.to_le_bytes())?;
