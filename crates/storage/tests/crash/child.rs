@@ -27,7 +27,7 @@ const LONGEST_RUN: Duration = Duration::from_secs(600);
 pub enum Task {
     /// See [`crate::workload`].
     Workload(Plan),
-    /// See [`crate::memory`].
+    /// See [`crate::limits`].
     DirtyMuch,
 }
 
@@ -80,6 +80,6 @@ fn run() {
     });
     match job.task {
         Task::Workload(plan) => crate::workload::run(&job.root.join(DATA), &job.peer, &plan, &notes),
-        Task::DirtyMuch => crate::memory::dirty_much(&job.root.join(DATA), &notes),
+        Task::DirtyMuch => crate::limits::dirty_much(&job.root.join(DATA), &notes),
     }
 }

@@ -34,6 +34,8 @@ pub struct Run {
     before: Machine,
     pub trace: Arc<Trace>,
     history: Option<Arc<History>>,
+    /// A kind of sync that the disk is to ignore, such as `sync data/state`.
+    pub ignored_sync: Option<String>,
 }
 
 impl Machine {
@@ -62,7 +64,7 @@ impl Machine {
             self.allowed.check(&state).unwrap_or_else(|error| self.fail("a restart", error));
             Arc::new(history)
         });
-        Run { before: self.clone(), trace, history }
+        Run { before: self.clone(), trace, history, ignored_sync: None }
     }
 
     /// The machine after a power cut. Without `random`, all that was unsynced is lost.
@@ -80,16 +82,18 @@ impl Machine {
         State::read(&store, &saved, &folder, &self.logs)
     }
 
+    /// Opens a copy of the store, which must hold what it has promised.
+    pub fn check(&self) -> Result<()> {
+        self.allowed.check(&self.open()?)
+    }
+
     /// Cuts the power once so that all unsynced changes are lost, and `torn` more times at random.
     /// The store must open every time, and hold what it has promised.
     pub fn check_power_cuts(&self, torn: usize, random: &mut Rng) {
         for trial in 0..=torn {
             let image = self.after_power_cut((trial > 0).then_some(&mut *random));
             let what = if trial > 0 { "a power cut that tore writes" } else { "a power cut that lost them" };
-            image
-                .open()
-                .and_then(|state| self.allowed.check(&state))
-                .unwrap_or_else(|it| image.fail(what, it));
+            image.check().unwrap_or_else(|it| image.fail(what, it));
         }
     }
 
@@ -133,8 +137,14 @@ impl Run {
         let (mut disk, mut done) = (self.before.disk.clone(), 0);
         times.into_iter().map(move |time| {
             for event in &self.trace.events[std::mem::replace(&mut done, time)..time] {
-                if let Event::Call(_, effect) = event {
-                    disk.apply(effect);
+                match event {
+                    Event::Call(call, Effect::Sync { inode, .. })
+                        if self.ignored_sync == Some(kind(call)) =>
+                    {
+                        disk.apply(&Effect::Sync { inode: *inode, covers: 0..0, has_failed: false })
+                    }
+                    Event::Call(_, effect) => disk.apply(effect),
+                    Event::Note(_) => {}
                 }
             }
             let mut machine = Machine { disk: disk.clone(), ..self.before.clone() };
@@ -144,7 +154,7 @@ impl Run {
             }
             if let Some(Event::Call(call, Effect::Sync { .. })) = self.trace.events.get(time) {
                 let phase = if history.is_some() { "running" } else { "opening" };
-                reached(&format!("a crash while {phase}: {}", tracer::without_numbers(Path::new(call))));
+                reached(&format!("a crash while {phase}: {}", kind(call)));
             }
             machine.past.push((self.trace.clone(), time));
             machine
@@ -160,6 +170,10 @@ impl Run {
     pub fn ended(&self) -> Machine {
         self.killed(self.trace.events.len())
     }
+}
+
+fn kind(call: &str) -> String {
+    tracer::without_numbers(Path::new(call))
 }
 
 fn describe(event: &Event) -> String {

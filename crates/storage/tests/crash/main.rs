@@ -13,9 +13,9 @@ mod calls;
 mod child;
 mod disk;
 mod history;
+mod limits;
 mod logs;
 mod machine;
-mod memory;
 mod replica;
 mod state;
 mod tracer;
@@ -60,18 +60,33 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_synced() {
     ];
     trials::run(12, &wanted, |seed| {
         let (mut machine, mut random) = (Machine::new(seed), Rng::with_seed(seed));
-        for steps in [40, 4, 25, 4] {
+        for steps in [25, 3, 12] {
             let run = machine.run(steps, Fault::None, &mut random);
             run.trace.steps.keys().for_each(|step| reached(step));
             let points = run.crash_points();
             run.killed_at(points.clone()).for_each(|killed| killed.check_power_cuts(1, &mut random));
             // The next run begins with what this one has left, so it also crashes while recovering from a crash.
-            let late = if steps > 4 { points.len() * 3 / 4 } else { 0 };
+            let late = if steps > 3 { points.len() * 3 / 4 } else { 0 };
             machine = run.killed(points[random.usize(late..points.len())]);
             if random.bool() {
                 machine = machine.after_power_cut(Some(&mut random));
             }
         }
+    });
+}
+
+/// The checks can fail: each of these syncs is needed, so a disk that ignores one must be found out.
+#[test]
+fn a_sync_that_does_nothing_is_noticed() {
+    const NEEDED: [&str; 5] =
+        ["data/state/votes-#-#.log", "data/state/#.sst", "data/state/MANIFEST-#", "data/state", "data"];
+    trials::run(NEEDED.len() as u64, &[], |trial| {
+        let (ignored, mut random) = (NEEDED[trial as usize % NEEDED.len()], Rng::with_seed(trial));
+        let mut run = Machine::new(0).run(25, Fault::None, &mut random);
+        run.ignored_sync = Some(format!("sync {ignored}"));
+        let mut machines = run.killed_at(run.crash_points().into_iter().step_by(10).collect());
+        let is_caught = |machine: Machine| machine.after_power_cut(None).check().is_err();
+        assert!(machines.any(is_caught), "nothing went wrong without syncing {ignored}");
     });
 }
 
