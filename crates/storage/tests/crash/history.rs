@@ -19,7 +19,9 @@ const NEVER: usize = usize::MAX;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Note {
     /// The store has been opened. All that it holds must be durable from now on.
-    Opened(State),
+    Opened,
+    /// This is what it holds.
+    Found(State),
     /// A batch is about to be appended, which leads to these records and forgets these groups.
     Appending(Partition, Records, Vec<User>),
     /// `sync` has returned this stamp.
@@ -100,7 +102,9 @@ impl History {
             Event::Note(note) => Some((time, note.clone())),
             Event::Call(..) => None,
         });
-        let (opened_at, Note::Opened(state)) = notes.next()? else { return None };
+        let ((opened_at, Note::Opened), (_, Note::Found(state))) = (notes.next()?, notes.next()?) else {
+            return None;
+        };
         let mut history = History::opened(&state, opened_at);
         notes.for_each(|(time, note)| history.add(time, note, logs));
         Some((history, state))
@@ -140,7 +144,7 @@ impl History {
             }
             Note::Counting(value) => self.counter.push(Version { began: now, ended: NEVER, value }),
             Note::Counted => self.counter.last_mut().unwrap().ended = now,
-            Note::Opened(_) | Note::Failed(_) | Note::Reached(_) => {}
+            Note::Opened | Note::Found(_) | Note::Failed(_) | Note::Reached(_) => {}
         }
     }
 }

@@ -14,8 +14,7 @@ use quorate_storage::{Reach, Store, View};
 
 use crate::child::{Notes, Task};
 use crate::history::Note;
-use crate::logs::{Logs, group_of, masked_transaction, noise, read_rows, upsert};
-use crate::state::State;
+use crate::logs::{group_of, masked_transaction, noise, read_rows, upsert};
 use crate::tracer::{self, Fault};
 use crate::trials;
 
@@ -98,7 +97,7 @@ fn memory_stays_bounded_while_checkpoints_fall_behind() {
 pub fn dirty_much(folder: &Path, notes: &Notes) {
     let mut mailboxes = Mailboxes::filled(folder, MESSAGES);
     // The tables become slow with this note.
-    notes.say(Note::Opened(State::empty(&Logs::new(0))));
+    notes.say(Note::Opened);
     for message in 0..MESSAGES {
         mailboxes.edit(message);
         assert_peak_memory_below(250);

@@ -79,7 +79,7 @@ impl State {
     pub fn read(store: &Store, saved: &[Saved], folder: &Path, logs: &Logs) -> Result<State> {
         let mut state = State::empty(logs);
         let kept = std::fs::read_dir(folder.join("diverged")).into_iter().flatten().flatten();
-        let kept = Vec::from_iter(kept.map(|file| file.file_name().into_string().unwrap()));
+        let kept = Vec::from_iter(kept.map(|file| file.path()));
         let mut listed = BTreeMap::new();
         for (records, saved) in state.records.iter_mut().zip(saved) {
             (records.stamp, records.replicas) = (saved.stamp, saved.replicas.iter().cloned().collect());
@@ -94,7 +94,9 @@ impl State {
                 state.applied[user] = applied;
                 unsettled.extend(acceptor.votes.keys().last().map(|&slot| (group, slot)));
                 listed.extend((stored != Stored::default()).then_some((group, (stored.acceptor, head))));
-                records.kept.extend(kept.iter().filter_map(|name| Some((user, kept_slot(name, group)?))));
+                records
+                    .kept
+                    .extend(kept.iter().filter_map(|file| Some((user, kept_slot(file, logs, user)?))));
             }
             ensure!(stops.is_empty(), "groups of another partition are stopped: {stops:?}");
             let said = BTreeMap::from_iter(saved.unsettled.clone());
@@ -138,10 +140,18 @@ impl Acceptor {
     }
 }
 
-fn kept_slot(file: &str, group: GroupId) -> Option<Slot> {
-    let (slot, _) =
-        file.strip_prefix(&format!("{group}-slot-"))?.strip_suffix(".entities")?.split_once('-')?;
-    Some(Slot(slot.parse().ok()?))
+/// The slot of the copy that a file of `diverged/` holds, if that is a whole copy of this user's entities.
+fn kept_slot(file: &Path, logs: &Logs, user: User) -> Option<Slot> {
+    let name = file.file_name()?.to_str()?.strip_suffix(".entities")?;
+    let (slot, _) = name.strip_prefix(&format!("{}-slot-", logs.group(user)))?.split_once('-')?;
+    let (slot, found) = (Slot(slot.parse().ok()?), std::fs::read(file).unwrap());
+    let is_copy = |is_wrong| {
+        let moment = logs.moment(user, slot, is_wrong);
+        let entities = moment.rows.0.iter().filter(|(key, _)| quorate_entity::is_entity(key));
+        let framed = entities.map(|(_, entity)| [&(entity.len() as u32).to_be_bytes(), &entity[..]].concat());
+        framed.collect::<Vec<_>>().concat() == found
+    };
+    [false, true].into_iter().any(is_copy).then_some(slot)
 }
 
 /// Checks that a view shows one moment of the group's log. Returns whether that is a wrong one.

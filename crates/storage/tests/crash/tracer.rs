@@ -146,7 +146,7 @@ impl Tracer {
     fn push(&mut self, event: Event) {
         match &event {
             Event::Call(_, effect) => self.disk.apply(effect),
-            Event::Note(Note::Opened(_)) => self.opened_at = Some(Instant::now()),
+            Event::Note(Note::Opened) => self.opened_at = Some(Instant::now()),
             Event::Note(_) => {}
         }
         self.trace.events.push(event);

@@ -70,11 +70,12 @@ pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
         Ok(opened) => opened,
         Err(error) => return notes.failed(error),
     };
+    notes.say(Note::Opened);
     let state = match State::read(&store, &saved, folder, &logs) {
         Ok(state) => state,
         Err(error) => return notes.failed(error),
     };
-    notes.say(Note::Opened(state.clone()));
+    notes.say(Note::Found(state.clone()));
     if plan.steps == 0 {
         return;
     }
