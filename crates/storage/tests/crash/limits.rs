@@ -152,7 +152,7 @@ fn work_that_changes_little_leads_to_a_checkpoint() {
             changes.push(Operation::Insert(existing));
             mailboxes.apply(1, changes, Some("time"));
             // Only a checkpoint makes the changes in memory fewer.
-            let now = mailboxes.store.sizes().write_buffers;
+            let now = mailboxes.store.sizes().changes;
             if now < std::mem::replace(&mut waiting, now) {
                 return;
             }

@@ -192,6 +192,13 @@ pub fn read_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, He
             "it gives the wrong digest for {slot:?}"
         );
     }
+    let (first, mut served) = (head.applied.0.saturating_sub(5).max(1), Vec::new());
+    store.entries(group, Slot(first)..=head.applied.next(), &mut |entry| {
+        served.push(entry);
+        ControlFlow::Continue(())
+    })?;
+    let applied = Vec::from_iter((first..=head.applied.0).map(|slot| moment(Slot(slot)).entry.clone()));
+    ensure!(applied.starts_with(&served), "it serves the wrong entries from slot {first} on");
     ensure!(store.entry(group, head.applied.next())?.is_none(), "it serves an entry that it has not applied");
     Ok((Applied { slot: head.applied, is_wrong, installed: history.installed }, head))
 }
