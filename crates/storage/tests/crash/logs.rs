@@ -65,7 +65,7 @@ impl Logs {
             mailboxes.extend(ids.enumerate().map(|(place, id)| Mailbox {
                 id,
                 group: group_of(id),
-                is_large: place == 0 && shard.0 < PARTITIONS,
+                is_large: place == 0 && shard.0 == 0,
                 moments: Mutex::new(vec![[empty.clone(), empty.clone()]]),
             }));
         }
@@ -120,6 +120,11 @@ impl Mailbox {
             transaction(slot, changes, random)
         };
         let txns = match random.u8(..12) {
+            _ if self.is_large && slot == 1 => {
+                let large =
+                    |message| upsert(self.id, message, noise(100, &mut random).repeat(4500), &mut random);
+                vec![transaction(slot, (1..=3).map(large).collect(), &mut random)]
+            }
             0 => Vec::new(),
             // A transaction that is sent again must find its outcome, or it is applied twice.
             1 => before.entry.txns.iter().cloned().chain([txn(&mut random)]).collect(),

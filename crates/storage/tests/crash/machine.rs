@@ -91,9 +91,23 @@ impl Machine {
     /// The store must open every time, and hold what it has promised.
     pub fn check_power_cuts(&self, torn: usize, random: &mut Rng) {
         for trial in 0..=torn {
-            let image = self.after_power_cut((trial > 0).then_some(&mut *random));
+            let mut image = self.after_power_cut((trial > 0).then_some(&mut *random));
+            if random.u8(..4) == 0 {
+                image.ruin_old_segments(random);
+            }
             let what = if trial > 0 { "a power cut that tore writes" } else { "a power cut that lost them" };
             image.check().unwrap_or_else(|it| image.fail(what, it));
+        }
+    }
+
+    /// A segment that is marked as old may be recycled at any moment, so nothing may depend on it.
+    fn ruin_old_segments(&mut self, random: &mut Rng) {
+        for (path, file) in self.disk.paths() {
+            if path.extension().is_some_and(|extension| extension == "old") {
+                let length = self.disk.contents(file).unwrap().len();
+                self.disk.apply(&Effect::Resize { file, length: random.usize(..=length) / 2 });
+                reached("a ruined old segment");
+            }
         }
     }
 

@@ -3,7 +3,8 @@
 //! A child process runs a workload on the store (`workload`, `replica`), while `tracer` records its
 //! system calls, RocksDB's included. `disk` replays those up to any point, and makes the files that a
 //! crash there could leave. A real store is opened on each such image, `state` reads all of it, and
-//! `history` decides whether the contract of `Disk` allows that. Nothing here knows the store's formats.
+//! `history` decides whether the contract of `Disk` allows that. Of the store's formats, the tests know only
+//! the names of some files.
 //!
 //! `QUORATE_CRASH_ROUNDS=20` makes every test twenty times as long, and `QUORATE_CRASH_TRIAL=7` runs
 //! only that trial. `docs/testing.md` says more.
@@ -54,6 +55,8 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_synced() {
         "an install of several pages",
         "a repair in place",
         "a forgotten shard",
+        "an abandoned install",
+        "a ruined old segment",
         "a crash while running: sync data/state/#.sst",
         "a crash while opening: sync data/state",
         "running: rename data/state/votes-#-#.old",

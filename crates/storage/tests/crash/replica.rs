@@ -37,6 +37,10 @@ impl<'a> Replica<'a> {
     /// Takes the plan's steps, unless one fails.
     pub fn run(mut self, plan: &Plan) -> Result<()> {
         let users = Vec::from_iter(self.applied.keys().copied());
+        // A transfer that a crash has interrupted begins again.
+        if self.random.bool() && !self.applied[&users[0]].is_wrong {
+            self.install(users[0])?;
+        }
         for _ in 0..plan.steps {
             std::thread::sleep(plan.pause.mul_f64(2.0 * self.random.f64()));
             // The last user is seldom written, so its undecided votes outlive the files that they were in.
@@ -47,8 +51,9 @@ impl<'a> Replica<'a> {
                 0..36 => self.vote(user),
                 36..40 => self.vote(users[users.len() - 1]),
                 40..44 => self.move_cursor(),
-                44..46 => self.forget()?,
-                46..54 => self.check(user)?,
+                44..46 => self.forget(user)?,
+                46..49 => self.abandon_install(users[0])?,
+                49..54 => self.check(user)?,
                 _ if self.applied[&user].is_wrong => {}
                 54..57 => self.diverge(user)?,
                 57..65 => self.install(user)?,
@@ -105,8 +110,11 @@ impl<'a> Replica<'a> {
         });
     }
 
-    /// Gives the shard up, and acquires it again.
-    fn forget(&mut self) -> Result<()> {
+    /// Gives the shard up, and acquires it again. Often this user's group has just been stopped.
+    fn forget(&mut self, user: User) -> Result<()> {
+        if self.random.bool() && !self.applied[&user].is_wrong {
+            self.diverge(user)?;
+        }
         let users = self.applied.keys().copied().collect();
         self.appended = self.node.append(self.partition, users, |records| {
             for (&user, applied) in &mut self.applied {
@@ -257,14 +265,15 @@ impl<'a> Replica<'a> {
         self.pages(user, slot)
     }
 
-    /// Installs a later state. Before that, it may begin a transfer and abandon it.
     fn install(&mut self, user: User) -> Result<()> {
         let pages = self.later_pages(user);
-        if pages.len() > 1 && self.random.u8(..3) == 0 {
-            self.node.reached("an abandoned install");
-            return self.install_pages(user, &pages[..pages.len() - 1]);
-        }
         self.install_pages(user, &pages)
+    }
+
+    /// Begins a transfer that is never completed. No later state may show any of its rows.
+    fn abandon_install(&mut self, user: User) -> Result<()> {
+        self.node.reached("an abandoned install");
+        self.install_pages(user, std::slice::from_ref(&self.node.stray_page))
     }
 
     fn install_pages(&mut self, user: User, pages: &[Page]) -> Result<()> {

@@ -13,7 +13,7 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use parking_lot::{Condvar, Mutex};
 use quorate_entity::Catalog;
-use quorate_protocol::{Batch, Disk, Partition, Record, Seq, Shard, Stamp};
+use quorate_protocol::{Batch, Disk, Entry, Head, Page, Partition, Record, Seq, Shard, Stamp};
 use quorate_storage::{Error, Reach, Store, View};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +54,8 @@ pub struct Node<'a> {
     pub store: Store,
     /// The store of another replica, which has only chosen entries and supplies the pages to install.
     pub peer: Store,
+    /// The first of several pages of a state that no group ever has.
+    pub stray_page: Page,
     pub logs: Logs,
     pub notes: &'a Notes,
     /// By partition, what its batches have written once all that are appended have been synced.
@@ -80,10 +82,12 @@ pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
         return;
     }
     let other = |name| Store::open(&peers.join(name), &crate::roomy_options()).unwrap().0;
+    let peer = other("source");
     let synced = state.records.iter().map(|records| records.stamp.seq).collect();
     let node = &Node {
         store,
-        peer: other("source"),
+        stray_page: stray_page(&peer),
+        peer,
         logs,
         notes,
         records: state.promised_records().map(Mutex::new).collect(),
@@ -109,6 +113,15 @@ pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
         node.is_over.store(true, SeqCst);
         assert!(results.iter().all(Result::is_ok));
     });
+}
+
+fn stray_page(peer: &Store) -> Page {
+    let (mut random, id) = (Rng::with_seed(0), 1000);
+    let messages =
+        (100..103).map(|message| logs::upsert(id, message, vec![1; 600_000], &mut random)).collect();
+    let entry = Entry { txns: [logs::transaction(1, messages, &mut random)].into(), readers: None };
+    peer.apply(logs::group_of(id), std::slice::from_ref(&entry), Head::default().after(&entry)).unwrap();
+    peer.export(logs::group_of(id), None).unwrap().unwrap()
 }
 
 impl Node<'_> {
