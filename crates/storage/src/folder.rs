@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -77,10 +78,31 @@ impl Folder {
     /// Moves a finished store, which must be closed, into this folder, which must have none.
     pub fn adopt(&self, built: &Folder) -> Result<()> {
         fs::rename(built.state(), self.state())?;
-        for folder in self.0.ancestors().take(2).filter(|folder| folder.is_dir()) {
-            sync_folder(folder)?;
-        }
+        self.sync_with_ancestors()?;
         self.clear_scratch()
+    }
+
+    /// Makes the names in this folder durable, and the names that lead to it. Any of those may be new, and the
+    /// start that created them may have ended before it synced them.
+    pub fn sync_with_ancestors(&self) -> io::Result<()> {
+        let folder = self.0.canonicalize()?;
+        sync_folder(&folder)?;
+        let device = |path: &Path| path.metadata().map(|about| about.dev()).ok();
+        for ancestor in folder.ancestors().skip(1).take_while(|path| device(path) == device(&folder)) {
+            match sync_folder(ancestor) {
+                // A node has not created a folder that it may not read or write.
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::PermissionDenied | ErrorKind::ReadOnlyFilesystem
+                    ) =>
+                {
+                    break;
+                }
+                synced => synced?,
+            }
+        }
+        Ok(())
     }
 
     /// Refuses a store that is known to be damaged.

@@ -9,8 +9,8 @@ use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 use crate::engine::layout::{self, Family, Format};
 use crate::engine::reader::Reach;
 use crate::engine::tuning::Tuning;
-use crate::engine::{Engine, Purpose};
-use crate::folder::{Folder, sync_folder};
+use crate::engine::{Engine, Purpose, manifest};
+use crate::folder::Folder;
 use crate::memory::Memory;
 use crate::parts::Parts;
 use crate::transfer::install;
@@ -30,7 +30,7 @@ pub fn open(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<(Part
         folder.adopt(&built)?;
     }
     // An earlier start may have ended between renaming the store into place and making that durable.
-    sync_folder(&folder.0)?;
+    folder.sync_with_ancestors()?;
     let parts = reopen(folder, tuning, options, lock).map_err(|error| folder.diagnose(error))?;
     let saved = parts.memories().map(|memory| saved(&memory)).collect();
     Ok((parts, saved))
@@ -82,6 +82,7 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Re
 /// Finds the last checkpoint without changing a file. Opening for writing deletes the tables that RocksDB's
 /// manifest does not name, and if the manifest is what is damaged, those are the ones worth keeping.
 fn inspect(state: &Path, tuning: &Tuning, format: Format) -> Result<Cut> {
+    manifest::check(state)?;
     let mut options = tuning.state()?;
     options.set_max_open_files(64);
     let cut = read_cut(&DB::open_for_read_only(&options, state, false)?, format)?;

@@ -15,7 +15,7 @@ use rocksdb::{DB, WriteBatch};
 
 use crate::engine::layout::{self, Family};
 use crate::engine::tuning::Tuning;
-use crate::engine::{Engine, Purpose};
+use crate::engine::{Engine, Purpose, manifest};
 use crate::folder::{Folder, VERDICT};
 use crate::group::record::ALL_KEYS;
 use crate::group::scan;
@@ -175,6 +175,10 @@ impl Source {
         for file in fs::read_dir(from)? {
             let file = file?;
             let (path, target) = (file.path(), state.join(file.file_name()));
+            if let Some(bytes) = manifest::is_manifest(&path).then(|| fs::read(&path).ok()).flatten() {
+                fs::write(&target, manifest::readable_part(&bytes))?;
+                continue;
+            }
             // RocksDB may write over `LOG`, the file with its own messages.
             if file.file_name() != VERDICT && file.file_name() != "LOG" && path.is_file() {
                 // RocksDB never changes a file that it has finished, and the copy's log is only read.

@@ -3,7 +3,6 @@
 use std::fs::File;
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use nix::sys::ptrace;
 use nix::sys::signal::{Signal, raise};
@@ -15,12 +14,10 @@ use crate::workload::Plan;
 
 /// The environment variable that holds the [`Job`].
 pub const JOB_VARIABLE: &str = "QUORATE_CRASH_JOB";
-/// The store's folder, within the traced one.
-pub const DATA: &str = "data";
-/// The file beside it through which notes reach the tracer, so that they have their place among the calls.
+/// The store's folder, within the traced one. The store has to create its parent too.
+pub const DATA: &str = "node/data";
+/// The file through which notes reach the tracer, so that they have their place among the calls.
 pub const NOTES: &str = "notes";
-/// No run takes a tenth of this, even on a busy machine.
-const LONGEST_RUN: Duration = Duration::from_secs(600);
 
 /// What the child is to do.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,10 +71,7 @@ fn run() {
     let notes = Notes(Some(File::create(job.root.join(NOTES)).unwrap()));
     ptrace::traceme().expect("these tests need permission to use ptrace");
     raise(Signal::SIGSTOP).unwrap();
-    std::thread::spawn(|| {
-        std::thread::sleep(LONGEST_RUN);
-        panic!("the store hangs");
-    });
+    let _watchdog = crate::trials::watchdog();
     match job.task {
         Task::Workload(plan) => crate::workload::run(&job.root.join(DATA), &job.peer, &plan, &notes),
         Task::DirtyMuch => crate::limits::dirty_much(&job.root.join(DATA), &notes),

@@ -15,7 +15,7 @@ use crate::history::{Allowed, History, Note};
 use crate::logs::Logs;
 use crate::state::State;
 use crate::tracer::{self, Event, Fault, Trace};
-use crate::trials::reached;
+use crate::trials::{self, reached};
 use crate::workload::Plan;
 
 /// A machine whose store is not running. Its disk may have unsynced writes, as after `kill -9`.
@@ -34,7 +34,7 @@ pub struct Run {
     before: Machine,
     pub trace: Arc<Trace>,
     history: Option<Arc<History>>,
-    /// A kind of sync that the disk is to ignore, such as `sync data/state`.
+    /// A kind of sync that the disk is to ignore, such as `sync node/data/state`.
     pub ignored_sync: Option<String>,
 }
 
@@ -74,6 +74,7 @@ impl Machine {
 
     /// Opens a copy of the store, and reads all of it.
     pub fn open(&self) -> Result<State> {
+        let _watchdog = trials::watchdog();
         let root = crate::scratch_folder();
         self.disk.write_to(root.path());
         reached("an image opened");

@@ -57,9 +57,9 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_synced() {
         "a forgotten shard",
         "an abandoned install",
         "a ruined old segment",
-        "a crash while running: sync data/state/#.sst",
-        "a crash while opening: sync data/state",
-        "running: rename data/state/votes-#-#.old",
+        "a crash while running: sync node/data/state/#.sst",
+        "a crash while opening: sync node/data/state",
+        "running: rename node/data/state/votes-#-#.old",
     ];
     trials::run(12, &wanted, |seed| {
         let (mut machine, mut random) = (Machine::new(seed), Rng::with_seed(seed));
@@ -81,12 +81,11 @@ fn a_power_cut_at_any_step_leaves_a_prefix_with_all_that_was_synced() {
 /// The checks can fail: each of these syncs is needed, so a disk that ignores one must be found out.
 #[test]
 fn a_sync_that_does_nothing_is_noticed() {
-    const NEEDED: [&str; 5] =
-        ["data/state/votes-#-#.log", "data/state/#.sst", "data/state/MANIFEST-#", "data/state", "data"];
+    const NEEDED: [&str; 5] = ["/state/votes-#-#.log", "/state/#.sst", "/state/MANIFEST-#", "/state", ""];
     trials::run(NEEDED.len() as u64, &[], |trial| {
         let (ignored, mut random) = (NEEDED[trial as usize % NEEDED.len()], Rng::with_seed(trial));
         let mut run = Machine::new(0).run(25, Fault::None, &mut random);
-        run.ignored_sync = Some(format!("sync {ignored}"));
+        run.ignored_sync = Some(format!("sync {}{ignored}", child::DATA));
         let mut machines = run.killed_at(run.crash_points().into_iter().step_by(10).collect());
         let is_caught = |machine: Machine| machine.after_power_cut(None).check().is_err();
         assert!(machines.any(is_caught), "nothing went wrong without syncing {ignored}");
@@ -111,6 +110,24 @@ fn crashes_in_quick_succession_lose_nothing_that_a_start_has_shown() {
             machine.check_power_cuts(2, &mut random);
             if random.bool() {
                 machine = machine.after_power_cut(Some(&mut random));
+            }
+        }
+    });
+}
+
+/// A start that is killed leaves its work unsynced, and the next start may find nothing left to do.
+#[test]
+fn a_start_makes_durable_whatever_a_killed_start_has_left() {
+    const SHARES: usize = 4;
+    trials::run(SHARES as u64, &["a crash while opening"], |trial| {
+        let (new, mut random) = (Machine::new(trial), Rng::with_seed(trial));
+        let run = new.run(8, Fault::None, &mut random);
+        let used = run.killed(run.trace.events.len() * 9 / 10);
+        for machine in [new, used] {
+            let start = machine.run(0, Fault::None, &mut random);
+            let points = start.crash_points().into_iter().skip(trial as usize % SHARES).step_by(SHARES);
+            for killed in start.killed_at(points.collect()) {
+                killed.run(1, Fault::None, &mut random).ended().check_power_cuts(0, &mut random);
             }
         }
     });
@@ -177,7 +194,8 @@ fn a_flipped_bit_in_any_write_is_damage_or_harmless_and_never_a_shorter_history(
         let mut random = Rng::with_seed(seed);
         let run = Machine::new(seed).run(30, Fault::None, &mut random);
         let writes = run.trace.events.iter().enumerate().filter_map(|(time, event)| match event {
-            Event::Call(_, Effect::Write { file, offset, bytes, .. }) => {
+            // The copies that are kept aside are for an operator, and have no checksums.
+            Event::Call(call, Effect::Write { file, offset, bytes, .. }) if !call.contains("diverged") => {
                 Some((time, *file, *offset, bytes.len()))
             }
             _ => None,

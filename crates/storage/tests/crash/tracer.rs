@@ -36,7 +36,7 @@ pub enum Event {
 pub struct Trace {
     pub events: Vec<Event>,
     /// How often each kind of step was taken. A kind is a call on a kind of file, such as
-    /// `running: sync data/state/#.sst`.
+    /// `running: sync node/data/state/#.sst`.
     pub steps: BTreeMap<String, usize>,
     /// The number of the first event after a [`Fault`] struck, if one did.
     pub fault_at: Option<usize>,

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::process::Command;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::Duration;
 
@@ -36,6 +37,18 @@ const THIS_THREAD: Pid = Pid::from_raw(0);
 /// Says that a trial has got to a situation, so that its test can prove that it did.
 pub fn reached(situation: &str) {
     println!("{REACHED}{situation}");
+}
+
+/// Ends the process unless the result is dropped within five minutes, so that a store which hangs fails its test.
+pub fn watchdog() -> Sender<()> {
+    let (alive, dropped) = channel();
+    thread::spawn(move || {
+        if dropped.recv_timeout(Duration::from_secs(300)) == Err(RecvTimeoutError::Timeout) {
+            eprintln!("the store hangs");
+            std::process::abort();
+        }
+    });
+    alive
 }
 
 /// Runs so many trials in each round, and gives each its number. After a failure no further one begins.

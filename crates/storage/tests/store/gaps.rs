@@ -97,6 +97,23 @@ fn an_older_store_on_top_of_a_newer_is_damage() {
     assert!(matches!(opened, Err(Error::Damaged(_))), "{opened:?}");
 }
 
+/// RocksDB loops for ever on some types of record, before it has verified their checksums.
+#[test]
+fn a_record_of_any_type_in_the_manifest_is_damage_and_never_a_hang() {
+    let history = History::of(2, 4);
+    let is_manifest = |path: &Path| path.to_string_lossy().contains("MANIFEST");
+    let (path, bytes) = needed(&history).into_iter().find(|(path, _)| is_manifest(path)).unwrap();
+    let second_type = 7 + usize::from(u16::from_le_bytes([bytes[4], bytes[5]])) + 6;
+    for kind in (0..16).chain([129, 130, 131, 255]).filter(|&kind| kind != bytes[second_type]) {
+        let mut files = history.files();
+        files.get_mut(&path).unwrap()[second_type] = kind;
+        let dir = folder_with(&files);
+        assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))), "type {kind}");
+        let kept = quorate_storage::set_aside(dir.path()).unwrap();
+        let _may_fail = quorate_storage::restore(dir.path(), &kept, &OPTIONS);
+    }
+}
+
 #[test]
 fn a_missing_column_family_is_damage() {
     let dir = folder_with(&History::of(2, 4).files());
