@@ -49,8 +49,8 @@ All three faults were older than the vote log. The tests found none in its order
 3. **One flipped bit in the manifest made a node hang for ever.** RocksDB looks at a record's type before its checksum, and for the types of
    a recycled log it returns an error without moving on. The store now looks at the types first.
 
-Our earlier checks missed the first two because they failed only writes, and only those of a running store. They missed the third because
-they tried six places in each small file, and about one bit in five hundred has that effect.
+Our earlier checks missed the first two because they never made a sync fail, and never stopped a first start at just that call. They
+missed the third because they tried six places in each small file, and only one bit of each record has that effect.
 
 **A wrong guess.** The third fault first showed as a trial that was slow, on a busy machine. We sampled a healthy run, saw it copying files,
 and blamed the machine. It was found half an hour later, when a trial had used nine minutes. Opening an image now has a watchdog.
