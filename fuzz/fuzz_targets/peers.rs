@@ -143,7 +143,9 @@ fn claims_far_slot(message: &Message) -> bool {
     let any_far = |votes: &[Vote]| votes.iter().any(|vote| vote.slot > FAR);
     match message {
         Message::Group(_, GroupMessage::Vote { slot, .. } | GroupMessage::Accept { slot, .. }) => *slot > FAR,
-        Message::Group(_, GroupMessage::Promise { applied, votes, .. }) => *applied > FAR || any_far(votes),
+        Message::Group(_, GroupMessage::Promise { applied, votes, .. }) => {
+            *applied > FAR || votes.iter().any(|vote| vote.slot > FAR)
+        }
         Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
             groups.iter().any(|(_, stored)| stored.acceptor.highest > FAR || any_far(&stored.votes))
         }

@@ -6,11 +6,12 @@ use bytes::Bytes;
 
 use crate::context::Env;
 use crate::divergence::Purpose;
+use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
     AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
-    History, Instant, Items, ListGroups, Need, NodeId, Page, Scope, Shard, ShardMessage, Slot, SlotDigest,
-    Stored, Tenant, TxnId,
+    History, Instant, Items, ListGroups, Need, NodeId, Page, Shard, ShardMessage, Slot, SlotDigest, Stored,
+    Tenant, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -18,8 +19,6 @@ pub(crate) const REPLY_BYTES: usize = 1 << 20;
 /// The limit for the entries of a group that is far behind. It gets one reply in each round trip, and in that time
 /// its leader may write this much. With smaller replies, a replica could never catch up with that.
 const LONG_REPLY_BYTES: usize = 8 << 20;
-/// A page of a list ends after this many groups have been scanned, even if few of them were wanted.
-const MAX_SCANNED: usize = 1 << 17;
 /// A reply has at most this many entries of one group.
 const MAX_ENTRIES: usize = 1024;
 /// At most this many groups catch up in one write, because a client of any of them waits for all.
@@ -420,91 +419,4 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
         Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None }),
         None => Ok(entries()?.unwrap_or(Fetched::Nothing)),
     }
-}
-
-fn list<D: Disk>(disk: &D, request: ListGroups, last: GroupId) -> Result<ShardMessage, D::Error> {
-    let since = if let Scope::Summary { since } = request.scope { since } else { None };
-    let (mut found, mut scanned, mut next) = (Vec::new(), 0, None);
-    disk.scan(request.from, last, &mut |group, acceptor, head| {
-        if found.len() >= request.limit.max(1) as usize || scanned >= MAX_SCANNED {
-            next = Some(group);
-            return ControlFlow::Break(());
-        }
-        scanned += 1;
-        if since.is_none_or(|since| acceptor.touched > since) {
-            found.push((group, acceptor, head));
-        }
-        ControlFlow::Continue(())
-    })?;
-    let items = match request.scope {
-        Scope::Summary { .. } => Items::Summary(found.into_iter().filter_map(summarize).collect()),
-        Scope::Inventory => Items::Inventory(with_votes(disk, found, &mut next)?),
-    };
-    Ok(ShardMessage::Listing { token: request.token, items, next })
-}
-
-fn summarize((group, acceptor, head): (GroupId, AcceptorState, Head)) -> Option<(GroupId, Slot)> {
-    let slot = if Rule::SummaryCoversApplied.is_off() {
-        acceptor.highest
-    } else {
-        acceptor.highest.max(head.applied)
-    };
-    (slot > Slot(0)).then_some((group, slot))
-}
-
-/// Loads again each group that has undecided votes, so that they and its head show one moment.
-fn with_votes<D: Disk>(
-    disk: &D,
-    found: Vec<(GroupId, AcceptorState, Head)>,
-    next: &mut Option<GroupId>,
-) -> Result<Vec<(GroupId, Stored)>, D::Error> {
-    let (mut items, mut bytes) = (Vec::with_capacity(found.len()), 0);
-    for (group, acceptor, head) in found {
-        if bytes >= REPLY_BYTES {
-            *next = Some(group);
-            break;
-        }
-        let stored = if acceptor.highest > head.applied {
-            disk.load(group)?
-        } else {
-            Stored { acceptor, head, votes: Vec::new() }
-        };
-        bytes += stored.votes.iter().map(|vote| vote.entry.size()).sum::<usize>();
-        items.push((group, stored));
-    }
-    Ok(items)
-}
-
-fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Error> {
-    Ok(match items {
-        Items::Summary(items) => {
-            Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
-        }
-        Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, acceptor, head| {
-            theirs.head.applied > head.applied
-                || theirs.acceptor.promise > acceptor.promise
-                || !theirs.votes.is_empty()
-        })?),
-    })
-}
-
-/// Keeps the items for which `is_news` holds, or whose group this disk lacks. They are in order, so one scan
-/// of the disk serves for all.
-fn keep_news<D: Disk, T>(
-    disk: &D,
-    items: Vec<(GroupId, T)>,
-    is_news: impl Fn(&T, AcceptorState, Head) -> bool,
-) -> Result<Vec<(GroupId, T)>, D::Error> {
-    let (Some(&(first, _)), Some(&(last, _))) = (items.first(), items.last()) else { return Ok(items) };
-    let (mut items, mut news) = (items.into_iter().peekable(), Vec::new());
-    disk.scan(first, last, &mut |group, acceptor, head| {
-        while let Some((id, item)) = items.next_if(|(id, _)| *id <= group) {
-            if id < group || is_news(&item, acceptor, head) {
-                news.push((id, item));
-            }
-        }
-        ControlFlow::Continue(())
-    })?;
-    news.extend(items);
-    Ok(news)
 }

@@ -106,6 +106,7 @@ mod ids;
 mod job;
 mod lease;
 mod link;
+mod listing;
 mod message;
 mod output;
 mod replica;

@@ -237,9 +237,6 @@ impl Env {
 
     pub fn send_due_pings(&mut self) {
         let Env { now, settings, links, .. } = self;
-        if *now < links.next_ping {
-            return;
-        }
         // The longer interval must leave a margin before the peer would seem late, or its grant would run out.
         let limit = settings.suspect_after.min(settings.lease) * 3 / 4;
         let is_idle = links.activity == Activity::Idle;

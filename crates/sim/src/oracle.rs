@@ -80,7 +80,7 @@ impl Oracle {
         }
         assert!(
             head.lease_regions == log.lease_regions_after(head.applied),
-            "agreement: {node} has the wrong readers"
+            "agreement: {node} has the wrong lease regions"
         );
     }
 

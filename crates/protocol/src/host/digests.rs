@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Host;
 use crate::context::Env;
+use crate::dense_map::DenseMap;
 use crate::group::Input;
 use crate::job::Work;
 use crate::replica::Replica;
@@ -94,22 +95,25 @@ impl Host {
         let mut unsent = std::mem::take(&mut self.digests.unsent);
         unsent.sort_unstable_by_key(|&((group, slot, _), _)| (group, std::cmp::Reverse(slot)));
         unsent.dedup_by_key(|((group, ..), _)| *group);
-        let mut messages: BTreeMap<NodeId, Vec<SlotDigest>> = BTreeMap::new();
+        let mut messages: DenseMap<NodeId, Vec<SlotDigest>> = DenseMap::default();
+        let count = unsent.len();
         for (digest @ (group, ..), is_background) in unsent {
             let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { continue };
             if !is_background {
                 self.digests.sent.push_back((self.env.now, digest));
             }
-            let count = replica.peers().count().max(1);
+            let peers = replica.peers().count().max(1);
             // Each peer gets whole ranges of ids. If neighbours went to different peers, all four would read
             // every block.
             let range = usize::from(u16::from_be_bytes([group.0[0], group.0[1]]) >> 2);
-            let (skipped, told) = if is_background { (range % count, 1) } else { (0, count) };
+            let (skipped, told) = if is_background { (range % peers, 1) } else { (0, peers) };
             for peer in replica.peers().skip(skipped).take(told) {
-                messages.entry(peer).or_default().push(digest);
+                messages.get_or_insert_with(peer, || Vec::with_capacity(count)).push(digest);
             }
         }
-        messages.into_iter().for_each(|(peer, digests)| self.env.send(peer, Message::Digests(digests)));
+        for (peer, digests) in messages.iter_mut() {
+            self.env.send(peer, Message::Digests(std::mem::take(digests)));
+        }
     }
 
     /// Sends a peer that has come back the digests that it may have missed. Otherwise a difference that arose

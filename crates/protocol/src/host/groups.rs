@@ -108,7 +108,10 @@ impl Host {
         let Some(replica) = self.replicas.get_mut(shard) else { return };
         let (env, Groups { busy, spare, loading, cache, .. }) = (&mut self.env, &mut self.groups);
         env.links.note_activity();
-        let mark = replica.marks.remove(id).inspect(|&slot| env.backlog.admit(id, slot));
+        let mark = if replica.marks.is_empty() { None } else { replica.marks.remove(id) };
+        if let Some(slot) = mark {
+            env.backlog.admit(id, slot);
+        }
         let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
         let cx = &mut Cx { env, replica };
         let mut entry = match busy.entry(id) {

@@ -403,7 +403,9 @@ impl Host {
                 }
             }
         }
-        self.env.send_due_pings();
+        if self.env.links.next_ping() <= self.env.now {
+            self.env.send_due_pings();
+        }
     }
 
     /// Puts a durable vote in the stream. It reports the grants as they are now, because a pong may have left

@@ -1,8 +1,8 @@
-//! An operator's mistakes with stores that were set aside.
+//! Stores and folders that an operator puts back.
 
 use std::time::Duration;
 
-use crate::machines::{all_become_ready, cluster};
+use crate::machines::{all_become_ready, cluster, copy_folder};
 use crate::rig::eventually;
 
 #[tokio::test]
@@ -48,4 +48,33 @@ async fn a_store_from_before_a_salvage_is_neither_deleted_nor_put_back() {
     for node in &nodes {
         assert_eq!(node.count(1).await, 1, "a write that was given up came back at {}", node.name);
     }
+}
+
+/// The three nodes that have the last write go back to earlier copies of their folders, with no reboot.
+#[tokio::test]
+async fn three_disks_that_have_lost_synced_writes_wait_for_a_salvage() {
+    let mut nodes = cluster().await;
+    for node in &mut nodes {
+        node.kill().await;
+    }
+    let copies: Vec<_> = nodes[..3].iter().map(|node| node.duplicate()).collect();
+    nodes[..3].iter_mut().for_each(|node| node.start());
+    all_become_ready(&nodes[..3]).await;
+    assert_eq!(nodes[0].client().mark(1, 2).await.unwrap(), 2);
+    for (node, copy) in nodes.iter_mut().zip(&copies) {
+        node.kill().await;
+        std::fs::remove_dir_all(node.data()).unwrap();
+        copy_folder(&copy.data(), &node.data());
+    }
+    nodes.iter_mut().for_each(|node| node.start());
+    for node in &nodes[..3] {
+        node.complains("have lost writes").await;
+    }
+    let is_salvaged = async || {
+        _ = nodes[4].order("cluster salvage --accept-data-loss").await;
+        nodes[0].readiness().await.is_ok()
+    };
+    eventually("the shards are salvaged", is_salvaged).await;
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[0].count(1).await, 1);
 }

@@ -409,7 +409,7 @@ impl Model for Recovery {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("majorities intersect", |_, state: &State| state.tallies != [None, None]),
-            Property::sometimes("a seat recovers and counts", |_, state: &State| {
+            Property::sometimes("a replica recovers and counts", |_, state: &State| {
                 let counts =
                     |node: &Node| node.status == Status::Good && node.own.counter > 0 && node.holds[0];
                 state.tallies[0].is_none() && state.nodes.iter().any(counts)

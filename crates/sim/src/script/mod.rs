@@ -336,7 +336,7 @@ impl Stage {
         let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
             let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
             let parts: Vec<String> = writes
-                .chain(entry.lease_regions.map(|replicas| format!("(readers: {})", letters(replicas))))
+                .chain(entry.lease_regions.map(|regions| format!("(lease regions: {})", letters(regions))))
                 .collect();
             format!("slot {slot}: {}\n", if parts.is_empty() { "nothing".into() } else { parts.join(" ") })
         });
@@ -349,7 +349,7 @@ impl Stage {
         let log = self.world.oracle.logs.get(&self.group);
         let lease_regions = log.map(|log| log.lease_regions_after(Slot(log.end().0))).unwrap_or_default();
         format!(
-            "leader: {}, readers: {}",
+            "leader: {}, lease regions: {}",
             letters(ballot.iter().map(|ballot| ballot.region).collect()),
             letters(lease_regions)
         )
