@@ -16,7 +16,7 @@ use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
 use crate::query::{Aggregation, Listing, Query, Searcher};
-use crate::{Index, Invalid, ReadSet, Rows, Scope, Wish, layout, pb};
+use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, layout, pb};
 
 /// A reply takes no more entities once it is this long. One more can add 1 MiB, and some clients
 /// refuse 4 MiB.
@@ -206,14 +206,14 @@ pub struct Reply {
     pub work: u64,
     /// What would have shortened the scan, if it was long.
     #[serde(skip)]
-    pub wish: Option<Wish>,
+    pub wish: Option<IndexRequest>,
 }
 
 impl Reply {
     /// The index that the read asks for, if the group has room for it.
     pub fn wanted(&self) -> Option<Index> {
         match &self.wish {
-            Some(Wish::Build(index)) => Some(index.clone()),
+            Some(IndexRequest::Build(index)) => Some(index.clone()),
             _ => None,
         }
     }
@@ -227,7 +227,7 @@ pub struct Unanswered {
     /// As in [`Reply::work`].
     pub work: u64,
     /// As in [`Reply::wish`].
-    pub wish: Option<Wish>,
+    pub wish: Option<IndexRequest>,
 }
 
 /// Answers from `rows`, which show the log up to `applied`, however much work that takes. For tests and tools.

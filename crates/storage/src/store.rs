@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_entity::{Catalog, Index, Read, Reply, Wish};
+use quorate_entity::{Catalog, Index, IndexRequest, Read, Reply};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
     Partition, Saved, Slot, Stamp, Stored,
@@ -118,10 +118,10 @@ impl Store {
     }
 
     /// Does what a long scan has asked for, in the background. Never blocks.
-    pub fn grant(&self, group: GroupId, wish: Wish) {
+    pub fn grant(&self, group: GroupId, wish: IndexRequest) {
         match wish {
-            Wish::Build(index) => self.want_index(group, index),
-            Wish::MakeRoom => self.parts.indexer.want_room(&self.parts, group),
+            IndexRequest::Build(index) => self.want_index(group, index),
+            IndexRequest::MakeRoom => self.parts.indexer.want_room(&self.parts, group),
         }
     }
 

@@ -13,7 +13,7 @@ const MAX_AUTOMATIC_BYTES: usize = 256;
 
 /// What a long scan asks of its group's indexes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Wish {
+pub enum IndexRequest {
     /// This index would have served the scan. Pass it to [`upkeep`](crate::upkeep).
     Build(Index),
     /// An index would have served the scan, but the group has as many as it may. See [`make_room`].
@@ -22,15 +22,16 @@ pub enum Wish {
 
 /// Whether a group that has the indexes `held` may get `index` as an automatic one.
 pub fn has_room_for(held: &[GroupIndex], index: &Index) -> bool {
-    matches!(wish_for(held, index.clone()), Some(Wish::Build(_)))
+    matches!(wish_for(held, index.clone()), Some(IndexRequest::Build(_)))
 }
 
 /// What a group with these indexes should do to get `index`, if it may have it and does not yet.
-pub fn wish_for(held: &[GroupIndex], index: Index) -> Option<Wish> {
+pub fn wish_for(held: &[GroupIndex], index: Index) -> Option<IndexRequest> {
     let columns = index.columns.iter().map(|sort| 16 + sort.property.len());
     let is_short = index.kind.len() + columns.sum::<usize>() <= MAX_AUTOMATIC_BYTES;
     let is_new = held.iter().all(|held| held.index != index);
-    (is_short && is_new).then(|| if is_full(held) { Wish::MakeRoom } else { Wish::Build(index) })
+    (is_short && is_new)
+        .then(|| if is_full(held) { IndexRequest::MakeRoom } else { IndexRequest::Build(index) })
 }
 
 fn is_full(held: &[GroupIndex]) -> bool {

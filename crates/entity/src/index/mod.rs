@@ -8,7 +8,7 @@ mod catalog;
 mod row;
 mod upkeep;
 
-pub use automatic::{Wish, has_room_for, make_room, wish_for};
+pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
 use compact_str::CompactString;
 pub use row::{Row, follows, revise};

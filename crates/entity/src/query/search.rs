@@ -16,7 +16,7 @@ use crate::ordered::{self, Edge};
 use crate::rows::{continue_if, try_scan};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
-use crate::{Corrupt, Rows, Wish, layout};
+use crate::{Corrupt, IndexRequest, Rows, layout};
 
 /// A search asks for an index if it looks at this many rows, beyond four for each result.
 const LONG_SCAN: usize = 128;
@@ -59,7 +59,7 @@ pub struct Searcher<'a, R> {
     indexes: &'a [GroupIndex],
     examined: usize,
     /// What would have spared a long scan, if there was one.
-    pub wish: Option<Wish>,
+    pub wish: Option<IndexRequest>,
 }
 
 /// An entity that a scan has come to.

@@ -1,6 +1,6 @@
 //! Declaring, building, dropping and outgrowing indexes.
 
-use quorate_entity::{Catalog, Wish, pb};
+use quorate_entity::{Catalog, IndexRequest, pb};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
@@ -91,7 +91,7 @@ fn a_group_gets_only_so_many_indexes_by_asking() {
     assert_eq!(granted, 8);
 
     // Their places are not lost for good.
-    assert_eq!(replica.read(&listing(&newest())).wish, Some(Wish::MakeRoom));
+    assert_eq!(replica.read(&listing(&newest())).wish, Some(IndexRequest::MakeRoom));
     replica.rows.write(quorate_entity::make_room(&replica.rows).unwrap().unwrap());
     while replica.upkeep(None) {}
     let wanted = replica.read(&listing(&newest())).wanted();

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use prost::Message;
 use quorate_entity::pb::composite_filter::Operator as Junction;
 use quorate_entity::pb::query_result_batch::MoreResultsType as More;
-use quorate_entity::{Meter, Read, Signal, Stopped, Wish, pb};
+use quorate_entity::{IndexRequest, Meter, Read, Signal, Stopped, pb};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, newest};
@@ -139,7 +139,7 @@ fn a_scan_that_finds_nothing_for_long_returns_an_unfinished_batch() {
 #[test]
 fn a_read_that_is_refused_still_asks_for_its_index() {
     let refusal = mailbox("", 1000).metered(&listing(&newest()), &Meter::allowing(500_000)).unwrap_err();
-    assert!(matches!(refusal.wish, Some(Wish::Build(_))));
+    assert!(matches!(refusal.wish, Some(IndexRequest::Build(_))));
 }
 
 #[test]
