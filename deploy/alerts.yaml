@@ -115,6 +115,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found its store damaged, and keeps it until it has recovered. Check the disk, and that it has room for both."
+      - alert: QuorateDiskHasBadBlocks
+        expr: increase(quorate_bad_files_total[1d]) > 0 or increase(quorate_groups_damaged_total[1d]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a bad block, and repairs the groups that it held from other regions. Replace the disk if this repeats."
+      - alert: QuorateGroupStaysDamaged
+        expr: quorate_groups_damaged > 0
+        for: 30m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has found no other region to repair {{ $value }} damaged groups from. `quorate verify` lists them."
+      - alert: QuorateScrubberIsBehind
+        expr: quorate_scrub_lag_seconds > 86400
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its store once in `scrub_every_s`, so bad blocks stay unnoticed for longer."
       - alert: QuorateLinkDamagesFrames
         expr: increase(quorate_damaged_frames_total[1h]) > 0
         labels: { severity: warning }

@@ -159,9 +159,7 @@ class SkippingIterator : public InternalIterator {
 
   bool MaySkipTo(const std::string& next) const {
     auto userKey = [](const std::string& key) { return key.empty() ? Slice() : ExtractUserKey(key); };
-    const auto properties = table_.GetTableProperties();
-    return quorate_may_skip(table_.watcher_.get(), table_.number_, Lend(properties->column_family_name),
-                            Lend(userKey(passed_)), Lend(userKey(next)));
+    return quorate_may_skip(table_.watcher_.get(), table_.number_, Lend(userKey(passed_)), Lend(userKey(next)));
   }
 
   const GuardedTable& table_;

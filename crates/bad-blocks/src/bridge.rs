@@ -103,19 +103,13 @@ unsafe extern "C" fn quorate_release_watcher(watcher: *mut Arc<dyn Watcher>) {
 unsafe extern "C" fn quorate_may_skip(
     watcher: *const Arc<dyn Watcher>,
     table: u64,
-    family: Bytes,
     after: Bytes,
     before: Bytes,
 ) -> bool {
     // SAFETY: the caller holds the watcher, and lends the bytes for this call.
-    let (watcher, [family, after, before]) =
-        unsafe { (&*watcher, [family, after, before].map(|it| it.to_vec())) };
+    let (watcher, after, before) = unsafe { (&*watcher, after.to_vec(), before.to_vec()) };
     let bound = |key: Vec<u8>| Some(key).filter(|key| !key.is_empty());
-    watcher.may_skip(
-        table,
-        &String::from_utf8_lossy(&family),
-        Gap { after: bound(after), before: bound(before) },
-    )
+    watcher.may_skip(table, Gap { after: bound(after), before: bound(before) })
 }
 
 #[unsafe(no_mangle)]

@@ -37,7 +37,7 @@ pub trait Watcher: Send + Sync + 'static {
     /// Whether a compaction may leave out a gap in the table with that file number.
     ///
     /// If it does, the keys in the gap go back to older versions, and deleted ones reappear, in snapshots too.
-    fn may_skip(&self, table: u64, family: &str, gap: Gap) -> bool;
+    fn may_skip(&self, table: u64, gap: Gap) -> bool;
 
     /// Whether the database is to go on taking writes after a compaction has failed in this way.
     fn survives(&self, failure: &str) -> bool;

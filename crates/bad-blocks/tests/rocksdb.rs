@@ -23,8 +23,7 @@ struct Recorder {
 }
 
 impl Watcher for Recorder {
-    fn may_skip(&self, _: u64, family: &str, gap: Gap) -> bool {
-        assert_eq!(family, "default");
+    fn may_skip(&self, _: u64, gap: Gap) -> bool {
         self.gaps.lock().unwrap().push(gap);
         self.allows.load(Relaxed)
     }
@@ -109,6 +108,24 @@ fn by_itself_rocksdb_stops_all_writes_even_if_the_bad_keys_have_been_deleted() {
     assert!(table.exists(), "a table in level 0 cannot be deleted");
     db.compact_range(NOTHING, NOTHING);
     assert!(db.put("any", "write").is_err());
+}
+
+#[test]
+fn by_itself_rocksdb_brings_back_deleted_keys_if_the_bad_table_is_deleted() {
+    let (dir, mut options) = (TempDir::new().unwrap(), options(false, None));
+    options.set_level_compaction_dynamic_level_bytes(false);
+    let db = open(&options, dir.path()).unwrap();
+    let flush_to = |level| {
+        db.flush().unwrap();
+        let table = db.live_files().unwrap().into_iter().find(|table| table.level == 0).unwrap();
+        rewrite_table(&db, &rocksdb::LiveFile { level, ..table }).unwrap();
+    };
+    (1..=3).for_each(|number| db.put(key(number), "old").unwrap());
+    flush_to(2);
+    db.delete(key(2)).unwrap();
+    flush_to(1);
+    db.delete_file_in_range(key(2), key(2)).unwrap();
+    assert_eq!(db.get(key(2)).unwrap().unwrap(), b"old");
 }
 
 /// Flips a bit in every part of a table in turn: data, filter, index, properties and footer.

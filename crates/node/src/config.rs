@@ -44,6 +44,9 @@ pub struct Config {
     pub max_request_mib: usize,
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
+    /// The period in which the scrubber reads the whole store once. Zero turns it off.
+    #[serde(default = "number::<604_800>")]
+    pub scrub_every_s: usize,
     #[serde(alias = "threads")]
     pub workers: Option<usize>,
     #[serde(default = "number::<2000>", alias = "longest_beat_us")]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quorate_cluster::Directory;
-use quorate_protocol::{Notice, ReplicaStatus, Shard};
+use quorate_protocol::{Notice, ReplicaStatus, Shard, Stop};
 use quorate_worker::Workers;
 
 const LOG_EVERY: Duration = Duration::from_secs(1);
@@ -39,6 +39,8 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
                     None => changes.push((status, vec![shard])),
                 }
             }
+            // The store has logged this already.
+            Notice::Stop { stop: Some(Stop::Damaged), .. } => {}
             Notice::Stop { group, stop: Some(why) } => {
                 tracing::error!(%group, ?why, "the replicas of a group differ, so this node has stopped serving it");
             }

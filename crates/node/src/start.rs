@@ -48,6 +48,7 @@ impl Node {
         let (config, store) = (Arc::new(config), Arc::new(store));
         read_counter(&mut counter, &mut saved)?;
         check_owner(&store, &config)?;
+        store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
         let ticket = membership::draw_ticket(&store)?;
         let map = match membership::load_map(&store, config.cluster.shards)? {

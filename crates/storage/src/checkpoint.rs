@@ -20,6 +20,7 @@ use rocksdb::WriteBatch;
 
 use crate::engine::layout::{self, Family, Generation};
 use crate::engine::reader::{Reach, Tables};
+use crate::engine::tuning;
 use crate::memory::change_set::{ChangeSet, ShardChanges};
 use crate::memory::metadata::Metadata;
 use crate::parts::Parts;
@@ -45,7 +46,7 @@ pub fn take(parts: &Parts) -> Result<()> {
     let forgotten = Vec::from_iter(shards.iter().filter(|(_, it)| it.is_cleared).map(|(shard, _)| **shard));
     engine.write(|| {
         for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
-            diverged::keep_aside(&engine.folder, &captured.clone().into_view(Reach::Sweep)?)?;
+            diverged::keep_aside(&engine.folder, captured.clone().into_view(Reach::Sweep))?;
         }
         let mut batch = WriteBatch::with_capacity_bytes(bytes as usize);
         // RocksDB inserts a run of ascending keys without searching, so each family is written in one go.
@@ -77,6 +78,14 @@ pub fn take(parts: &Parts) -> Result<()> {
     parts.forgotten.lock().extend(forgotten);
     parts.maintenance.ring();
     Ok(())
+}
+
+/// [`take`], without waiting for compactions. A bad block may be holding those up, and it is only after a checkpoint
+/// that they can get past it.
+pub fn take_despite_backlog(parts: &Parts) -> Result<()> {
+    parts.engine.change_settings(&tuning::compacting(false))?;
+    take(parts)?;
+    parts.change_settings(&tuning::compacting(true))
 }
 
 /// Adds one shard's changes to one family, in the order of their keys. Nothing is read, so no bad block can stop it.

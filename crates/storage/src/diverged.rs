@@ -8,14 +8,21 @@ use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
 
 use crate::folder::Folder;
-use crate::{Result, View};
+use crate::{Error, Result, View};
 
 const FOLDER: &str = "diverged";
 
 /// Writes the group's entities to a file, each as its length in four bytes, big-endian, and then an
 /// encoded `EntityResult`. The file is named for the group, the slot and a checksum of the rows, so that
-/// it never replaces a file with other contents.
-pub fn keep_aside(data: &Folder, view: &View) -> Result<()> {
+/// it never replaces a file with other contents. A damaged copy cannot be kept.
+pub fn keep_aside(data: &Folder, view: Result<View>) -> Result<()> {
+    match view.and_then(View::unless_damaged).and_then(|view| write(data, &view)) {
+        Err(Error::GroupDamaged(_)) => Ok(()),
+        kept => kept,
+    }
+}
+
+fn write(data: &Folder, view: &View) -> Result<()> {
     let (group, checksum) = (view.group(), view.checksum()?);
     if checksum.applied.0 == 0 {
         return Ok(());

@@ -12,6 +12,10 @@ pub enum Error {
     /// Counts as a lost disk. The folder is marked, so that it will not open again.
     #[error("the store is damaged, and must be set aside and recovered from the other regions: {0}")]
     Damaged(String),
+    /// This node's copy of one group cannot be read. The rest of the store is in order, and the group will be
+    /// repaired from a peer. Until then another region must serve it.
+    #[error("this node's copy of the group is damaged, and is being replaced from another region: {0}")]
+    GroupDamaged(String),
     /// A full or failing disk. What was saved before is intact.
     #[error("the disk failed, and the write was not saved (free some space or mend it, then restart): {0}")]
     Io(String),
@@ -39,6 +43,7 @@ impl Error {
         match self {
             Error::WouldBlock => "the data is not in memory",
             Error::Damaged(why)
+            | Error::GroupDamaged(why)
             | Error::Io(why)
             | Error::Incompatible(why)
             | Error::Unreadable(why)

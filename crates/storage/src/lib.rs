@@ -5,6 +5,8 @@
 //! [RocksDB](engine), sorted and atomically. A restart [replays](replay) the log from the last checkpoint, so a
 //! crash loses only a suffix of the changes. The older part of the log is kept for peers that catch up.
 //!
+//! A [bad block](damage) among the rows costs only the groups that it held, which peers then repair.
+//!
 //! The log and RocksDB's files share the folder `state/`, and are only ever copied, moved or deleted together.
 //! `docs/storage.md` describes the design.
 
@@ -12,6 +14,7 @@
 
 mod cached;
 mod checkpoint;
+mod damage;
 mod diverged;
 mod engine;
 mod error;
@@ -28,6 +31,7 @@ mod transfer;
 mod vote_log;
 
 pub use cached::Cached;
+pub use damage::DamageReport;
 pub use engine::Sizes;
 pub use engine::reader::Reach;
 pub use engine::tuning::Options;

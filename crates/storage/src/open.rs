@@ -6,6 +6,7 @@ use std::path::Path;
 use quorate_protocol::Saved;
 use rocksdb::{ColumnFamilyDescriptor, DB, WriteBatch};
 
+use crate::damage::mark::During;
 use crate::engine::layout::{self, Family, Format};
 use crate::engine::reader::Reach;
 use crate::engine::tuning::Tuning;
@@ -46,7 +47,7 @@ pub fn create(folder: &Folder, tuning: &Tuning, options: &Options) -> Result<Par
     batch.put(layout::FORMAT, layout::encode(&Format::of(options)));
     db.write_without_wal(batch)?;
     let (engine, segments) =
-        (Engine::new(db, folder, Purpose::Serving, None), SegmentLog::open(&folder.state())?);
+        (Engine::new(db, folder, tuning, Purpose::Serving, None), SegmentLog::open(&folder.state())?);
     let parts = Parts::load(engine, segments, vote_log::draw(), options)?;
     parts.log.begin_after(0)?;
     checkpoint::take(&parts)?;
@@ -60,19 +61,27 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Re
     let segments = SegmentLog::open(&state)?;
     recover::check_beginning(&segments, cut)?;
     let db = DB::open_cf_descriptors(&tuning.state()?, &state, families(tuning, true))?;
-    let parts =
-        Parts::load(Engine::new(db, folder, Purpose::Serving, Some(lock)), segments, cut.salt, options)?;
+    let parts = Parts::load(
+        Engine::new(db, folder, tuning, Purpose::Serving, Some(lock)),
+        segments,
+        cut.salt,
+        options,
+    )?;
 
     let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Fail)?;
     ending.gap.or(failed.into_values().next()).map_or(Ok(()), Err)?;
-    install::discard_staged(&parts, |_| true)?;
+    install::discard_staged(&parts, During::Replay, |_| true)?;
     drop_applied_votes(&parts)?;
     parts.indexer.load(&parts)?;
 
     // The last frame may have been read from the kernel's cache, and never reach the disk. This checkpoint holds all
     // that was replayed, so nothing will depend on that frame.
     parts.log.begin_after(ending.position)?;
-    checkpoint::take(&parts)?;
+    if parts.engine.is_backlogged() {
+        checkpoint::take_despite_backlog(&parts)?;
+    } else {
+        checkpoint::take(&parts)?;
+    }
     if let Err(error) = parts.log.segments.free_unused(ending.position) {
         tracing::warn!(%error, "could not free the unused part of the vote log");
     }

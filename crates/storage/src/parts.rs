@@ -9,10 +9,11 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use quorate_protocol::{GroupId, Partition, Shard, Stamp};
 
 use crate::checkpoint::Retired;
+use crate::damage::scrubber::ScrubberState;
 use crate::engine::Engine;
 use crate::engine::layout::{Format, State};
 use crate::engine::reader::{Reach, Tables};
-use crate::engine::tuning::Limits;
+use crate::engine::tuning::{Limits, Settings};
 use crate::group::apply::Windows;
 use crate::maintenance::Alarm;
 use crate::maintenance::indexer::Indexer;
@@ -60,6 +61,7 @@ pub struct Parts {
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
     pub maintenance: Alarm,
+    pub scrubber: ScrubberState,
 }
 
 impl Parts {
@@ -90,6 +92,7 @@ impl Parts {
             exports: Exports::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),
+            scrubber: ScrubberState::default(),
         })
     }
 
@@ -133,6 +136,11 @@ impl Parts {
     /// Syncs if much is waiting. Catch-up logs entries and pages, and may do so for long without a batch.
     pub fn sync_if_much_waits(&self) -> Result<()> {
         if self.log.waiting_bytes() > MAX_WAITING_BYTES { self.sync() } else { Ok(()) }
+    }
+
+    /// Changes RocksDB's settings at once, and asks for the checkpoint that must follow.
+    pub fn change_settings(&self, settings: &Settings) -> Result<()> {
+        self.engine.change_settings(settings).map(|()| self.usage.request_checkpoint())
     }
 
     /// A value that belongs to the whole node.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use quorate_protocol::{Entry, GroupId, Partition};
 
+use crate::damage::mark::{self, During};
 use crate::engine::layout;
 use crate::group::apply;
 use crate::maintenance::indexer;
@@ -47,6 +48,7 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             Logged::AcceptorState(group, _)
             | Logged::Vote(group, _)
             | Logged::Page(group, _)
+            | Logged::Damaged(group)
             | Logged::Applied(Applied { group, .. }) => {
                 lanes[usize::from(group.0[15]) % THREADS].push((group, record, at, entry.take()));
                 return Ok(());
@@ -82,6 +84,7 @@ fn run(parts: &Parts, lanes: &mut [Vec<Step>], failed: &Mutex<BTreeMap<GroupId, 
             Logged::Applied(_) | Logged::Page(..) if failed.lock().contains_key(&group) => Ok(()),
             Logged::Applied(applied) => apply::replay(parts, applied, at, entry),
             Logged::Page(_, page) => install::replay(parts, group, &page),
+            Logged::Damaged(_) => mark::mark(parts, group, During::Replay),
             other => return parts.memory_of(group).perform(&other, at),
         };
         if let Err(error) = result {

@@ -194,7 +194,7 @@ impl Source {
         // The second way finds the newest checkpoint whose files are all there, if there is one.
         let db = open("").or_else(|error| open("best_efforts_recovery=true").map_err(|_| error))?;
         let cut = open::read_cut(&db, layout::Format::of(options))?;
-        let engine = Engine::new(db, copy, Purpose::Salvage, None);
+        let engine = Engine::new(db, copy, tuning, Purpose::Salvage, None);
         let parts = Parts::load(engine, SegmentLog::open(&state)?, cut.salt, options)?;
         let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Skip)?;
         if let Some(gap) = ending.gap.or(recover::check_beginning(&parts.log.segments, cut).err()) {

@@ -3,6 +3,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use quorate_entity::{Catalog, Index, IndexRequest, Read, Reply};
@@ -12,6 +13,7 @@ use quorate_protocol::{
 };
 use rocksdb::Cache;
 
+use crate::damage::{DamageReport, scrubber};
 use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
@@ -47,7 +49,7 @@ impl Store {
 
     /// Makes the batches that have been appended durable, with all that was visible before them, and returns the
     /// new stamp of each partition that had any. Only one thread may call it at a time. Once any write has
-    /// failed, or any read has found damage, it always fails.
+    /// failed, or a read has found the whole store damaged, it always fails.
     pub fn sync(&self) -> Result<Vec<(Partition, Stamp)>> {
         // The stamps are taken first, so the sync covers their batches.
         let partitions = (0..).map(Partition).zip(&self.parts.partitions);
@@ -147,6 +149,23 @@ impl Store {
         self.parts.sync()
     }
 
+    /// The groups of a partition that wait for a peer's state. The caller passes each to
+    /// [`Host::damaged`](quorate_protocol::Host::damaged), again and again. It never waits for the disk.
+    pub fn damaged_groups(&self, partition: Partition) -> Vec<GroupId> {
+        self.parts.memory(partition).metadata.damaged.iter().copied().collect()
+    }
+
+    /// Has every file read and checked once in each `period`, from where the last run left off. Until this is called,
+    /// or with a period of zero, the store finds only the damage that reads and compactions run into.
+    pub fn scrub_every(&self, period: Duration) {
+        scrubber::set_period(&self.parts, period);
+    }
+
+    /// What it knows about its bad blocks.
+    pub fn damage(&self) -> DamageReport {
+        scrubber::report(&self.parts)
+    }
+
     /// What all its files take. It looks at each, so it may block.
     pub fn folder_bytes(&self) -> u64 {
         let deleted = self.background.deleter.lock().held();
@@ -206,7 +225,7 @@ impl Disk for Store {
 
     fn keep_aside(&self, group: GroupId) -> Result<()> {
         self.parts.exports.withdraw(group);
-        diverged::keep_aside(&self.parts.engine.folder, &self.view(group, Reach::Sweep)?)
+        diverged::keep_aside(&self.parts.engine.folder, self.view(group, Reach::Sweep))
     }
 
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>> {
@@ -224,7 +243,10 @@ impl Disk for Store {
     }
 
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
-        self.parts.exports.page(&self.parts, group, from)
+        match self.parts.exports.page(&self.parts, group, from) {
+            Err(Error::GroupDamaged(_)) => Ok(None),
+            page => page,
+        }
     }
 
     fn install(&self, group: GroupId, page: &Page) -> Result<()> {

@@ -168,6 +168,14 @@ impl Driver {
         self.synced.notify_waiters();
     }
 
+    /// Tells the protocol which of this partition's groups the store holds damaged copies of, so that it repairs them.
+    pub fn report_damage(&self) {
+        let damaged = self.shared.store.damaged_groups(self.partition);
+        if !damaged.is_empty() {
+            self.act(|host, now| damaged.into_iter().for_each(|group| host.damaged(now, group)));
+        }
+    }
+
     /// Ends when this partition's freshness counter covers all that has been written to the store so far.
     pub(crate) async fn advance_counter(&self) {
         let seq = self.act(|host, now| host.advance_stamp(now));

@@ -205,7 +205,10 @@ impl Worker {
 
     fn or_fail<T>(&self, result: Result<T, Error>) -> Result<T, AttemptError> {
         result.map_err(|error| {
-            self.shared.failure.report(error);
+            // The store sees to a damaged group by itself, and all other groups are still served.
+            if !matches!(error, Error::GroupDamaged(_)) {
+                self.shared.failure.report(error);
+            }
             AttemptError::Elsewhere
         })
     }

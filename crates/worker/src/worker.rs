@@ -261,6 +261,7 @@ impl Worker {
         if now >= meters.expired + EXPIRE_EVERY {
             meters.expired = now;
             self.snapshots.borrow_mut().expire(now);
+            self.drivers().for_each(|driver| driver.report_damage());
         }
     }
 

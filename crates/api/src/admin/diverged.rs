@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use http::StatusCode;
 use quorate_node::Node;
 use quorate_protocol::{GroupId, Report, Stop};
+use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::group::Held;
@@ -74,6 +75,9 @@ pub async fn keep(
 }
 
 pub async fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
+    if let Err(damage @ quorate_storage::Error::GroupDamaged(_)) = node.store().view(group, Reach::Memory) {
+        return Err(format!("{damage}. Nothing was changed. Choose another region"));
+    }
     let told = node.overrule(group).await.ok_or("it is not in good standing for that group's shard")?;
     Ok(told.iter().map(|seat| region_of(node, seat)).collect())
 }

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use http::StatusCode;
 use quorate_node::{Node, Role};
 use quorate_protocol::{HotGroup, RegionId, ReplicaStatus, Report};
-use quorate_storage::Reach;
+use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
 
 use super::{QUICK, Question, Refusal, ask, bad_request, region_of};
@@ -62,6 +62,8 @@ pub struct NodeStatus {
     pub waiting_for: BTreeMap<String, usize>,
     pub stale_groups: usize,
     pub stopped_groups: super::StoppedGroups,
+    /// The bad blocks that its store has found since the node started, and how its scrubber is doing.
+    pub damage: DamageReport,
     pub catch_up: CatchUp,
     pub links: Vec<Link>,
     pub disk_bytes: u64,
@@ -164,6 +166,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
         waiting_for,
         stale_groups: stale_groups(&report),
         stopped_groups: super::diverged::stopped_groups(node, &report),
+        damage: store.damage(),
         catch_up,
         links: node.id().region.others().map(|seat| link(node, &report, seat)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),

@@ -16,6 +16,7 @@ use http::header::CONTENT_TYPE;
 use quorate_admission::Class;
 use quorate_node::Node;
 use quorate_protocol::{LinkReport, MAJORITY, RegionId, ReplicaReport, ReplicaStatus, Report};
+use quorate_storage::DamageReport;
 
 pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     calls::register();
@@ -30,6 +31,7 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
     page.seats(&report);
     page.work(&report);
     page.divergence(&report);
+    page.damage(node.store().damage(), &report);
     page.links(&node, &report);
     let _ = prometheus::TextEncoder::new().encode_utf8(&prometheus::gather(), &mut page.0);
     ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], page.0)
@@ -93,6 +95,26 @@ impl Page {
             "Groups that it does not serve now for that reason.",
             report.stopped_groups,
         );
+    }
+
+    fn damage(&mut self, damage: DamageReport, report: &Report) {
+        let events = |name: &str| report.events.get(name).copied().unwrap_or(0);
+        self.one("scrubbed_bytes_total", "What the scrubber has read and checked.", damage.scrubbed_bytes);
+        self.one(
+            "scrub_lag_seconds",
+            "How far the scrubber is behind its schedule.",
+            damage.scrub_lag_seconds,
+        );
+        self.one(
+            "bad_files_total",
+            "The store's files in which a bad block has been found.",
+            damage.bad_files,
+        );
+        let help = "Groups that this node has had to stop, because a bad block damaged its copy.";
+        self.one("groups_damaged_total", help, events("group_damaged"));
+        let help = "Damaged copies that it has replaced with a peer's.";
+        self.one("damaged_groups_repaired_total", help, events("damaged_group_repaired"));
+        self.one("groups_damaged", "Damaged copies that wait for a peer's now.", damage.damaged_groups);
     }
 
     fn links(&mut self, node: &Node, report: &Report) {

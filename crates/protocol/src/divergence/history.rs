@@ -42,6 +42,7 @@ pub enum Stop {
     /// An operator has chosen the copy in that region.
     Overruled(RegionId),
     /// The disk cannot read some of this copy's rows. Its acceptor state and its head are intact.
+    /// This reason is never in a [`Record`](crate::Record), because the disk keeps it by itself.
     Damaged,
 }
 

@@ -49,7 +49,11 @@ pub(crate) struct Disputes {
 
 #[derive(Clone, Debug, Default)]
 struct Dispute {
+    /// What has been ruled about this replica's copy. It is never [`Stop::Damaged`].
     stop: Option<Stop>,
+    /// The disk says that the copy is damaged. The disk also remembers that, and forgets it in the very write that
+    /// installs another state, so the protocol saves no record of its own that a crash could leave behind.
+    is_damaged: bool,
     /// The batch that makes `stop` durable.
     saved_by: Seq,
     /// The replicas that this replica may take a state from, in place of its own.
@@ -77,6 +81,12 @@ pub(crate) enum Purpose {
     Answer { peer: NodeId, token: u64, theirs: History },
 }
 
+impl Dispute {
+    fn reason(&self) -> Option<Stop> {
+        if self.is_damaged { Some(Stop::Damaged) } else { self.stop }
+    }
+}
+
 impl Disputes {
     pub fn resuming(stopped: Vec<(GroupId, Stop)>) -> Disputes {
         let dispute = |(group, stop)| (group, Dispute { stop: Some(stop), ..Dispute::default() });
@@ -85,18 +95,22 @@ impl Disputes {
 
     /// Why this replica does not serve the group, if it does not.
     pub fn stop(&self, group: GroupId) -> Option<Stop> {
+        self.open.get(&group)?.reason()
+    }
+
+    /// What has been ruled about this replica's copy, whether or not it is damaged too.
+    pub fn ruling(&self, group: GroupId) -> Option<Stop> {
         self.open.get(&group)?.stop
     }
 
     /// The groups that are stopped because their replicas differ.
     pub fn differing(&self) -> impl Iterator<Item = (GroupId, Stop)> {
-        let stopped = self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)));
-        stopped.filter(|&(_, stop)| stop != Stop::Damaged)
+        self.open.iter().filter_map(|(&group, dispute)| Some((group, dispute.stop?)))
     }
 
     /// How many groups are stopped because their copies here are damaged.
     pub fn count_damaged(&self) -> usize {
-        self.open.values().filter(|dispute| dispute.stop == Some(Stop::Damaged)).count()
+        self.open.values().filter(|dispute| dispute.is_damaged).count()
     }
 
     /// Whether a crash could not take back the group's stop.
@@ -140,12 +154,35 @@ impl Env {
 
     /// Stops a group whose rows the disk cannot read, and begins its repair.
     pub fn note_damage(&mut self, replica: &Replica, group: GroupId) {
-        if self.disputes.stop(group) != Some(Stop::Damaged) {
-            self.set_stop(group, Some(Stop::Damaged));
+        if !std::mem::replace(&mut self.disputes.open.entry(group).or_default().is_damaged, true) {
+            self.count(Event::GroupDamaged);
+            self.out.notices.push(Notice::Stop { group, stop: Some(Stop::Damaged) });
             if self.disputes.rounds_this_second < MAX_ROUNDS_PER_SECOND {
                 self.next_round(replica, group);
             }
         }
+    }
+
+    /// A peer's state has been installed. Unless that peer had stopped the group, a stopped replica may serve it again.
+    pub fn note_installed(&mut self, replica: &Replica, group: GroupId, is_disputed: bool) {
+        let Some(dispute) = self.disputes.open.get_mut(&group).filter(|it| it.reason().is_some()) else {
+            return;
+        };
+        let was_ruled = dispute.stop.is_some();
+        if std::mem::take(&mut dispute.is_damaged) {
+            (dispute.sources, dispute.round) = (RegionSet::NONE, None);
+            self.count(Event::DamageRepaired);
+        }
+        if is_disputed {
+            return;
+        }
+        if was_ruled {
+            self.count(Event::GroupRepaired);
+        } else {
+            self.out.notices.push(Notice::Stop { group, stop: None });
+        }
+        self.set_stop(group, None);
+        self.dispute(replica, group);
     }
 
     /// Rules on the round that is under way with the answers that it has, and begins another if need be.
@@ -159,7 +196,7 @@ impl Env {
             dispute.sources = RegionSet::NONE;
             return;
         }
-        let (token, may_repair) = (self.random.draw(), dispute.stop.is_some_and(Stop::is_condemned));
+        let (token, may_repair) = (self.random.draw(), dispute.reason().is_some_and(Stop::is_condemned));
         dispute.round = Some(Round { token, accounts: Accounts::default(), may_repair });
         self.disputes.rounds_this_second += 1;
         self.start(Work::ReadHistory { group, purpose: Purpose::Ask { token } });
@@ -206,10 +243,12 @@ impl Env {
         let Some(Round { accounts, may_repair, .. }) = &dispute.round else { return };
         let Some(Account { history: own, .. }) = &accounts.0[self.me.region.index()] else { return };
         let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.region.index()].is_some());
-        let stop = match (dispute.stop, accounts.refute(own)) {
+        let stop = match (dispute.reason(), accounts.refute(own)) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
-                    let is_allowed = |region| !matches!(stop, Stop::Overruled(chosen) if chosen != region);
+                    let ruling = dispute.stop;
+                    let is_allowed =
+                        |region| !matches!(ruling, Some(Stop::Overruled(chosen)) if chosen != region);
                     dispute.sources = accounts.sound().iter().filter(|&region| is_allowed(region)).collect();
                 }
                 return;
@@ -234,7 +273,7 @@ impl Env {
 
     /// Stops the group at this replica, or with `None` serves it again and closes its dispute.
     pub fn set_stop(&mut self, group: GroupId, stop: Option<Stop>) {
-        let before = self.disputes.stop(group);
+        let before = self.disputes.ruling(group);
         if stop.is_none() {
             self.disputes.open.remove(&group);
         }
@@ -244,9 +283,7 @@ impl Env {
         if stop.is_some() {
             let dispute = self.disputes.open.entry(group).or_default();
             (dispute.stop, dispute.saved_by, dispute.sources) = (stop, self.writer.open(), RegionSet::NONE);
-            if stop == Some(Stop::Damaged) {
-                self.count(Event::GroupDamaged);
-            } else if before.is_none() {
+            if before.is_none() {
                 self.count(Event::GroupStopped);
             }
         }

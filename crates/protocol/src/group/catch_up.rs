@@ -268,7 +268,7 @@ impl Group {
         let is_expected = expected == page.from.as_ref().map(|from| (peer, from));
         let is_useful = page.head.applied >= self.least_useful_state() && self.catch_up.may_ask(peer);
         if is_expected && self.catch_up.page.is_none() && is_useful {
-            if let Some(fork) = disputed.filter(|_| !self.is_stopped(cx)) {
+            if let Some(fork) = disputed.filter(|_| cx.env.disputes.ruling(self.id).is_none()) {
                 cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
             }
             self.catch_up.is_disputed = disputed.is_some();
@@ -300,7 +300,7 @@ impl Group {
         if page.next.is_none() {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
-            if self.is_stopped(cx) {
+            if cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }
         }
@@ -309,11 +309,6 @@ impl Group {
 
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
-        if self.is_stopped(cx) && !self.catch_up.is_disputed {
-            let was_damaged = cx.env.disputes.stop(self.id) == Some(Stop::Damaged);
-            cx.env.count(if was_damaged { Event::DamageRepaired } else { Event::GroupRepaired });
-            cx.env.set_stop(self.id, None);
-            cx.env.dispute(cx.replica, self.id);
-        }
+        cx.env.note_installed(cx.replica, self.id, self.catch_up.is_disputed);
     }
 }

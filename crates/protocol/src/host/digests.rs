@@ -50,7 +50,7 @@ impl Host {
     /// The disk says that it holds a damaged copy of the group. This replica stops serving the group, goes on
     /// voting in it, and replaces the copy with a peer's.
     ///
-    /// The caller repeats this for as long as the disk says so, because a repair can cross with new damage.
+    /// The caller repeats this for as long as the disk says so, after a restart too, and because a repair can cross with new damage.
     /// No answer depends on how soon that is, since the disk itself gives out nothing of a damaged copy.
     /// Script: damage/three_damaged_copies_of_one_group_are_repaired
     pub fn damaged(&mut self, now: Instant, group: GroupId) {

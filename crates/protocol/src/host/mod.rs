@@ -289,7 +289,7 @@ impl Host {
             }
             Finished::FetchAnswered { peer, mut fetched, needs, background } => {
                 for ((group, fetched), need) in fetched.iter_mut().zip(needs) {
-                    fetched.withhold_if_stopped(self.env.disputes.stop(*group), need);
+                    fetched.withhold_if_stopped(self.env.disputes.ruling(*group), need);
                 }
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };
                 self.env.send_on(lane, peer, Message::FetchReply { fetched, background });

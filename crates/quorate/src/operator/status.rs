@@ -93,6 +93,20 @@ fn link(Link { region, peers, healthy, round_trip_ms, unhealthy_round_trip_ms }:
     }
 }
 
+fn damage_notes(NodeStatus { damage, .. }: &NodeStatus) -> impl Iterator<Item = String> {
+    const HOUR: u64 = 3600;
+    let waiting = format!("{} damaged groups wait for a copy from another region", damage.damaged_groups);
+    let found =
+        format!("bad blocks were found in {} files since it started; check its disk", damage.bad_files);
+    let late = format!("its scrubber is {} hours behind its schedule", damage.scrub_lag_seconds / HOUR);
+    let notes = [
+        (damage.damaged_groups > 0, waiting),
+        (damage.bad_files > 0, found),
+        (damage.scrub_lag_seconds >= 2 * HOUR, late),
+    ];
+    notes.into_iter().filter_map(|(applies, note)| applies.then_some(note))
+}
+
 /// What needs a sentence.
 fn notes(Member { name, status, error }: &Member) -> Vec<String> {
     let mut notes: Vec<_> = error.iter().cloned().collect();
@@ -103,6 +117,7 @@ fn notes(Member { name, status, error }: &Member) -> Vec<String> {
         notes.extend(stopped.some.iter().map(|(group, why)| format!("group {group} is stopped: {why}")));
         let advice = format!("{} groups are stopped; see `quorate diverged --help`", stopped.count);
         notes.extend((stopped.count > 0).then_some(advice));
+        notes.extend(damage_notes(status));
         let building = status.indexes.iter().filter(|(_, built)| **built < 1.0);
         notes.extend(building.map(|(index, built)| format!("building {index}, {:.0}% done", built * 100.0)));
     }

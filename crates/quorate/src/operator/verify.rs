@@ -70,7 +70,7 @@ fn compare(client: &Client, parallel: u16) -> Result<Verdict> {
     verdict
 }
 
-fn print(Verdict { same, different, behind, findings, absent }: &Verdict) -> Result<()> {
+fn print(Verdict { same, different, behind, damaged, findings, absent }: &Verdict) -> Result<()> {
     let found = findings.iter().map(|Finding { group, key, different, detail }| {
         format!(
             "{}\t{group}\t{}\t{detail}",
@@ -81,7 +81,10 @@ fn print(Verdict { same, different, behind, findings, absent }: &Verdict) -> Res
     let unlisted = different + behind - findings.len() as u64;
     let more = (unlisted > 0).then(|| format!("and {unlisted} more"));
     let left_out = absent.iter().map(|(node, why)| format!("{node} was left out: {why}"));
+    let damage =
+        format!("{damaged} copies were damaged by bad blocks; those that are not listed have been repaired");
+    let damage = (*damaged > 0).then_some(damage);
     let summary =
         format!("{same} groups are the same, {different} differ, {behind} have a replica that is behind");
-    print_table(found.chain(more).chain(left_out).chain([summary]))
+    print_table(found.chain(more).chain(left_out).chain(damage).chain([summary]))
 }

@@ -14,7 +14,7 @@ use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::put_noise;
 use crate::load::Load;
-use crate::rig::{PATIENCE, Rig, eventually};
+use crate::rig::{PATIENCE, Rig, eventually, metric};
 
 const AMERICA: [Region; 3] = [UsEast, UsCentral, UsWest];
 const EUROPE: [Region; 2] = [EuWest, EuEast];
@@ -186,9 +186,18 @@ async fn bytes_are_flipped_in_a_log_and_in_tables() {
         to_nodes(&rig, &[region], |node| Fault::Start { node }).await;
         eventually("the damage is found", async || {
             rig.verifies();
-            was_found_damaged(&rig, region)
+            let repaired = || metric(rig.node(region), "quorate_damaged_groups_repaired_total ");
+            if extension == "blob" {
+                rig.status(region).is_some() && repaired().await > 0
+            } else {
+                was_found_damaged(&rig, region)
+            }
         })
         .await;
+        assert!(
+            extension != "blob" || !was_found_damaged(&rig, region),
+            "bad blobs have cost the whole store"
+        );
         rig.mend().await;
     }
     ends_whole(&rig, load).await;

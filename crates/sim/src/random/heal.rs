@@ -152,7 +152,14 @@ impl Healing<'_> {
             // Damage is planted without limit, so now and then it does take the last copy of a slot.
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
             if !holders.iter().any(|&node| is_readable(node) && can_catch_up(node)) {
-                let furthest = holders.into_iter().max_by_key(|&node| self.world.disk(node).applied(group));
+                // A replica that is moving has its copy on the old node.
+                let occupants = self.world.last_holders().iter().filter(|&node| {
+                    let status =
+                        self.world.host(node).and_then(|host| host.status(self.world.shard_of(group)));
+                    status.is_some()
+                });
+                let furthest =
+                    occupants.chain(holders).max_by_key(|&node| self.world.disk(node).applied(group));
                 if let Some(node) = furthest.filter(|&node| !is_readable(node)) {
                     self.world.count("run: damage took the last copy");
                     self.world.put_back_rows(node, group);

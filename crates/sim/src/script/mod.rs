@@ -359,7 +359,9 @@ impl Stage {
         let quality = |mistake| if mistake == 0 { "right" } else { "wrong" };
         let disk = self.world.disk(node);
         let copy = disk.groups.get(&self.group).cloned().unwrap_or_default();
-        let stop = match disk.stopped.get(&self.group) {
+        let damage =
+            self.world.host(node).and_then(|host| host.stop(self.group)).filter(|&it| it == Stop::Damaged);
+        let stop = match disk.stopped.get(&self.group).or(damage.as_ref()) {
             None => "",
             Some(Stop::Undecided(_)) => ", stopped",
             Some(Stop::Outvoted(_)) => ", outvoted",

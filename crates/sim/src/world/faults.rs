@@ -97,12 +97,13 @@ impl World {
         self.machines.iter_mut().for_each(|machine| machine.drive.next_mistake = None);
     }
 
-    /// Makes a damaged copy readable again, as only a backup could.
+    /// Makes a damaged copy readable again, as only a backup could, and restarts its node.
     pub fn put_back_rows(&mut self, node: Node, group: GroupId) {
-        // The replica cannot know where these rows came from, so whoever copies them may stop the group.
-        self.oracle.misapplied.insert(group);
+        self.crash(node);
         let copy = self.disk(node).groups[&group].clone();
         self.machine(node).drive.change(Change::Install(group, copy.rows, copy.head, copy.mistake));
+        self.machine(node).drive.sync_one();
+        self.start(node);
     }
 
     fn allows(&self, fault: Fault) -> bool {

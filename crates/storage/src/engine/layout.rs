@@ -11,10 +11,12 @@
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
 //! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
-//! | `meta`    | `staged/`, group           | nothing: the spare generation has rows                 |
+//! | `meta`    | `staged/`, group           | whether the rows in the spare generation are spoiled   |
+//! | `meta`    | `damaged/`, group          | nothing: the group's record says that it is damaged    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
+//! | `meta`    | `node/scrubbed`            | the time up to which the scrubber has done its work    |
 //! | `meta`    | `node/local/`, name        | whatever the node keeps under that name                |
 
 use std::ops::Range;
@@ -37,9 +39,11 @@ pub const STAMP: &[u8] = b"stamp/";
 pub const NODE: &[u8] = b"node/";
 pub const CATALOG: &[u8] = b"node/catalog";
 pub const SWEEP: &[u8] = b"node/sweep";
+pub const SCRUBBED: &[u8] = b"node/scrubbed";
 pub const REPLICA: &[u8] = b"replica/";
 pub const VOTE: &[u8] = b"vote/";
 pub const STAGED: &[u8] = b"staged/";
+pub const DAMAGED: &[u8] = b"damaged/";
 pub const LOCAL: &[u8] = b"node/local/";
 pub const STOPPED: &[u8] = b"stopped/";
 
@@ -58,6 +62,8 @@ pub enum Family {
 impl Family {
     pub const ALL: [Family; 4] = [Family::Meta, Family::Groups, Family::Records, Family::Rows];
     pub const KEYED_BY_GROUP: [Family; 3] = [Family::Groups, Family::Records, Family::Rows];
+    /// The families in which a bad block costs only some groups. They hold nothing that a vote depends on.
+    pub const REPAIRABLE: [Family; 2] = [Family::Records, Family::Rows];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -116,6 +122,8 @@ pub struct State {
     pub pointers: SkipPointers,
     /// Where the vote log has the last entry. Most peers that are behind lack only that one.
     pub last_entry: Position,
+    /// The rows cannot be trusted, and neither can the digests. See `damage/`.
+    pub is_damaged: bool,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -172,6 +180,10 @@ pub fn stamp_key(partition: Partition) -> Vec<u8> {
 
 pub fn staged_key(group: GroupId) -> Vec<u8> {
     [STAGED, &group.0].concat()
+}
+
+pub fn damaged_key(group: GroupId) -> Vec<u8> {
+    [DAMAGED, &group.0].concat()
 }
 
 pub fn stopped_key(group: GroupId) -> Vec<u8> {

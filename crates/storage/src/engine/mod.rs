@@ -7,15 +7,17 @@ pub mod tuning;
 
 use std::fs::File;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 
 use layout::Family;
 use parking_lot::Mutex;
-use quorate_protocol::Shard;
+use quorate_protocol::{GroupId, Shard};
 use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch};
 use serde::Serialize;
-use tuning::Settings;
+use tuning::{Settings, Tuning};
 
+use crate::damage::Findings;
 use crate::folder::Folder;
 use crate::vote_log::Cut;
 use crate::{Error, Result};
@@ -52,8 +54,12 @@ pub(crate) enum Purpose {
 pub(crate) struct Engine {
     pub db: DB,
     pub folder: Folder,
+    /// Where bad blocks are reported.
+    pub findings: Arc<Findings>,
     purpose: Purpose,
     wanted_settings: Mutex<Option<Settings>>,
+    /// How many changes of settings no flush has followed yet. Each keeps RocksDB from deleting files.
+    unproved_changes: AtomicUsize,
     /// Damage, or a failed write. After either, nothing more is written: when a sync has failed, the
     /// kernel may drop the pages and let the next one succeed.
     fatal: OnceLock<Error>,
@@ -63,12 +69,14 @@ pub(crate) struct Engine {
 
 impl Engine {
     /// Takes over a database, and keeps the data folder's `lock` for as long as that is open.
-    pub fn new(db: DB, folder: &Folder, purpose: Purpose, lock: Option<File>) -> Engine {
+    pub fn new(db: DB, folder: &Folder, tuning: &Tuning, purpose: Purpose, lock: Option<File>) -> Engine {
         Engine {
             db,
             folder: folder.clone(),
+            findings: tuning.findings.clone(),
             purpose,
             wanted_settings: Mutex::default(),
+            unproved_changes: AtomicUsize::default(),
             fatal: OnceLock::new(),
             _lock: lock,
         }
@@ -83,6 +91,22 @@ impl Engine {
         match self.folder.diagnose(error.into()) {
             damage @ Error::Damaged(_) if self.purpose == Purpose::Serving => self.stop(damage),
             other => other,
+        }
+    }
+
+    /// [`Engine::failed`] for a read of a group's record or rows, where a bad block costs only that group.
+    pub fn failed_in(&self, group: GroupId, error: rocksdb::Error) -> Error {
+        // The file is not read again here, as it is for other failures. It may have been replaced by now, and
+        // whoever goes on to mark the group makes a second attempt anyway.
+        let is_bad_block = |why: &str| why.starts_with("Corruption") || why.contains("While pread");
+        match Error::from(error) {
+            Error::Damaged(why) | Error::Io(why)
+                if self.purpose == Purpose::Serving && is_bad_block(&why) =>
+            {
+                self.findings.report_read(group, &why);
+                Error::GroupDamaged(why)
+            }
+            other => self.failed(other),
         }
     }
 
@@ -115,16 +139,26 @@ impl Engine {
 
     /// Waits until the tables hold the checkpoint that was taken at `cut`, which has been written.
     pub fn flush_through(&self, cut: Cut) -> Result<()> {
-        let Some(settings) = self.wanted_settings.lock().take() else { return self.flush(cut) };
+        let wanted = self.wanted_settings.lock().take();
+        wanted.map_or(Ok(()), |settings| self.change_settings(&settings))?;
+        let changes = self.unproved_changes.swap(0, SeqCst);
+        self.flush(cut)?;
+        Ok((0..changes).try_for_each(|_| self.db.enable_file_deletions())?)
+    }
+
+    /// Has RocksDB take these settings at once. It deletes no file from now until the end of the next checkpoint.
+    pub fn change_settings(&self, settings: &Settings) -> Result<()> {
         // If RocksDB has just failed to save its manifest, it does not know which tables that names, and keeps them
         // all. Changing a setting makes it forget that. A flush that succeeds proves that the manifest is sound.
-        self.db.disable_file_deletions()?;
-        for of_family in settings.chunk_by(|one, other| one.0 == other.0) {
-            let pairs = Vec::from_iter(of_family.iter().map(|(_, name, value)| (*name, value.as_str())));
-            self.db.set_options_cf(self.family(of_family[0].0), &pairs)?;
-        }
-        self.flush(cut)?;
-        Ok(self.db.enable_file_deletions()?)
+        self.write(|| {
+            self.db.disable_file_deletions()?;
+            for of_family in settings.chunk_by(|one, other| one.0 == other.0) {
+                let pairs = Vec::from_iter(of_family.iter().map(|(_, name, value)| (*name, value.as_str())));
+                self.db.set_options_cf(self.family(of_family[0].0), &pairs)?;
+            }
+            self.unproved_changes.fetch_add(1, SeqCst);
+            Ok(())
+        })
     }
 
     fn flush(&self, cut: Cut) -> Result<()> {
@@ -148,13 +182,26 @@ impl Engine {
     /// Frees the space of a run of forgotten shards, in a cluster of `shards`. It may take minutes.
     pub fn reclaim(&self, first: Shard, last: Shard, shards: u16) {
         let span = layout::group_span(first.bounds(shards).0, last.bounds(shards).1);
+        Family::KEYED_BY_GROUP.into_iter().for_each(|family| self.compact(family, &span));
+    }
+
+    /// Compacts a span of keys down to the last level, which drops all that has been deleted. It may take minutes.
+    pub fn compact(&self, family: Family, span: &Range<Vec<u8>>) {
         let mut options = rocksdb::CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         // The tombstones may have reached the last level already, while a snapshot still needed what they cover.
         options.set_bottommost_level_compaction(rocksdb::BottommostLevelCompaction::ForceOptimized);
-        for family in Family::KEYED_BY_GROUP {
-            self.db.compact_range_cf_opt(self.family(family), Some(&span.start), Some(&span.end), &options);
-        }
+        self.db.compact_range_cf_opt(self.family(family), Some(&span.start), Some(&span.end), &options);
+    }
+
+    /// Whether compaction is so far behind that a flush may have to wait for it.
+    pub fn is_backlogged(&self) -> bool {
+        let of = |family, name: &str| self.db.property_int_value_cf(self.family(family), name).ok().flatten();
+        Family::ALL.into_iter().any(|family| {
+            of(family, "rocksdb.num-files-at-level0") > Some(tuning::LEVEL_0_SLOWDOWN as u64 / 2)
+                || of(family, "rocksdb.actual-delayed-write-rate") > Some(0)
+                || of(family, "rocksdb.is-write-stopped") > Some(0)
+        })
     }
 
     /// Whether RocksDB is at work in the background, and so may delete files.

@@ -9,7 +9,7 @@ use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use serde::de::DeserializeOwned;
 
 use super::Engine;
-use super::layout::{self, Family};
+use super::layout::{self, Family, State};
 use crate::group::record::GroupRecord;
 use crate::{Error, Result};
 
@@ -44,6 +44,8 @@ pub struct Tables {
     /// For gets, by [`Reach`].
     options: [ReadOptions; 3],
     snapshot: OwnedSnapshot,
+    /// RocksDB's sequence number, which grows with every checkpoint.
+    pub sequence: u64,
 }
 
 impl Tables {
@@ -51,7 +53,7 @@ impl Tables {
     pub fn latest(engine: &Arc<Engine>) -> Arc<Tables> {
         let snapshot = OwnedSnapshot::new(engine.clone(), |engine| engine.db.snapshot());
         let options = [Reach::Memory, Reach::Disk, Reach::Sweep].map(|reach| options(&snapshot, reach));
-        Arc::new(Tables { options, snapshot })
+        Arc::new(Tables { options, snapshot, sequence: engine.db.latest_sequence_number() })
     }
 
     /// A way to read them.
@@ -86,18 +88,32 @@ impl Reader<'_> {
     /// What `take` makes of a key's value, if the key has one.
     pub fn get<T>(self, family: Family, key: &[u8], take: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
         let options = &self.tables.options[self.reach as usize];
-        match self.engine.db.get_pinned_cf_opt(self.engine.family(family), key, options) {
-            Ok(value) => Ok(value.map(|value| take(&value))),
-            Err(error) => Err(self.engine.failed(error)),
+        let value = self.engine.db.get_pinned_cf_opt(self.engine.family(family), key, options);
+        Ok(self.check(family, key, value)?.map(|value| take(&value)))
+    }
+
+    /// Ends every read that began at `key`. Even one that has succeeded may have seen rows that a bad block hid.
+    fn check<T>(self, family: Family, key: &[u8], read: std::result::Result<T, rocksdb::Error>) -> Result<T> {
+        if !Family::REPAIRABLE.contains(&family) {
+            return read.map_err(|error| self.engine.failed(error));
         }
+        let group = GroupId(layout::field(key, 0)?);
+        if self.engine.findings.has_spoiled(self.tables.sequence, group) {
+            return Err(Error::GroupDamaged(
+                "a bad block has been given up since this snapshot was taken".into(),
+            ));
+        }
+        read.map_err(|error| self.engine.failed_in(group, error))
     }
 
     /// The values of several keys, read together. A key that cannot be read gives an error that has not been
     /// reported to the engine, so the caller must either do without it or read that key again by itself.
     pub fn get_many<K: AsRef<[u8]>>(self, family: Family, keys: &[K]) -> Vec<Result<Option<Bytes>>> {
-        let (family, options) = (self.engine.family(family), &self.tables.options[self.reach as usize]);
-        let values = self.engine.db.batched_multi_get_cf_opt(family, keys, false, options);
-        values.into_iter().map(|value| Ok(value?.map(|value| Bytes::copy_from_slice(&value)))).collect()
+        let (handle, options) = (self.engine.family(family), &self.tables.options[self.reach as usize]);
+        let values =
+            self.engine.db.batched_multi_get_cf_opt(handle, keys, false, options).into_iter().zip(keys);
+        let checked = values.map(|(value, key)| self.check(family, key.as_ref(), Ok(value?)));
+        checked.map(|value| Ok(value?.map(|value| Bytes::copy_from_slice(&value)))).collect()
     }
 
     /// A key's value, decoded.
@@ -110,6 +126,18 @@ impl Reader<'_> {
     pub fn record(self, group: GroupId) -> Result<GroupRecord> {
         let value = self.get(Family::Records, &group.0, Bytes::copy_from_slice)?;
         value.map_or_else(|| Ok(GroupRecord::default()), GroupRecord::decode)
+    }
+
+    /// [`Reader::record`], or else a record that has only the group's head, and says that the group is damaged.
+    pub fn record_or_head(self, group: GroupId) -> Result<GroupRecord> {
+        match self.record(group) {
+            Err(Error::GroupDamaged(_)) => Ok(GroupRecord::empty(State {
+                head: self.head(group)?,
+                is_damaged: true,
+                ..State::default()
+            })),
+            record => record,
+        }
     }
 
     /// What the replica has promised in a group.
@@ -140,7 +168,7 @@ impl Reader<'_> {
         while let Some((key, value)) = cursor.item() {
             allowance = allowance.checked_sub(1).ok_or(Error::WouldBlock)?;
             if visit(key, value).map_err(|error| self.engine.failed(error))?.is_break() {
-                return Ok(());
+                break;
             }
             if reverse {
                 cursor.prev();
@@ -148,7 +176,7 @@ impl Reader<'_> {
                 cursor.next();
             }
         }
-        cursor.status().map_err(|error| self.engine.failed(error))
+        self.check(family, &span.start, cursor.status())
     }
 
     /// [`Reader::scan`], forwards and to the end.

@@ -1,5 +1,6 @@
 //! The store's limits, and RocksDB's settings. `journal/storage-engine.md` has the measurements behind them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rocksdb::{
@@ -8,11 +9,14 @@ use rocksdb::{
 };
 
 use crate::Result;
+use crate::damage::Findings;
 use crate::engine::layout::{Family, GROUP_LEN};
 use crate::maintenance::space::Space;
 
 const MIB: usize = 1 << 20;
 pub const MIN_BLOCK_BYTES: usize = 4 * MIB;
+/// With this many tables in level 0 of any family, checkpoints wait for compaction.
+pub const LEVEL_0_SLOWDOWN: i32 = 32;
 
 /// How a store is opened.
 #[derive(Clone, Debug)]
@@ -65,6 +69,8 @@ impl Limits {
 /// Makes the settings of the database and its families, which share one cache.
 pub(crate) struct Tuning {
     pub cache: Cache,
+    /// Where the database reports its bad blocks.
+    pub findings: Arc<Findings>,
     /// The size of a table. Write buffers have it too, but only checkpoints flush them.
     buffer: usize,
 }
@@ -73,6 +79,7 @@ impl Tuning {
     pub fn new(options: &Options) -> Tuning {
         Tuning {
             cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(MIN_BLOCK_BYTES), 0),
+            findings: Arc::default(),
             buffer: buffer(options.cache_bytes),
         }
     }
@@ -87,8 +94,10 @@ impl Tuning {
         // written anew for each change, and comes into use by a rename only once it has been synced.
         options.set_max_manifest_file_size(1);
         options.set_max_background_jobs(cores().clamp(3, 6) as i32);
-        Ok(options
-            .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?)
+        let mut options = options
+            .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
+        quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
+        Ok(options)
     }
 
     pub fn family(&self, family: Family) -> rocksdb::Options {
@@ -97,7 +106,7 @@ impl Tuning {
         options.set_compression_type(DBCompressionType::Lz4);
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
         options.set_max_write_buffer_number(4);
-        options.set_level_zero_slowdown_writes_trigger(32);
+        options.set_level_zero_slowdown_writes_trigger(LEVEL_0_SLOWDOWN);
         options.set_level_zero_stop_writes_trigger(48);
         options.set_target_file_size_base(self.buffer as u64);
         options.set_max_bytes_for_level_base(4 * self.buffer as u64);
@@ -124,6 +133,7 @@ impl Tuning {
             }
         }
         options.set_block_based_table_factory(&table);
+        quorate_bad_blocks::guard_tables(&mut options, self.findings.clone());
         options
     }
 
@@ -159,6 +169,16 @@ fn buffer(cache_bytes: usize) -> usize {
 
 /// Some of RocksDB's settings, each with its family and its name.
 pub type Settings = Vec<(Family, &'static str, String)>;
+
+/// Turns RocksDB's own compactions on or off. While they are off, it never delays a write or a flush for them.
+pub fn compacting(is_on: bool) -> Settings {
+    Family::ALL.map(|family| (family, "disable_auto_compactions", (!is_on).to_string())).into()
+}
+
+/// Says whether compactions move the live values out of old blob files, so that those can be deleted.
+pub fn collecting_blobs(is_on: bool) -> Settings {
+    vec![(Family::Rows, "enable_blob_garbage_collection", is_on.to_string())]
+}
 
 /// The settings that follow the data.
 pub fn changing(space: &Space, cache_bytes: usize) -> Settings {

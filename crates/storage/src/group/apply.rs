@@ -9,6 +9,7 @@ use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, 
 
 use super::load;
 use super::lock::{GroupLock, GroupWrite};
+use crate::damage::mark::{self, During};
 use crate::engine::layout::{self, State};
 use crate::engine::reader::Reach;
 use crate::memory::Memory;
@@ -77,7 +78,7 @@ pub fn apply_all(
     if advances.len() > 1 {
         load::prefetch(parts, advances.iter().map(|advance| advance.group), false);
     }
-    let decide = |advance| decide(parts, advance, effort, Reach::Disk);
+    let decide = |advance| decide_or_mark(parts, advance, effort, During::Service);
     let (mut all, mut has_logged_entries) = (Vec::with_capacity(advances.len()), false);
     for decided in advances.iter().map(decide).collect::<Result<Vec<_>>>()? {
         let (advanced, has_logged_entry) = decided.commit(parts, class, is_in_use)?;
@@ -102,12 +103,15 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
         || Error::Damaged(format!("the vote log lacks the entry of slot {} of group {group}", slot.0));
     let entries = vec![entry.or_else(voted).ok_or_else(missing)?];
     let advance = Advance { group, entries, head: Head { applied: slot, ..Head::default() } };
-    let decided = decide(parts, &advance, Effort::Long, Reach::Disk).map_err(|error| match error {
-        Error::Refused(why) => Error::Damaged(format!("the vote log does not continue the tables: {why}")),
-        other => other,
-    })?;
+    let decided =
+        decide_or_mark(parts, &advance, Effort::Long, During::Replay).map_err(|error| match error {
+            Error::Refused(why) => {
+                Error::Damaged(format!("the vote log does not continue the tables: {why}"))
+            }
+            other => other,
+        })?;
     assert_eq!(decided.digests_before.len(), 1, "a long apply gets through its first entry");
-    if decided.digests_before[0] != record.digest_before {
+    if decided.digests_before[0] != record.digest_before && !decided.before.is_damaged {
         tracing::warn!(%group, slot = slot.0, "executing this group's log again gave another digest than before");
     }
     decided.finish(parts, Class::Heavy, true, |_, state| {
@@ -131,6 +135,15 @@ struct Decided<'a> {
     work: Duration,
 }
 
+fn decide_or_mark<'a>(
+    parts: &'a Parts,
+    advance: &'a Advance,
+    effort: Effort,
+    during: During,
+) -> Result<Decided<'a>> {
+    mark::surviving(parts, advance.group, during, || decide(parts, advance, effort, Reach::Disk))
+}
+
 fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Decided<'a>> {
     let &Advance { group, ref entries, head } = advance;
     let (lock, view, (catalog, mut window)) =
@@ -152,8 +165,11 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
             head.applied.0
         )));
     }
-    let applied =
-        quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)?;
+    let applied = if before.is_damaged {
+        pass_over(entries)
+    } else {
+        quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)?
+    };
 
     let entries = &entries[..applied.effects.len()];
     let (mut state, mut digests_before) = (before, Vec::with_capacity(entries.len()));
@@ -168,6 +184,12 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
     write.record.iter_mut().for_each(|record| record.state = state);
     let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
     Ok(Decided { lock, entries, digests_before, before, write, outcomes, needs_upkeep, window, work })
+}
+
+/// A damaged group's entries are logged and move its head like any others, but they change no row and decide nothing.
+fn pass_over(entries: &[Entry]) -> quorate_entity::Applied {
+    let outcomes = vec![None; entries.iter().map(|entry| entry.txns.len()).sum()];
+    quorate_entity::Applied { effects: vec![0; entries.len()], outcomes, ..Default::default() }
 }
 
 impl Decided<'_> {
@@ -237,7 +259,7 @@ impl Decided<'_> {
         if self.needs_upkeep {
             parts.indexer.want(parts, group, None);
         }
-        Ok(Advanced { head: after.head, digest: after.digest, outcomes, is_damaged: false })
+        Ok(Advanced { head: after.head, digest: after.digest, outcomes, is_damaged: after.is_damaged })
     }
 }
 

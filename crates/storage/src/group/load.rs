@@ -36,8 +36,10 @@ pub fn load(parts: &Parts, group: GroupId, reach: Reach) -> Result<Stored> {
         drop(memory);
         let reader = tables.within(reach);
         let acceptor_state = acceptor_state.map_or_else(|| reader.acceptor_state(group), Ok)?;
-        let record = head.is_none().then(|| reader.record(group)).transpose()?;
+        let record = head.is_none().then(|| reader.record_or_head(group)).transpose()?;
         let head = head.or(record.as_ref().map(|record| record.state.head)).unwrap_or_default();
+        // What stands in for an unreadable record must not be cached as if it were the group's own.
+        let record = record.filter(|record| !record.state.is_damaged);
         read = Some((tables, acceptor_state, record, head));
     }
 }
@@ -78,14 +80,14 @@ pub fn state(parts: &Parts, group: GroupId, reach: Reach) -> Result<State> {
     }
     let tables = memory.tables.clone();
     drop(memory);
-    Ok(tables.within(reach).record(group)?.state)
+    Ok(tables.within(reach).record_or_head(group)?.state)
 }
 
 /// The group's digest after a slot, unless that has not been applied or has been trimmed.
 pub fn digest(parts: &Parts, group: GroupId, slot: Slot, reach: Reach) -> Result<Option<Digest>> {
     if let Some(cached) = parts.memory_of(group).cache.peek(&group) {
-        let State { head, digest, .. } = cached.record.state;
-        match head.applied.0.checked_sub(slot.0).map(|back| back as usize) {
+        let State { head, digest, is_damaged, .. } = cached.record.state;
+        match head.applied.0.checked_sub(slot.0).filter(|_| !is_damaged).map(|back| back as usize) {
             None => return Ok(None),
             Some(0) => return Ok(Some(digest)),
             Some(back) => {

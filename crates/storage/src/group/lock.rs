@@ -6,7 +6,7 @@ use quorate_entity::Changes;
 use quorate_protocol::{GroupId, Partition};
 
 use super::record::GroupRecord;
-use super::view::View;
+use super::view::{Captured, View};
 use crate::engine::reader::Reach;
 use crate::memory::change_set::GroupChanges;
 use crate::memory::changed_rows::{ChangedRows, RowEdits};
@@ -65,6 +65,26 @@ impl<'a> GroupLock<'a> {
         wait: bool,
         peek: impl FnOnce(&mut Memory) -> Result<T>,
     ) -> Result<(GroupLock<'a>, View, T)> {
+        let (lock, captured, peeked) = GroupLock::capture(parts, group, wait, peek)?;
+        Ok((lock, captured.into_view(reach)?, peeked))
+    }
+
+    /// Waits for a group's lock, and returns its record, or what stands in for that if it cannot be read.
+    pub fn acquire_record(parts: &'a Parts, group: GroupId) -> Result<(GroupLock<'a>, GroupRecord)> {
+        match GroupLock::capture(parts, group, true, |_| Ok(()))? {
+            (lock, Captured::Warm(view), ()) => Ok((lock, view.record().clone())),
+            (lock, Captured::Cold(_, tables), ()) => {
+                Ok((lock, tables.within(Reach::Sweep).record_or_head(group)?))
+            }
+        }
+    }
+
+    fn capture<T>(
+        parts: &'a Parts,
+        group: GroupId,
+        wait: bool,
+        peek: impl FnOnce(&mut Memory) -> Result<T>,
+    ) -> Result<(GroupLock<'a>, Captured, T)> {
         let partition = parts.partition_of(group);
         let mut memory = parts.memory(partition);
         while memory.locked.contains_key(&group) {
@@ -81,7 +101,7 @@ impl<'a> GroupLock<'a> {
         drop(memory);
         let lock =
             GroupLock { parts, partition, group, active_rows, cuts, began: Instant::now(), is_held: true };
-        Ok((lock, captured.into_view(reach)?, peeked))
+        Ok((lock, captured, peeked))
     }
 
     /// How long the holder has had the lock.
@@ -121,6 +141,11 @@ impl<'a> GroupLock<'a> {
         if let Some(record) = &record {
             memory.listings.note_write(group, changed.as_ref());
             memory.metadata.drop_votes_through(group, record.state.head.applied);
+            if record.state.is_damaged {
+                memory.metadata.damaged.insert(group);
+            } else {
+                memory.metadata.damaged.remove(&group);
+            }
             let cached = memory.cache.peek_mut(&group).map(|mut cached| cached.record = record.clone());
             if cached.is_none() && is_in_use {
                 memory.cache.insert(group, CachedGroup::new(record.clone()));

@@ -97,7 +97,15 @@ impl View {
         if let Some(tables) = read_from {
             parts.memory_of(group).offer(&tables, group, Some(&view.record), None);
         }
-        Ok(view)
+        view.unless_damaged()
+    }
+
+    /// Refuses a group that is marked as damaged. Only the holder of a group's lock ever gets a view of such a one.
+    pub(crate) fn unless_damaged(self) -> Result<View> {
+        match self.record.state.is_damaged {
+            true => Err(Error::GroupDamaged("some of its rows were in a bad block".into())),
+            false => Ok(self),
+        }
     }
 
     /// The group that it shows.

@@ -193,9 +193,15 @@ fn revise(
             std::thread::sleep(BACK_OFF);
             return Ok(true);
         }
+        // A damaged group gets its indexes with the state that replaces it.
+        Err(Error::GroupDamaged(_)) => return Ok(false),
         acquired => acquired?,
     };
-    let Some(changes) = change(&view)? else { return Ok(false) };
+    let changes = match view.clone().unless_damaged().and_then(|view| change(&view)) {
+        Ok(None) | Err(Error::GroupDamaged(_)) => return Ok(false),
+        Ok(Some(changes)) => changes,
+        Err(error) => return Err(error),
+    };
     match lock.commit(
         GroupWrite::revising(view.record(), changes),
         (Class::Heavy, Duration::ZERO),

@@ -1,5 +1,5 @@
-//! The store's two threads. One takes checkpoints. The other does everything that nothing waits for, so a failure
-//! there is a warning and a retry. Both sleep while the store is idle.
+//! The store's three threads. One takes checkpoints, and one is the [scrubber]. The last does everything else that
+//! nothing waits for, so a failure there is a warning and a retry. All sleep while the store is idle.
 
 pub mod deleter;
 pub mod indexer;
@@ -16,6 +16,7 @@ use parking_lot::{Condvar, Mutex};
 use rocksdb::Cache;
 use space::Space;
 
+use crate::damage::scrubber;
 use crate::engine::tuning;
 use crate::parts::Parts;
 use crate::transfer::install;
@@ -59,7 +60,7 @@ impl Alarm {
     }
 
     /// Waits for a ring or the deadline. Returns false if the thread is to end.
-    fn wait_until(&self, deadline: Instant) -> bool {
+    pub fn wait_until(&self, deadline: Instant) -> bool {
         let mut state = self.state.lock();
         self.signal.wait_while_until(&mut state, |state| !state.has_rung && !state.is_closing, deadline);
         state.has_rung = false;
@@ -73,6 +74,7 @@ pub struct Background {
     pub deleter: Arc<Mutex<PacedDeleter>>,
     checkpoints: Option<JoinHandle<()>>,
     maintenance: Option<JoinHandle<()>>,
+    scrubber: Option<JoinHandle<()>>,
 }
 
 impl Background {
@@ -87,15 +89,23 @@ impl Background {
             space: Space::default(),
             settings: Vec::new(),
             rounds: 0,
+            opened: Instant::now(),
             first_position: parts.log.synced(),
             last_position: parts.log.synced(),
             reclaiming: None,
         };
-        let mut background =
-            Background { parts: parts.clone(), deleter, checkpoints: None, maintenance: None };
+        let mut background = Background {
+            parts: parts.clone(),
+            deleter,
+            checkpoints: None,
+            maintenance: None,
+            scrubber: None,
+        };
         let (parts, named) = (parts.clone(), |name: &str| thread::Builder::new().name(name.into()));
         background.checkpoints = Some(named("store-checkpoint").spawn(move || take_checkpoints(&parts))?);
         background.maintenance = Some(named("store-tidy").spawn(move || maintenance.run())?);
+        let parts = background.parts.clone();
+        background.scrubber = Some(named("store-scrub").spawn(move || scrubber::run(&parts))?);
         Ok(background)
     }
 }
@@ -106,9 +116,19 @@ impl Drop for Background {
         let _ = self.parts.sync();
         self.parts.usage.alarm.close();
         self.parts.maintenance.close();
+        self.parts.engine.findings.alarm.close();
+        // A checkpoint may be waiting for compactions that only the scrubber could have unblocked.
+        if self.parts.engine.is_backlogged() {
+            let _ = self.parts.engine.change_settings(&tuning::compacting(false));
+        }
         for thread in [self.checkpoints.take(), self.maintenance.take()].into_iter().flatten() {
             let _ = thread.join();
         }
+        // The scrubber may be compacting, which is cut short once no checkpoint can be.
+        let checkpointing = self.parts.checkpointing.lock();
+        self.parts.engine.db.cancel_all_background_work(false);
+        drop(checkpointing);
+        let _ = self.scrubber.take().map(JoinHandle::join);
         let _ = self.parts.sync();
     }
 }
@@ -140,6 +160,7 @@ struct Maintenance {
     /// Those that RocksDB was last given.
     settings: tuning::Settings,
     rounds: u64,
+    opened: Instant,
     /// Where the log was when the store was opened, and at the last round.
     first_position: u64,
     last_position: u64,

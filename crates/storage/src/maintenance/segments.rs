@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::{Maintenance, Rest};
 use crate::Result;
+use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
 
 /// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
@@ -29,9 +30,12 @@ impl Maintenance {
     /// Takes the oldest segment out of the log if the log takes more than `most_bytes`, or the segment is too old.
     fn take_oldest(&self, most_bytes: u64, most_age: Duration) -> Option<PathBuf> {
         let needed_from = self.parts.exports.needed_from().unwrap_or(u64::MAX);
+        // A damaged group's log is all that this node can give a peer that is behind. And after a long power cut, the
+        // peers need entries that are old by then, for groups whose damage may not have been found yet.
+        let may_expire = || self.opened.elapsed() > most_age && mark::count(&self.parts) == 0;
         self.parts.log.segments.take_oldest(|oldest, total_bytes| match oldest.end > needed_from {
             true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
-            false => total_bytes > most_bytes || oldest.age() > most_age,
+            false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),
         })
     }
 

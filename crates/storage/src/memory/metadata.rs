@@ -1,6 +1,6 @@
 //! The small things that a partition always has in memory, and that each checkpoint saves in the `meta` family.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_protocol::{GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
@@ -28,6 +28,8 @@ pub struct Staging {
     pub next: Option<Bytes>,
     /// The rounds of tidying since the last page.
     pub idle_rounds: u32,
+    /// The group has been marked as damaged since the first page, so some of the staged rows may be lost.
+    pub is_spoiled: bool,
 }
 
 /// One partition's metadata.
@@ -40,6 +42,8 @@ pub struct Metadata {
     pub stopped: BTreeMap<GroupId, Stop>,
     /// The groups whose spare generation has rows.
     pub staged: BTreeMap<GroupId, Staging>,
+    /// The groups whose records say that they are damaged.
+    pub damaged: BTreeSet<GroupId>,
     /// What belongs to the whole node, by its key. Only the first partition has any.
     pub node_values: BTreeMap<Bytes, Bytes>,
 }
@@ -103,7 +107,11 @@ impl SavedMetadata {
                 all[partition].stopped.insert(group, postcard::from_bytes(value)?);
             } else if let Some(rest) = key.strip_prefix(layout::STAGED) {
                 let (partition, group) = of_group(rest)?;
-                all[partition].staged.insert(group, Staging::default());
+                let is_spoiled = postcard::from_bytes(value)?;
+                all[partition].staged.insert(group, Staging { is_spoiled, ..Staging::default() });
+            } else if let Some(rest) = key.strip_prefix(layout::DAMAGED) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].damaged.insert(group);
             } else if key.starts_with(layout::NODE) {
                 all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             } else {
@@ -135,7 +143,10 @@ impl SavedMetadata {
             save(layout::stamp_key(partition), &layout::encode(&metadata.stamp));
             metadata.replicas.iter().for_each(|(&id, it)| save(layout::replica_key(id), &layout::encode(it)));
             metadata.stopped.iter().for_each(|(&id, it)| save(layout::stopped_key(id), &layout::encode(it)));
-            metadata.staged.keys().for_each(|&group| save(layout::staged_key(group), &[]));
+            for (&group, staging) in &metadata.staged {
+                save(layout::staged_key(group), &layout::encode(&staging.is_spoiled));
+            }
+            metadata.damaged.iter().for_each(|&group| save(layout::damaged_key(group), &[]));
             metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
         }
         before.into_keys().for_each(|key| batch.delete(key));

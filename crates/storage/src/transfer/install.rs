@@ -10,6 +10,7 @@ use std::time::Duration;
 use quorate_protocol::{GroupId, Page};
 
 use super::page::Content;
+use crate::damage::mark::{self, During};
 use crate::engine::layout::State;
 use crate::engine::reader::Reach;
 use crate::group::load;
@@ -40,7 +41,9 @@ pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
     if pages.len() > 1 {
         load::prefetch(parts, pages.iter().map(|&(group, _)| group), false);
     }
-    let prepare = |&(group, page)| prepare(parts, group, page, Source::Peer);
+    let prepare = |&(group, page)| {
+        mark::surviving(parts, group, During::Service, || prepare(parts, group, page, Source::Peer))
+    };
     for prepared in pages.iter().map(prepare).collect::<Result<Vec<_>>>()? {
         prepared.commit(parts, Source::Peer)?;
     }
@@ -49,7 +52,8 @@ pub fn install(parts: &Parts, pages: &[(GroupId, &Page)]) -> Result<()> {
 
 /// Installs a page that the log has.
 pub fn replay(parts: &Parts, group: GroupId, page: &Page) -> Result<()> {
-    prepare(parts, group, page, Source::Log)?.commit(parts, Source::Log)
+    mark::surviving(parts, group, During::Replay, || prepare(parts, group, page, Source::Log))?
+        .commit(parts, Source::Log)
 }
 
 /// What a page does to a group, which stays locked until that is committed.
@@ -68,7 +72,7 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     let mut buffer = Vec::new();
     let content =
         Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
-    let State { head, generation: live, .. } = old.record().state;
+    let State { head, generation: live, is_damaged, .. } = old.record().state;
     if page.next.is_none() && page.head.applied < head.applied {
         return Err(refuse("is older than the stored state"));
     }
@@ -78,20 +82,23 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
     }
 
     let mut write = GroupWrite::default();
-    write.rows[live.spare().index()].clear = page.from.is_none() && staging.is_some();
+    // A damaged group's record may not know of its rows, in either generation.
+    write.rows[live.spare().index()].clear = page.from.is_none() && (staging.is_some() || is_damaged);
+    write.rows[live.index()].clear = page.next.is_none() && is_damaged;
     let state = State {
         head: page.head,
         log_digest: content.log_digest,
         digest: content.digest,
         installed: page.head.applied,
         generation: live,
+        is_damaged: page.from.is_some() && staging.is_some_and(|staging| staging.is_spoiled),
         ..State::default()
     };
     let is_whole = page.from.is_none() && page.next.is_none();
     if !(is_whole && replace(&old, state, &content, &mut write)?) {
         write.rows[live.spare().index()].extend(&Vec::from_iter(content.changes()));
         if page.next.is_none() {
-            write.rows[live.index()].clear = !old.record().overflow().is_empty();
+            write.rows[live.index()].clear |= !old.record().overflow().is_empty();
             write.record = Some(GroupRecord::bare(State { generation: live.spare(), ..state }));
         }
     }
@@ -104,7 +111,9 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
     let empty = GroupRecord::empty(state);
     let (record, overflow) = empty.revise(new.changes());
     let (mut wanted, mut absent) = (BTreeMap::from_iter(overflow), Vec::new());
-    old.scan_overflow(ALL_KEYS, false, &mut |row, value| {
+    // All rows of a damaged group are deleted without being read.
+    let old_keys = if old.record().state.is_damaged { ALL_KEYS.end..ALL_KEYS.end } else { ALL_KEYS };
+    old.scan_overflow(old_keys, false, &mut |row, value| {
         match wanted.get(row) {
             Some(&new) if new == Some(value) => drop(wanted.remove(row)),
             Some(_) => {}
@@ -130,7 +139,9 @@ impl Prepared<'_> {
                 parts.log.append(partition, &mut [Logged::Page(group, Box::new(page.clone()))], |_, _| {});
             }
             if page.next.is_some() {
-                memory.metadata.staged.insert(group, Staging { next: page.next.clone(), idle_rounds: 0 });
+                let staging = memory.metadata.staged.entry(group).or_default();
+                let is_spoiled = staging.is_spoiled && page.from.is_some();
+                *staging = Staging { next: page.next.clone(), idle_rounds: 0, is_spoiled };
                 return;
             }
             memory.metadata.staged.remove(&group);
@@ -148,19 +159,22 @@ pub fn age(parts: &Parts) -> Result<bool> {
         memory.metadata.staged.values_mut().for_each(|staging| staging.idle_rounds += 1);
         is_staging |= !memory.metadata.staged.is_empty();
     }
-    discard_staged(parts, |staging| staging.idle_rounds >= MAX_IDLE_ROUNDS).map(|()| is_staging)
+    discard_staged(parts, During::Service, |staging| staging.idle_rounds >= MAX_IDLE_ROUNDS)
+        .map(|()| is_staging)
 }
 
 /// Deletes the rows of the transfers that `is_over` selects. That needs no record in the log: a restart ends
 /// all transfers, and a first page that is replayed discards whatever was staged before it.
-pub fn discard_staged(parts: &Parts, is_over: impl Fn(&Staging) -> bool) -> Result<()> {
+pub fn discard_staged(parts: &Parts, during: During, is_over: impl Fn(&Staging) -> bool) -> Result<()> {
     let mut over = Vec::new();
     for memory in parts.memories() {
         over.extend(memory.metadata.staged.iter().filter(|(_, it)| is_over(it)).map(|(&group, _)| group));
     }
     for group in over {
-        let (lock, view, is_still_over) = GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
-            Ok(memory.metadata.staged.get(&group).is_some_and(&is_over))
+        let (lock, view, is_still_over) = mark::surviving(parts, group, during, || {
+            GroupLock::acquire(parts, group, Reach::Sweep, true, |memory| {
+                Ok(memory.metadata.staged.get(&group).is_some_and(&is_over))
+            })
         })?;
         if is_still_over {
             let mut write = GroupWrite::default();

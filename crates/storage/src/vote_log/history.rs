@@ -57,11 +57,16 @@ impl GroupHistory<'_> {
     }
 
     /// The digests that are kept: the one after `last`, and then the one after each slot before it.
+    /// A damaged group has none.
     pub fn digests(self, last: Slot) -> impl Iterator<Item = Digest> {
         let applied = self.state.head.applied;
-        let logged = (last <= applied).then_some(last).into_iter();
+        let last = Some(last).filter(|_| !self.state.is_damaged);
+        let logged = last.filter(|&last| last <= applied).into_iter();
         let logged = logged.flat_map(move |last| self.records(last.next().min(applied)));
-        (last == applied).then_some(self.state.digest).into_iter().chain(logged.map(|it| it.digest_before))
+        (last == Some(applied))
+            .then_some(self.state.digest)
+            .into_iter()
+            .chain(logged.map(|it| it.digest_before))
     }
 
     /// The record of each slot from `last` downwards. Each is read only when it is asked for.

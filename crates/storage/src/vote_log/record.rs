@@ -65,6 +65,8 @@ pub enum Logged {
     Applied(Applied),
     /// A page of a peer's state has been installed.
     Page(GroupId, Box<Page>),
+    /// The group has been marked as damaged.
+    Damaged(GroupId),
     Replica(Shard, Box<ReplicaRecord>),
     Stop(GroupId, Option<Stop>),
     Forget(Shard),

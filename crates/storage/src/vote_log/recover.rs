@@ -79,6 +79,26 @@ pub fn read_from(
     Ok(Ending { position, gap: None })
 }
 
+/// Whether the disk still has every frame from the cut up to `end`, which has been synced. The log may be in use, so
+/// this reads nothing beyond `end`.
+pub fn verify(segments: &SegmentLog, cut: Cut, end: u64) -> bool {
+    segments.reaching(cut.position).iter().for_each(|segment| segment.drop_cached());
+    let read = |position: u64, length: u64| {
+        let mut bytes = vec![0; length as usize];
+        segments.read(position, &mut bytes).is_ok_and(|read| read == bytes.len()).then_some(bytes)
+    };
+    let next_frame = |position: u64| {
+        let header = Header::decode(&read(position, HEADER_BYTES)?, cut.salt, Position(position))?;
+        let is_whole = header.covers(&read(position + HEADER_BYTES, header.length)?);
+        is_whole.then(|| (position + HEADER_BYTES + header.length).next_multiple_of(BLOCK))
+    };
+    let mut position = Some(cut.position);
+    while let Some(frame) = position.filter(|&position| position < end) {
+        position = next_frame(frame);
+    }
+    position.is_some()
+}
+
 /// Reads the log forwards in large pieces. What no file has is taken for zeros.
 struct Window<'a> {
     segments: &'a SegmentLog,

@@ -1,13 +1,14 @@
 //! Damage is reported as such, and never turns into a wrong answer.
 
 use std::fs;
+use std::ops::ControlFlow;
 use std::path::Path;
 
-use quorate_protocol::{Disk, Saved, Seq, Slot};
+use quorate_protocol::{Disk, GroupId, Saved, Seq, Slot};
 use quorate_storage::{Checksum, Error, Reach, Result, Store, set_aside};
 use tempfile::TempDir;
 
-use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
+use crate::fixture::{Fixture, OPTIONS, delivery, files, group, tables_of};
 
 const USERS: i64 = 40;
 
@@ -56,7 +57,7 @@ fn a_flipped_byte_is_damage_or_an_older_stamp_or_harmless() {
             let (dir, checksums) = filled();
             files(dir.path(), extension).iter().for_each(|file| flip(file, f64::from(trial) / 6.0 + 0.01));
             match read_all(dir.path()) {
-                Err(Error::Damaged(_)) => noticed += 1,
+                Err(Error::Damaged(_) | Error::GroupDamaged(_)) => noticed += 1,
                 Err(other) => panic!("{extension}: {other}"),
                 Ok((saved, found)) => assert!(found == checksums || saved.stamp.seq < Seq(9), "{extension}"),
             }
@@ -90,11 +91,14 @@ fn a_missing_file_is_damage() {
 }
 
 #[test]
-fn damage_that_a_read_found_is_remembered_until_the_store_is_set_aside() {
+fn damage_to_promises_that_a_read_found_is_remembered_until_the_store_is_set_aside() {
     let (dir, _) = filled();
-    flip(&files(dir.path(), "blob")[0], 0.5);
-    drop(Store::open(dir.path(), &OPTIONS).unwrap());
-    assert!(matches!(read_all(dir.path()), Err(Error::Damaged(_))));
+    flip(&tables_of(dir.path(), "groups")[0], 0.01);
+    let (store, _) = Store::open(dir.path(), &OPTIONS).unwrap();
+    let scanned =
+        store.scan(GroupId::default(), GroupId([u8::MAX; 16]), &mut |_, _, _| ControlFlow::Continue(()));
+    assert!(matches!(scanned, Err(Error::Damaged(_))));
+    drop(store);
     assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))));
 
     set_aside(dir.path()).unwrap();

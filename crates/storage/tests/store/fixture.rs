@@ -137,6 +137,13 @@ pub fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     files
 }
 
+/// The tables of one column family, oldest first. Each has the family's name among its properties.
+pub fn tables_of(dir: &Path, family: &str) -> Vec<PathBuf> {
+    let name = format!("name{family}");
+    let has_name = |bytes: Vec<u8>| bytes.windows(name.len()).any(|part| part == name.as_bytes());
+    files(dir, "sst").into_iter().filter(|table| std::fs::read(table).is_ok_and(has_name)).collect()
+}
+
 /// Waits for background work, for far longer than it can take.
 pub fn eventually(what: &str, mut done: impl FnMut() -> bool) {
     for _ in 0..2400 {

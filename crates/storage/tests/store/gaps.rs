@@ -23,7 +23,7 @@ fn steps_lost(history: &History, path: &Path, spoiled: Option<Vec<u8>>, way: &st
     files.extend(spoiled.map(|bytes| (path.to_owned(), bytes)));
     match history.steps_lost(folder_with(&files).path(), &what) {
         Ok(steps) => Some(steps),
-        Err(Error::Damaged(_)) => None,
+        Err(Error::Damaged(_) | Error::GroupDamaged(_)) => None,
         Err(other) => panic!("{what}: {other}"),
     }
 }
@@ -132,7 +132,11 @@ fn a_file_that_cannot_be_read_is_damage() {
         fs::remove_file(dir.path().join(path)).unwrap();
         std::os::unix::fs::symlink("/proc/self/mem", dir.path().join(path)).unwrap();
         let opened = history.steps_lost(dir.path(), "unreadable");
-        assert!(matches!(opened, Err(Error::Damaged(_))), "{}: {opened:?}", path.display());
+        assert!(
+            matches!(opened, Err(Error::Damaged(_) | Error::GroupDamaged(_))),
+            "{}: {opened:?}",
+            path.display()
+        );
     }
 }
 

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use quorate_protocol::{
     Ballot, Disk, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
 };
-use quorate_storage::{Checksum, Reach, Result, Store};
+use quorate_storage::{Checksum, Error, Reach, Result, Store};
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, OPTIONS, delivery, group};
@@ -57,12 +57,20 @@ impl History {
     }
 
     /// Opens a store, and checks that it holds exactly what it held when its stamp was written.
-    /// Returns how many steps it has lost.
+    /// Returns how many steps it has lost. If it refuses some groups' rows, all the rest must be there.
     pub fn steps_lost(&self, dir: &Path, what: &str) -> Result<usize> {
         let (store, saved) = Store::open(dir, &OPTIONS)?;
         let step = saved[0].stamp.seq.0 as usize;
-        assert!(contents(&store)? == self.moments[step], "{what}: the store lacks some of step {step}");
-        Ok(self.moments.len() - 1 - step)
+        let (lost, mut damage) = (self.moments.len() - 1 - step, None);
+        for (group, (checksum, stored)) in (1..=USERS).map(group).zip(&self.moments[step]) {
+            assert!(store.load(group)? == *stored, "{what}: the store lacks a vote or a head of step {step}");
+            match store.view(group, Reach::Sweep).and_then(|view| view.checksum()) {
+                Err(error @ Error::GroupDamaged(_)) => damage = Some(error),
+                found => assert!(found? == *checksum, "{what}: the store lacks some of step {step}"),
+            }
+        }
+        assert!(damage.is_none() || lost == 0, "{what}: damage to some rows has also cost {lost} steps");
+        damage.map_or(Ok(lost), Err)
     }
 }
 

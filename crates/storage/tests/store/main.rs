@@ -1,5 +1,6 @@
 //! The store against its contract, on a real disk.
 
+mod bad_blocks;
 mod checkpoints;
 mod damage;
 mod fixture;

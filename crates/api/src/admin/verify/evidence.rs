@@ -16,21 +16,26 @@ pub enum Conclusion {
 }
 
 #[derive(Default)]
-pub struct Evidence(Vec<(RegionId, Checksum)>);
+pub struct Evidence {
+    seen: Vec<(RegionId, Checksum)>,
+    /// The replicas that could not read their copy, and have not shown a readable one since.
+    pub damaged: RegionSet,
+}
 
 impl Evidence {
     pub fn add(&mut self, seat: RegionId, checksum: Checksum) {
-        self.0.push((seat, checksum));
+        self.seen.push((seat, checksum));
+        self.damaged = self.damaged.without(seat);
     }
 
     /// The furthest that a replica was seen to have applied.
     pub fn applied(&self, seat: RegionId) -> Slot {
-        self.0.iter().filter(|(of, _)| *of == seat).map(|(_, sum)| sum.applied).max().unwrap_or_default()
+        self.seen.iter().filter(|(of, _)| *of == seat).map(|(_, sum)| sum.applied).max().unwrap_or_default()
     }
 
     pub fn conclusion(&self, replicas: RegionSet) -> Conclusion {
         let mut slots = BTreeMap::<Slot, BTreeMap<(u64, u64), RegionSet>>::new();
-        for &(seat, Checksum { applied, log, rows }) in &self.0 {
+        for &(seat, Checksum { applied, log, rows }) in &self.seen {
             let camp = slots.entry(applied).or_default().entry((log, rows)).or_default();
             *camp = camp.with(seat);
         }
@@ -51,7 +56,11 @@ impl Evidence {
                 }
             }
         }
-        if replicas.iter().all(|seat| linked.contains(seat)) { Conclusion::Same } else { Conclusion::Open }
+        if replicas.iter().all(|seat| linked.contains(seat) && !self.damaged.contains(seat)) {
+            Conclusion::Same
+        } else {
+            Conclusion::Open
+        }
     }
 }
 

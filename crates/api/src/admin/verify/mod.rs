@@ -36,8 +36,10 @@ pub struct Verdict {
     /// Counts of groups.
     pub same: u64,
     pub different: u64,
-    /// A replica stayed behind the others, so they could not be compared.
+    /// A replica stayed behind the others, or stayed damaged, so they could not be compared.
     pub behind: u64,
+    /// The copies that could not be read. Those that were repaired in time have been compared after all.
+    pub damaged: u64,
     /// Some of the groups that are different or behind.
     pub findings: Vec<Finding>,
     /// The nodes that were left out, and why.
@@ -58,6 +60,7 @@ impl Verdict {
         self.same += other.same;
         self.different += other.different;
         self.behind += other.behind;
+        self.damaged += other.damaged;
         self.absent.extend(other.absent);
         other.findings.into_iter().for_each(|finding| self.note(finding));
     }
@@ -104,6 +107,11 @@ impl Inquiry {
             for (group, checksum) in survey.groups.into_iter().filter(|(group, _)| *group <= through) {
                 open.entry(group).or_default().add(seat, checksum);
             }
+            for group in survey.damaged.into_iter().filter(|group| *group <= through) {
+                let evidence = open.entry(group).or_default();
+                evidence.damaged = evidence.damaged.with(seat);
+                self.verdict.damaged += 1;
+            }
         }
         for length in WATCHES_MS.map(Duration::from_millis) {
             self.settle(&mut open).await;
@@ -121,7 +129,10 @@ impl Inquiry {
         self.settle(&mut open).await;
         self.verdict.behind += open.len() as u64;
         for (group, evidence) in open.into_iter().take(MAX_FINDINGS) {
-            let at = |seat| format!("{} at slot {}", self.name(seat), evidence.applied(seat).0);
+            let at = |seat| match evidence.damaged.contains(seat) {
+                true => format!("{} DAMAGED", self.name(seat)),
+                false => format!("{} at slot {}", self.name(seat), evidence.applied(seat).0),
+            };
             let detail = self.replicas.iter().map(at).collect::<Vec<_>>().join(", ");
             self.note(group, false, detail).await;
         }

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
 use quorate_protocol::{Disk, GroupId, Slot};
-use quorate_storage::{Checksum, Reach, Result, Store, View};
+use quorate_storage::{Checksum, Error, Reach, Result, Store, View};
 use serde::{Deserialize, Serialize};
 
 const GROUPS_PER_SURVEY: usize = 10_000;
@@ -18,6 +18,8 @@ const MOMENTS_PER_GROUP: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub struct Survey {
     pub groups: Vec<(GroupId, Checksum)>,
+    /// The groups of which this replica's copy cannot be read.
+    pub damaged: Vec<GroupId>,
     /// It lists every group up to this one that has applied anything.
     pub through: GroupId,
 }
@@ -30,14 +32,25 @@ pub fn survey(store: &Store, first: GroupId, last: GroupId) -> Result<Survey> {
         if found.len() > GROUPS_PER_SURVEY { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     let began = Instant::now();
-    let mut groups = Vec::new();
+    let (mut groups, mut damaged) = (Vec::new(), Vec::new());
     for group in found {
-        groups.push((group, store.view(group, Reach::Sweep)?.checksum()?));
-        if groups.len() == GROUPS_PER_SURVEY || began.elapsed() > EFFORT {
-            return Ok(Survey { groups, through: group });
+        match unless_damaged(store.view(group, Reach::Sweep).and_then(|view| view.checksum()))? {
+            Some(checksum) => groups.push((group, checksum)),
+            None => damaged.push(group),
+        }
+        if groups.len() + damaged.len() == GROUPS_PER_SURVEY || began.elapsed() > EFFORT {
+            return Ok(Survey { groups, damaged, through: group });
         }
     }
-    Ok(Survey { groups, through: last })
+    Ok(Survey { groups, damaged, through: last })
+}
+
+/// A damaged group must not keep the others from being compared.
+fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::GroupDamaged(_)) => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 /// Each group at several of the slots that it passes through in the next `length`.
@@ -50,7 +63,7 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
     let began = Instant::now();
     loop {
         for (&group, kept) in groups.iter().zip(&mut moments) {
-            let view = store.view(group, Reach::Disk)?;
+            let Some(view) = unless_damaged(store.view(group, Reach::Disk))? else { continue };
             if kept.iter().all(|earlier| earlier.head() != view.head()) {
                 kept.push(view);
                 kept.sort_by_key(roundness);
@@ -66,7 +79,8 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
     let mut checksums = Vec::new();
     for rank in (0..MOMENTS_PER_GROUP).take_while(|&rank| rank == 0 || began.elapsed() < EFFORT) {
         for view in moments.iter().filter_map(|kept| kept.get(rank)) {
-            checksums.push((view.group(), view.reaching(Reach::Sweep).checksum()?));
+            let checksum = unless_damaged(view.reaching(Reach::Sweep).checksum())?;
+            checksums.extend(checksum.map(|checksum| (view.group(), checksum)));
         }
     }
     Ok(checksums)

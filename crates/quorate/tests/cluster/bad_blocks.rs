@@ -1,0 +1,163 @@
+//! Bad blocks among the rows, in more regions than could lose their disks. No store is given up for them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use quorate_api::admin::Verdict;
+use quorate_entity::pb;
+use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
+use quorate_lab::Region::{UsCentral, UsEast, UsWest};
+use quorate_lab::{DemoOptions, Fault, Region};
+use tempfile::TempDir;
+
+use crate::client::{key, put_noise};
+use crate::load::Load;
+use crate::operator::SHARDS;
+use crate::recovery::{ends_whole, preload, run, to_nodes, was_found_damaged};
+use crate::rig::{Rig, eventually, metric};
+
+const THREE: [Region; 3] = [UsEast, UsCentral, UsWest];
+const GROUPS: i64 = 20;
+
+/// Every idle group has this many parts of that size, which a restart has moved into every region's tables.
+async fn with_idle_groups(parts: i64, size: usize, adjust: impl FnOnce(&mut DemoOptions)) -> Rig {
+    let rig = Rig::start_with(|options| {
+        options.shards = Some(SHARDS.into());
+        adjust(options);
+    })
+    .await;
+    preload(&rig, (1..=GROUPS).flat_map(|group| (1..=parts).map(move |part| (group, part, size)))).await;
+    eventually("every replica has them", async || rig.verifies()).await;
+    // An apply becomes durable with its node's next vote.
+    for region in Region::ALL {
+        eventually("its applies are durable", async || {
+            rig.client(region).commit(None, vec![put_noise(GROUPS + 1, 1, 1)]).await.is_ok()
+        })
+        .await;
+    }
+    to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    rig.mend().await;
+    rig
+}
+
+async fn read_part(rig: &Rig, region: Region, group: i64) -> Option<pb::Entity> {
+    let how = ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
+    rig.client(region)
+        .lookup(how, vec![key(&[("Idle", group), ("Part", 1)])])
+        .await
+        .ok()
+        .map(|mut it| it.remove(0))
+}
+
+/// A stretch of the body of a group's first part, which does not compress. It is read in a region that stays sound.
+async fn sample(rig: &Rig, group: i64) -> Vec<u8> {
+    let entity = read_part(rig, Region::EuEast, group).await.unwrap();
+    let Some(pb::value::ValueType::BlobValue(body)) = &entity.properties["body"].value_type else { panic!() };
+    body[200..216].to_vec()
+}
+
+/// The file with that extension that has these bytes, and where it has them.
+fn find(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> (PathBuf, usize) {
+    let files = fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
+    let place = |file: &Path| fs::read(file).ok()?.windows(bytes.len()).position(|part| part == bytes);
+    let mut files = files.filter(|file| file.extension() == Some(extension.as_ref()));
+    files.find_map(|file| place(&file).map(|at| (file, at))).unwrap()
+}
+
+fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
+    use std::os::unix::fs::FileExt;
+    let (file, at) = find(rig, region, "blob", bytes);
+    fs::File::options().write(true).open(file).unwrap().write_all_at(&[bytes[0] ^ 1], at as u64).unwrap();
+}
+
+async fn repaired(rig: &Rig, region: Region) -> u64 {
+    metric(rig.node(region), "quorate_damaged_groups_repaired_total ").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scrubbers_find_bad_bits_in_three_regions_in_different_groups_and_in_the_same_one() {
+    let rig = with_idle_groups(1, 5000, |options| options.settings.push("scrub_every_s=2".into())).await;
+    let shared = sample(&rig, GROUPS).await;
+    for (group, region) in (1..).zip(THREE) {
+        flip_in_blob(&rig, region, &sample(&rig, group).await);
+        flip_in_blob(&rig, region, &shared);
+    }
+    let load = Load::start(&rig).await;
+    for region in THREE {
+        eventually("both groups are repaired", async || repaired(&rig, region).await >= 2).await;
+        assert_eq!(metric(rig.node(region), "quorate_groups_damaged_total ").await, 2);
+        assert_eq!(metric(rig.node(region), "quorate_groups_diverged_total ").await, 0);
+    }
+    let status = String::from_utf8(rig.try_command("status").stdout).unwrap();
+    assert!(status.contains(&format!("{}: bad blocks were found in 1 files", rig.name(UsWest))), "{status}");
+    ends_whole(&rig, load).await;
+    assert!(!Region::ALL.iter().any(|&region| was_found_damaged(&rig, region)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_get_past_a_sector_of_a_table_that_three_regions_cannot_read() {
+    let scratch = TempDir::new().unwrap();
+    let (source, library) = (scratch.path().join("bad_sector.c"), scratch.path().join("bad_sector.so"));
+    fs::write(&source, include_str!("bad_sector.c")).unwrap();
+    run("cc", "-shared -fPIC -o", &[&library, &source]);
+    let link = |region: Region| scratch.path().join(region.to_string());
+    let rig = with_idle_groups(20, 600, |options| {
+        for region in THREE {
+            let variables = [("LD_PRELOAD", library.clone()), ("BAD_FILE", link(region))];
+            let node = format!("{region}-1");
+            options
+                .environment
+                .extend(variables.map(|(name, path)| (node.clone(), name.into(), path.into())));
+        }
+    })
+    .await;
+    let bytes = sample(&rig, 1).await;
+    let tables = THREE.map(|region| find(&rig, region, "sst", &bytes).0);
+    THREE.iter().zip(&tables).for_each(|(&region, table)| fs::hard_link(table, link(region)).unwrap());
+
+    let keys = |group| Vec::from_iter((1..=20).map(|part| key(&[("Idle", group), ("Part", part)])));
+    let how = || ConsistencyType::ReadConsistency(ReadConsistency::Strong as i32);
+    for group in 1..=GROUPS {
+        let expected = rig.client(Region::EuEast).lookup(how(), keys(group)).await.unwrap();
+        assert_eq!(expected.len(), 20);
+        for region in THREE {
+            assert!(
+                rig.client(region).lookup(how(), keys(group)).await.unwrap() == expected,
+                "{region}, {group}"
+            );
+        }
+    }
+    // The sector may have held only index rows, which no lookup reads.
+    eventually("the tables are replaced", async || rig.verifies() && !tables.iter().any(|it| it.exists()))
+        .await;
+    eventually("verify passes", async || rig.verifies()).await;
+    for region in THREE {
+        assert!(repaired(&rig, region).await > 0);
+        assert!(!fs::read_to_string(&rig.node(region).log).unwrap().contains("out of service"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_other_is() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let bytes = sample(&rig, 1).await;
+    to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    Region::ALL.iter().for_each(|&region| flip_in_blob(&rig, region, &bytes));
+    rig.mend().await;
+    assert_eq!(read_part(&rig, UsEast, 1).await, None);
+
+    let output = rig.try_command("verify --json");
+    let verdict: Verdict = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(!output.status.success() && verdict.damaged == 5 && verdict.different == 0, "{verdict:#?}");
+    let [finding] = &verdict.findings[..] else { panic!("{verdict:#?}") };
+    assert_eq!(finding.detail.matches("DAMAGED").count(), 5);
+    let refusal = rig.try_command(&format!("diverged keep {} --region {UsEast}", finding.group)).stderr;
+    assert!(
+        String::from_utf8_lossy(&refusal).contains("is damaged"),
+        "{}",
+        String::from_utf8_lossy(&refusal)
+    );
+    for (group, region) in (2..=GROUPS).zip(Region::ALL.into_iter().cycle()) {
+        assert!(read_part(&rig, region, group).await.is_some());
+    }
+}

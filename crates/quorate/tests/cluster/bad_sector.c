@@ -1,0 +1,27 @@
+// Preloaded into a node by `bad_blocks.rs`. Reads of the sector in the middle of one file fail with EIO.
+// That file is whichever has a hard link at the path in BAD_FILE, and no file while nothing is there.
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+enum { SECTOR = 4096 };
+
+ssize_t pread(int descriptor, void *buffer, size_t count, off_t offset) {
+    struct stat bad, file;
+    if (stat(getenv("BAD_FILE"), &bad) == 0 && fstat(descriptor, &file) == 0 && file.st_ino == bad.st_ino) {
+        off_t sector = bad.st_size / 2 / SECTOR * SECTOR;
+        if (offset < sector + SECTOR && sector < offset + (off_t)count) {
+            errno = EIO;
+            return -1;
+        }
+    }
+    return syscall(SYS_pread64, descriptor, buffer, count, offset);
+}
+
+ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
+    return pread(descriptor, buffer, count, offset);
+}
