@@ -81,6 +81,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [baseline](baseline.md) | The first full run, which later figures are compared with |
 | [where-the-cpu-goes](where-the-cpu-goes.md) | A flat profile, and what did not help |
 | [one-thread-until-it-is-busy](one-thread-until-it-is-busy.md) | Waking fewer threads |
+| [requests-are-not-decoded](requests-are-not-decoded.md) | Checking and editing protobuf in its encoded form, with a quarter of the allocations |
 | [what-is-left-of-the-cpu](what-is-left-of-the-cpu.md) | Fewer packets, cheaper cold reads, and why there is no vote log |
 | [the-protocols-cpu](the-protocols-cpu.md) | Half the instructions for a vote and a read, and fewer pings when idle |
 | [what-virtual-machines-charge-for](what-virtual-machines-charge-for.md) | Why the same load costs more on them |

@@ -160,7 +160,7 @@ pub(super) fn checked_name(name: &str) -> Result<&str, Invalid> {
 }
 
 impl Term<'_> {
-    /// The value that the term compares with, in its [ordered](crate::ordered) encoding.
+    /// The value that the term compares with, in its [`ordered`] encoding.
     fn operand(&self, ancestor: &Key) -> Result<ShortBytes, Invalid> {
         match (self.property, self.value) {
             (KEY_PROPERTY, Content::Key(key)) => {
