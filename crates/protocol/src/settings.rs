@@ -55,6 +55,9 @@ pub struct Settings {
     pub held_bytes_in_all: usize,
     /// How many groups one page of a summary or an inventory may have.
     pub page: usize,
+    /// How many full pages of summaries the host asks for in 10 ms. Each costs a scan of the disk, and holds up
+    /// the host for a moment, so the hosts of one node should divide this between them.
+    pub summary_pages: usize,
     /// How many bytes a second this host may fetch in the background.
     pub catch_up_budget: u64,
     /// How many stale groups are caught up at a time. With 0, only the groups that are used catch up.
@@ -82,6 +85,7 @@ impl Default for Settings {
             held_bytes: 16 << 20,
             held_bytes_in_all: 256 << 20,
             page: 4096,
+            summary_pages: 6,
             catch_up_budget: 75_000_000,
             catch_up_window: 8192,
             demand_window: 512,

@@ -158,7 +158,7 @@ impl Host {
         // A replica that has fenced its predecessor is of use to nobody until it has recovered, so it goes
         // first.
         shards.sort_by_key(|&shard| !self.replicas[shard].has_fenced());
-        let mut budget = PageBudget::default();
+        let mut budget = PageBudget::new(&self.env.settings);
         shards.iter().for_each(|&shard| budget.charge(&self.replicas[shard]));
         for &shard in &shards {
             if let Some(replica) = self.replicas.get_mut(shard) {

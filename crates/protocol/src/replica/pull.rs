@@ -8,7 +8,9 @@ use crate::context::Env;
 use crate::job::Work;
 use crate::link::Link;
 use crate::report::Event;
-use crate::{GroupId, Instant, Items, ListGroups, MAJORITY, Message, NodeId, Scope, Shard, ShardMessage};
+use crate::{
+    GroupId, Instant, Items, ListGroups, MAJORITY, Message, NodeId, Scope, Settings, Shard, ShardMessage,
+};
 
 /// A page is asked for again after this long. A link loses nothing, but a peer ignores a request that crosses
 /// a change of its status.
@@ -20,9 +22,6 @@ const FULL_PAGE: usize = 16;
 const BUDGET: usize = 16 * FULL_PAGE;
 /// A group takes this many times less room in a summary than in an inventory.
 const SUMMARY_DISCOUNT: usize = 4;
-/// How many full pages of summaries are asked for in one poll. Taking one in holds up the whole host for a
-/// moment.
-const PAGES_PER_POLL: usize = 6;
 /// A page with this few groups is not compared with the disk first, because loading them costs less than a
 /// scan.
 const FEW: usize = 8;
@@ -55,13 +54,17 @@ enum Stage {
 }
 
 /// Bounds the pages under way, over all shards, so that they neither fill a link nor memory.
-#[derive(Default)]
 pub(crate) struct PageBudget {
     under_way: BTreeMap<NodeId, usize>,
-    asked: usize,
+    /// How many more full pages of summaries may be asked for in this poll.
+    pages_left: usize,
 }
 
 impl PageBudget {
+    pub fn new(settings: &Settings) -> PageBudget {
+        PageBudget { under_way: BTreeMap::new(), pages_left: settings.summary_pages.max(1) }
+    }
+
     /// Counts what the replica has under way, pages that it has not yet absorbed included.
     pub fn charge(&mut self, replica: &Replica) {
         for pull in replica.pulls() {
@@ -74,10 +77,10 @@ impl PageBudget {
     fn admit(&mut self, pull: &Pull) -> bool {
         let spent = self.under_way.entry(pull.peer).or_default();
         let paced = usize::from(pull.from.is_some() && pull.scope != Scope::Inventory);
-        let fits = *spent < BUDGET && self.asked + paced <= PAGES_PER_POLL;
+        let fits = *spent < BUDGET && paced <= self.pages_left;
         if fits {
             *spent += pull.weight();
-            self.asked += paced;
+            self.pages_left -= paced;
         }
         fits
     }

@@ -32,6 +32,9 @@ impl Plan {
         if seed.is_multiple_of(7) {
             settings.held_bytes = [0, 200][(seed % 2) as usize];
         }
+        if seed.is_multiple_of(3) {
+            settings.summary_pages = 1;
+        }
         if seed.is_multiple_of(11) {
             settings.held_bytes_in_all = 0;
         }
@@ -77,6 +80,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         held_bytes: usual.held_bytes,
         held_bytes_in_all: usual.held_bytes_in_all,
         page: random.one_of(&[1, 32, usual.page]),
+        summary_pages: usual.summary_pages,
         catch_up_budget: random.one_of(&[20_000, usual.catch_up_budget, usual.catch_up_budget]),
         catch_up_window: random.one_of(&[0, 1, usual.catch_up_window, usual.catch_up_window]),
         demand_window: random.one_of(&[1, usual.demand_window]),
