@@ -64,7 +64,7 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
 pub struct Connection {
     pub inbox: Inbox,
     pub writer: Writer,
-    /// The socket underneath, if this is a link's stream.
+    /// The socket underneath, if this is a link's stream or carries clients' requests.
     pub socket: Option<OwnedFd>,
 }
 

@@ -1,47 +1,139 @@
-//! The batch window: the shortest time from the start of one of a worker's turns to the start of the next.
+//! The batch window: how a worker rests between turns, so that it finds more to do in each.
 //!
-//! A packet, a sync and a wake-up each cost about the same whether they carry one request or twenty. So a loaded
-//! worker rests for a moment before it looks at its sockets again, and then finds more there. A worker with little
-//! to do has no window, and work that arrives after a longer silence never waits. `journal/workers.md` has the trials.
+//! A packet, a sync and a wake-up each cost about the same whether they carry one request or twenty. The window has
+//! two parts, which both run from the start of the last turn, and grow with the worker's load:
+//!
+//! - During the **light** part, only clients' traffic wakes the worker. Votes, syncs and jobs wait, since a write
+//!   takes tens of milliseconds anyway. This costs a read nothing, so it begins at a low load.
+//! - During the **deep** part, nothing does. It begins only when the worker or the machine is short of time.
+//!
+//! An idle worker has neither, and what arrives after a longer silence never waits. `journal/workers.md` has the trials.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
+use std::io;
 use std::ops::RangeInclusive;
+use std::os::fd::{AsFd, OwnedFd};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU8;
+use std::sync::atomic::Ordering::{AcqRel, Release};
 use std::time::{Duration, Instant};
 
+use rustix::event::{EventfdFlags, PollFd, PollFlags, epoll, eventfd, poll};
+
+/// The states of a [`Doorbell`].
+const AWAKE: u8 = 0;
+const RESTING: u8 = 1;
+const RUNG: u8 = 2;
+
 thread_local! {
-    static LENGTH: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static WINDOW: Cell<Window> = const { Cell::new(Window { light: Duration::ZERO, deep: Duration::ZERO }) };
     static TURN_BEGAN: Cell<Option<Instant>> = const { Cell::new(None) };
+    static DOORBELL: OnceCell<Arc<Doorbell>> = const { OnceCell::new() };
 }
 
-/// This worker's window.
-pub fn length() -> Duration {
-    LENGTH.get()
+#[derive(Clone, Copy)]
+struct Window {
+    light: Duration,
+    deep: Duration,
+}
+
+/// What ends the light part of one worker's window.
+pub struct Doorbell {
+    /// An epoll set of the sockets that carry clients' calls.
+    sockets: OwnedFd,
+    /// An event that other workers signal, but only while this one rests.
+    event: OwnedFd,
+    state: AtomicU8,
+}
+
+impl Doorbell {
+    pub fn new() -> io::Result<Arc<Doorbell>> {
+        let sockets = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+        let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Arc::new(Doorbell { sockets, event, state: AWAKE.into() }))
+    }
+
+    /// Makes it the doorbell of this thread.
+    pub fn install(self: Arc<Self>) {
+        DOORBELL.with(|own| _ = own.set(self));
+    }
+
+    /// Another worker has sent this one some mail.
+    pub fn ring(&self) {
+        if self.state.swap(RUNG, AcqRel) == RESTING {
+            _ = rustix::io::write(&self.event, &1u64.to_ne_bytes());
+        }
+    }
+
+    /// The worker is about to read its mail.
+    pub fn reset(&self) {
+        self.state.store(AWAKE, Release);
+    }
+
+    /// Waits until the bell is rung or a socket has data, for `limit` at most. The limit makes a missed ring harmless.
+    fn wait(&self, limit: Duration) {
+        if self.state.swap(RESTING, AcqRel) != RUNG {
+            let mut events = [&self.sockets, &self.event].map(|fd| PollFd::new(fd, PollFlags::IN));
+            _ = poll(&mut events, Some(&limit.try_into().unwrap_or_default()));
+            if !events[1].revents().is_empty() {
+                _ = rustix::io::read(&self.event, &mut [0; 8]);
+            }
+        }
+        self.reset();
+    }
+}
+
+/// Has a socket that carries clients' calls wake this thread's worker even in the light part of its window.
+pub fn wake_for(socket: impl AsFd) {
+    DOORBELL.with(|doorbell| {
+        // If this fails, the socket's calls merely wait for the end of the window.
+        let add = |it: &Arc<Doorbell>| {
+            epoll::add(&it.sockets, socket, epoll::EventData::new_u64(0), epoll::EventFlags::IN)
+        };
+        _ = doorbell.get().map(add);
+    });
+}
+
+/// How far apart this worker's syncs should be.
+pub fn sync_interval() -> Duration {
+    let Window { light, deep } = WINDOW.get();
+    light.mul_f64(*KNOBS.last().unwrap()).max(2 * deep)
 }
 
 /// Called when the worker has woken.
 pub fn begin_turn() {
-    TURN_BEGAN.set((!length().is_zero()).then(Instant::now));
+    let Window { light, deep } = WINDOW.get();
+    TURN_BEGAN.set((!light.max(deep).is_zero()).then(Instant::now));
 }
 
-/// Called when the worker has nothing left to do. Sleeps for what is left of the window.
+/// Called when the worker has nothing left to do. Rests for what is left of the window.
 pub fn rest() {
-    if let Some(left) = TURN_BEGAN.take().and_then(|began| length().checked_sub(began.elapsed())) {
+    let (Some(began), Window { light, deep }) = (TURN_BEGAN.take(), WINDOW.get()) else { return };
+    if let Some(left) = deep.checked_sub(began.elapsed()) {
         std::thread::sleep(left);
+    }
+    if let Some(left) = light.checked_sub(began.elapsed()) {
+        DOORBELL.with(|doorbell| doorbell.get().into_iter().for_each(|doorbell| doorbell.wait(left)));
     }
 }
 
-fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
+static KNOBS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
+    let text = std::env::var("Q").unwrap_or("1000,0.45,0.75,500,1".into());
+    text.split(',').map(|it| it.parse().unwrap()).collect()
+});
 
 /// Moves this worker's window towards what its load calls for. It moves only part of the way, since a longer
 /// window lowers the load that asked for it. `busy` is the share of the time that the worker has been working,
 /// and `cpu` says how full the machine's cores are, from 0 to 1.
 pub fn adjust(busy: f64, cpu: f64, limits: &RangeInclusive<Duration>) {
-    let (low, high, work) = (knob("Q_LOW", 0.2), knob("Q_HIGH", 0.5), knob("Q_WORK", 400.0));
-    let load = ((busy - low) / (high - low)).clamp(0.0, 1.0).max(if busy > 0.05 { cpu } else { 0.0 });
-    let enough = Duration::from_secs_f64(work / 1e6 / busy.max(0.01));
-    let wanted = limits.end().mul_f64(load).min(enough).max(*limits.start());
-    let next = (3 * length() + wanted) / 4;
-    LENGTH.set(if next < Duration::from_micros(20) { wanted } else { next });
+    let ramp = |from: f64, to: f64| ((busy - from) / (to - from)).clamp(0.0, 1.0);
+    let light = Duration::from_micros(KNOBS[0] as u64).min(*limits.end()).mul_f64(ramp(0.05, 0.2));
+    let need = ramp(KNOBS[1], KNOBS[2]).max(cpu * ramp(0.05, 0.1));
+    let enough = Duration::from_secs_f64(KNOBS[3] / 1e6 / busy.max(0.01));
+    let deep = limits.end().mul_f64(need).min(enough).max(*limits.start());
+    let towards = |now: Duration, wanted: Duration| {
+        if now.abs_diff(wanted) < Duration::from_micros(50) { wanted } else { (3 * now + wanted) / 4 }
+    };
+    let now = WINDOW.get();
+    WINDOW.set(Window { light: towards(now.light, light), deep: towards(now.deep, deep) });
 }

@@ -42,6 +42,7 @@ mod worker;
 mod workers;
 
 pub use admission::{Admission, Permit, count_refusal};
+pub use batch_window::wake_for;
 pub use counter::Counter;
 pub use driver::{Driver, uptime};
 pub use failure::Failure;

@@ -29,8 +29,6 @@ const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 const READS_MATTER_FOR: Duration = Duration::from_secs(1);
 /// The nominal speed of a link, by which its backlog is turned into a delay.
 const LINK_BYTES_PER_SECOND: f64 = 40e6;
-/// A sync costs several times what a packet does.
-const WINDOWS_PER_SYNC: u32 = 2;
 
 /// One worker's state. Only its own thread can use it.
 pub struct Worker {
@@ -213,7 +211,7 @@ impl Worker {
                 next = [next, Some(deadline), deferred.due].into_iter().flatten().min();
             }
             if must_sync {
-                self.shared.group_commit.request(WINDOWS_PER_SYNC * batch_window::length());
+                self.shared.group_commit.request(batch_window::sync_interval());
             }
             end_of_turn.lower();
             self.housekeep();

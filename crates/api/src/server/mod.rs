@@ -119,6 +119,7 @@ async fn attend(
     services: Rc<Services>,
 ) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
+    quorate_worker::wake_for(&socket);
     let dispatcher = Dispatcher::new(services, registration.connection.clone());
     tokio::select! {
         biased;

@@ -82,7 +82,7 @@ impl Membership {
     /// Starts its tasks.
     pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
         let id = node.workers.options().me;
-        let client = Client::new(id, Purpose::Control, node.transport.clone(), node.directory.clone());
+        let client = Client::new(id, Purpose::Control, drop, node.transport.clone(), node.directory.clone());
         let (home, (changing_map, map_changed, readiness)) = (home.into(), Default::default());
         let membership =
             Arc::new(Membership { id, node, client, home, changing_map, map_changed, readiness });

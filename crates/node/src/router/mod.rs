@@ -53,8 +53,13 @@ impl Router {
     ) -> Rc<Router> {
         LazyLock::force(&search::OVERFLOWED);
         let me = worker.options().me;
-        let client =
-            Client::new(me, Purpose::Requests(worker.first_partition()), transport, directory.clone());
+        let client = Client::new(
+            me,
+            Purpose::Requests(worker.first_partition()),
+            quorate_worker::wake_for,
+            transport,
+            directory.clone(),
+        );
         let (overflow_refused, transactions) = Default::default();
         let router = Rc::new(Router {
             me,

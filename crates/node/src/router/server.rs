@@ -16,7 +16,8 @@ use crate::peer_rpc::{WorkerRequest, failure};
 
 impl Router {
     /// Takes over a connection from another node's worker.
-    pub(crate) fn accept(self: Rc<Self>, connection: Connection) {
+    pub(crate) fn accept(self: Rc<Self>, mut connection: Connection) {
+        connection.socket.take().into_iter().for_each(quorate_worker::wake_for);
         spawn_local(rpc::serve(connection, move |request, responder| match request {
             WorkerRequest::DropSnapshot(snapshot) => self.worker.drop_snapshot(snapshot),
             request => drop(spawn_local(self.clone().answer(request, responder))),

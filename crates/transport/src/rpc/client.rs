@@ -5,6 +5,7 @@
 //! From then on calls fail at once, until a new connection has been made in the background.
 
 use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -53,6 +54,7 @@ pub enum Failure {
 /// The calling side. Each worker has its own, with its own connections.
 pub struct Client {
     purpose: Purpose,
+    on_connect: fn(OwnedFd),
     me: NodeId,
     transport: Arc<Transport>,
     directory: Arc<Directory>,
@@ -84,14 +86,16 @@ struct Conversation {
 }
 
 impl Client {
-    /// `purpose` tells the peers which of their threads should answer.
+    /// `purpose` tells the peers which of their threads should answer. `on_connect` is given the socket of each
+    /// connection for requests.
     pub fn new(
         me: NodeId,
         purpose: Purpose,
+        on_connect: fn(OwnedFd),
         transport: Arc<Transport>,
         directory: Arc<Directory>,
     ) -> Arc<Client> {
-        Arc::new(Client { purpose, me, transport, directory, channels: RwLock::default() })
+        Arc::new(Client { purpose, on_connect, me, transport, directory, channels: RwLock::default() })
     }
 
     /// `size` is about how many bytes the question has. The caller enforces the deadline.
@@ -177,7 +181,8 @@ impl Client {
     async fn tend(self: Arc<Self>, peer: NodeId, large: bool, channel: Arc<Channel>) {
         let connections = async {
             loop {
-                let Dialed { connection, round_trip, .. } = self.connect(peer, &channel).await;
+                let Dialed { mut connection, round_trip, .. } = self.connect(peer, &channel).await;
+                connection.socket.take().into_iter().for_each(self.on_connect);
                 let conversation = Arc::new(Conversation::new(round_trip));
                 channel.state.send_replace(State::Up(conversation.clone()));
                 let (error, ()) = tokio::join!(conversation.run(connection, &channel), sleep(REDIAL_EVERY));
