@@ -42,11 +42,13 @@ pub struct Recent<M = Message> {
     turns: VecDeque<Vec<M>>,
 }
 
-impl<M: Clone> Recent<M> {
-    pub fn new() -> Self {
+impl<M> Default for Recent<M> {
+    fn default() -> Self {
         Recent { sent: 0, turns: VecDeque::new() }
     }
+}
 
+impl<M: Clone> Recent<M> {
     pub fn note(&mut self, message: &M) {
         self.sent += 1;
         if let Some(turn) = self.turns.back_mut() {
@@ -78,11 +80,13 @@ pub struct Merge<M = Message> {
     due: Vec<M>,
 }
 
-impl<M> Merge<M> {
-    pub fn new() -> Self {
+impl<M> Default for Merge<M> {
+    fn default() -> Self {
         Merge { streamed: 0, delivered: 0, early: BTreeMap::new(), due: Vec::new() }
     }
+}
 
+impl<M> Merge<M> {
     pub fn add_original(&mut self, message: M) {
         self.take(self.streamed, [message]);
         self.streamed += 1;
@@ -146,7 +150,7 @@ mod tests {
 
     #[test]
     fn copies_carry_on_past_a_stalled_stream_and_a_stalled_copy() {
-        let (mut recent, mut merge) = (Recent::new(), Merge::new());
+        let (mut recent, mut merge) = (Recent::default(), Merge::default());
         assert!(send(&mut recent, 0..1).is_none(), "nothing is kept until copies are wanted");
         merge.add_copy(send(&mut recent, 1..3).unwrap());
         let _stalled = send(&mut recent, 3..5);
@@ -162,7 +166,7 @@ mod tests {
     fn each_message_comes_out_once_and_in_order() {
         for seed in 0..200 {
             let mut random = StdRng::seed_from_u64(seed);
-            let (mut recent, mut merge) = (Recent::new(), Merge::new());
+            let (mut recent, mut merge) = (Recent::default(), Merge::default());
             let (mut copies, mut delivered) = (Vec::new(), Vec::new());
             for _ in 0..2000 {
                 match random.random_range(0..20) {

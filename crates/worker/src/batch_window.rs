@@ -5,13 +5,14 @@
 //!
 //! - During the **light** part, only clients' traffic wakes the worker. Votes, syncs and jobs wait, since a write
 //!   takes tens of milliseconds anyway. This costs a read nothing, so it begins at a low load.
-//! - During the **deep** part, nothing does. It begins only when the worker or the machine is short of time.
+//! - During the **deep** part, nothing does. It begins only when there are many requests to gather, or when the
+//!   worker or the machine is short of time.
 //!
 //! An idle worker has neither, and what arrives after a longer silence never waits. `journal/workers.md` has the trials.
 
 use std::cell::{Cell, OnceCell};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
@@ -19,6 +20,15 @@ use std::sync::atomic::Ordering::{AcqRel, Release};
 use std::time::{Duration, Instant};
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, epoll, eventfd, poll};
+
+/// The light part grows to this while the worker becomes busy for this share of the time.
+const MAX_LIGHT: Duration = Duration::from_micros(1200);
+const HAS_WORK: Range<f64> = 0.05..0.2;
+/// The deep part grows to its longest over either of these: the node's requests in a second, or the worker's time.
+const MANY_REQUESTS: Range<f64> = 5000.0..7500.0;
+const NEARLY_FULL: Range<f64> = 0.7..0.9;
+/// A turn with this much work in it gains little from more, so the deep part is never longer than that takes to arrive.
+const ENOUGH_WORK: Duration = Duration::from_micros(1000);
 
 /// The states of a [`Doorbell`].
 const AWAKE: u8 = 0;
@@ -94,10 +104,10 @@ pub fn wake_for(socket: impl AsFd) {
     });
 }
 
-/// How far apart this worker's syncs should be.
+/// How far apart this worker's syncs should be. A sync costs several times what a packet does.
 pub fn sync_interval() -> Duration {
     let Window { light, deep } = WINDOW.get();
-    light.mul_f64(*KNOBS.last().unwrap()).max(2 * deep)
+    light.max(deep * 3 / 2)
 }
 
 /// Called when the worker has woken.
@@ -117,20 +127,28 @@ pub fn rest() {
     }
 }
 
-static KNOBS: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| {
-    let text = std::env::var("Q").unwrap_or("1000,0.45,0.75,500,1".into());
-    text.split(',').map(|it| it.parse().unwrap()).collect()
-});
+/// How loaded a worker is.
+pub struct Demand {
+    /// The share of the time that it has been working.
+    pub busy: f64,
+    /// The reads and commits that its node would serve in a second, if all workers had as many as this one.
+    pub requests_per_second: f64,
+    /// How full the machine's cores are, from 0 to 1.
+    pub cpu: f64,
+}
+
+/// Where `value` lies in a range, from 0 to 1.
+fn ramp(value: f64, range: Range<f64>) -> f64 {
+    ((value - range.start) / (range.end - range.start)).clamp(0.0, 1.0)
+}
 
 /// Moves this worker's window towards what its load calls for. It moves only part of the way, since a longer
-/// window lowers the load that asked for it. `busy` is the share of the time that the worker has been working,
-/// and `cpu` says how full the machine's cores are, from 0 to 1.
-pub fn adjust(busy: f64, cpu: f64, limits: &RangeInclusive<Duration>) {
-    let ramp = |from: f64, to: f64| ((busy - from) / (to - from)).clamp(0.0, 1.0);
-    let light = Duration::from_micros(KNOBS[0] as u64).min(*limits.end()).mul_f64(ramp(0.05, 0.2));
-    let need = ramp(KNOBS[1], KNOBS[2]).max(cpu * ramp(0.05, 0.1));
-    let enough = Duration::from_secs_f64(KNOBS[3] / 1e6 / busy.max(0.01));
-    let deep = limits.end().mul_f64(need).min(enough).max(*limits.start());
+/// window lowers the load that asked for it.
+pub fn adjust(Demand { busy, requests_per_second, cpu }: Demand, limits: &RangeInclusive<Duration>) {
+    let has_work = ramp(busy, HAS_WORK);
+    let light = MAX_LIGHT.min(*limits.end()).mul_f64(has_work);
+    let need = ramp(requests_per_second, MANY_REQUESTS).max(ramp(busy, NEARLY_FULL)).max(cpu) * has_work;
+    let deep = limits.end().mul_f64(need).min(ENOUGH_WORK.div_f64(busy.max(0.01))).max(*limits.start());
     let towards = |now: Duration, wanted: Duration| {
         if now.abs_diff(wanted) < Duration::from_micros(50) { wanted } else { (3 * now + wanted) / 4 }
     };

@@ -52,6 +52,7 @@ impl Worker {
             sleep(REFUSE_AFTER).await;
             return Err(count_refusal(rejected).into());
         }
+        self.meters.borrow_mut().commits += 1;
         self.check_in_service()?;
         // A large commit was paced as it came in. Its full cost would keep hundreds of small ones out.
         let large = self.options().protocol.large_entry;

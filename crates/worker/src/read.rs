@@ -48,7 +48,7 @@ impl Worker {
         let (&ReadRequest { group, consistency, snapshot, ref read }, admission) =
             (&**request, self.admission());
         let (tenant, partition) = (read.tenant(), self.options().partition_of(group));
-        self.meters.borrow_mut().has_read = true;
+        self.meters.borrow_mut().reads += 1;
         if admission.debt(Class::HeavyRead, tenant).is_some() {
             admission.admit(Request::new(Class::HeavyRead, tenant).by(deadline)).await?;
         }

@@ -13,6 +13,7 @@ use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
 use crate::admission::Desk;
+use crate::batch_window::Demand;
 use crate::cpu::thread_time;
 use crate::driver::Pending;
 use crate::jobs::Deferred;
@@ -47,7 +48,9 @@ pub(crate) struct Meters {
     turns: StandingDelay,
     pub jobs: StandingDelay,
     pub syncs: StandingDelay,
-    pub has_read: bool,
+    /// The requests for this worker's own groups since the last adjustment.
+    pub reads: usize,
+    pub commits: usize,
     last_read: Option<Instant>,
     ticked: Instant,
     /// When the limits were last adjusted, and the thread's processor time then.
@@ -80,7 +83,8 @@ impl Worker {
             turns,
             jobs,
             syncs,
-            has_read: false,
+            reads: 0,
+            commits: 0,
             last_read: None,
             ticked: now,
             adjusted: (now, thread_time()),
@@ -264,12 +268,14 @@ impl Worker {
     }
 
     fn adjust(&self, meters: &mut Meters, now: Instant) {
+        meters.last_read = if meters.reads > 0 { Some(now) } else { meters.last_read };
         let (then, used_before) = std::mem::replace(&mut meters.adjusted, (now, thread_time()));
         let busy = meters.adjusted.1.saturating_sub(used_before).div_duration_f64(now - then);
         let cpu = f64::from(self.shared.cpu_percent.load(Relaxed)) / 100.0;
-        batch_window::adjust(busy, cpu, &self.options().batch_window);
+        let requests = std::mem::take(&mut meters.reads) + std::mem::take(&mut meters.commits);
+        let requests_per_second = (requests * self.workers.workers()) as f64 / (now - then).as_secs_f64();
+        batch_window::adjust(Demand { busy, requests_per_second, cpu }, &self.options().batch_window);
 
-        meters.last_read = if std::mem::take(&mut meters.has_read) { Some(now) } else { meters.last_read };
         let backlog = self.drivers().map(|driver| driver.majority_backlog()).max().unwrap_or(0);
         let load = Load {
             turn: meters.turns.take(),
