@@ -21,7 +21,8 @@ const SHARE_OF_DISK: f64 = 0.25;
 pub struct Settings {
     /// The calls that one project may have in progress at one worker.
     pub max_requests: usize,
-    /// The bytes that all calls in progress may hold at the whole node.
+    /// The bytes that large calls may hold at the whole node. The workers divide as many again among them, for
+    /// ordinary calls.
     pub max_request_bytes: usize,
     /// The number of the node's workers.
     pub workers: usize,
@@ -90,6 +91,8 @@ classes! {
     Stalled: "stalled", "calls that wait for a majority";
     /// A large request that has not been read from its socket yet. Costs are bytes.
     Upload: "upload", "large requests";
+    /// The memory of a client's call that holds more than 256 KiB, as it arrived or once it is decoded.
+    LargeCall: "large_call", "large calls";
     /// A commit that is large or has many groups. Costs are microseconds, of all replicas together.
     BulkWrite: "bulk_write", "large or wide commits";
     /// A large commit, at the node that its client called.
@@ -260,6 +263,7 @@ impl Class {
                 late_after: Some(Duration::ZERO),
                 ..open
             },
+            Class::LargeCall => at_once(bytes(settings.max_request_bytes)),
             Class::BulkWrite => Rules { quota: share_of_disk, max_waiting: bytes(64 * MIB), ..open },
             Class::LargeRoute => large_commit(millis(3500)),
             // A longer wait would make the router try another region as well.

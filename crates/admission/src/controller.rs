@@ -207,6 +207,12 @@ impl<W> Controller<W> {
         }
     }
 
+    /// Forgets the waiting requests whose callers have left. In a class whose requests wait until their deadlines,
+    /// a client could otherwise pile up any number of them, and its project would be charged for each.
+    pub fn remove_abandoned(&mut self, has_left: impl Fn(&W) -> bool) {
+        self.classes.iter_mut().for_each(|state| state.queue.remove_abandoned(&has_left));
+    }
+
     /// Moves the adaptive limits. On a busy node it should be called about twenty times a second.
     pub fn adjust(&mut self, now: Instant, load: &Load) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted, now));

@@ -133,6 +133,23 @@ impl<W> Queue<W> {
         Some(self.removed(place, waiter))
     }
 
+    /// Removes the requests whose callers have left.
+    pub fn remove_abandoned(&mut self, has_left: impl Fn(&W) -> bool) {
+        for Flow { timely, late, amount, .. } in &mut self.flows {
+            let mut stays = |waiter: &Waiter<W>| {
+                let stays = !has_left(&waiter.token);
+                if !stays {
+                    *amount -= waiter.amount();
+                    self.amount -= waiter.amount();
+                }
+                stays
+            };
+            timely.retain(&mut stays);
+            late.retain(|_, waiter| stays(waiter));
+        }
+        self.flows.retain(|flow| flow.amount.requests > 0);
+    }
+
     /// Makes those requests late that have waited for `late_after`, or whose time has run out.
     pub fn age(&mut self, now: Instant, late_after: Option<Duration>) {
         let is_late = |waiter: &Waiter<W>| {

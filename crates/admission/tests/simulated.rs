@@ -147,6 +147,21 @@ fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
 }
 
 #[test]
+fn requests_whose_callers_have_left_neither_pile_up_nor_are_charged() {
+    let (mut rig, read) = (Rig::new(Settings::default()), Request::new(Class::HeavyRead, GREEDY));
+    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
+    rig.controller.charge(rig.now, Class::HeavyRead, GREEDY, 3_500_000);
+    let abandoned = rig.now;
+    (0..1000).for_each(|_| _ = rig.admit(read.costing(1_000_000)));
+    rig.now += millis(1);
+    assert!(matches!(rig.admit(read), Decision::Queued));
+
+    rig.controller.remove_abandoned(|&arrived| arrived == abandoned);
+    assert_eq!(rig.controller.waiting(Class::HeavyRead), 1);
+    assert!(matches!(rig.pass(millis(2000), Load::default())[..], [Ok(_)]));
+}
+
+#[test]
 fn a_project_with_a_backlog_of_long_applies_leaves_a_thread_to_the_others_and_is_behind_alone() {
     let mut rig = Rig::new(Settings::default());
     let apply = |tenant| Request::new(Class::LongApply, tenant);

@@ -12,6 +12,8 @@ use quorate_admission::{
 };
 use quorate_protocol::Tenant;
 use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_local;
+use tokio_util::task::AbortOnDropHandle;
 
 /// A worker tells the node that a project is using it at most this often.
 const NOTE_PROJECTS_EVERY: Duration = Duration::from_millis(250);
@@ -220,4 +222,12 @@ impl Admission {
     pub fn counts(&self, class: Class) -> (usize, usize) {
         self.desk(class).look(|controller| (controller.in_progress(class), controller.waiting(class)))
     }
+}
+
+/// Runs `work` in a task of its own on this worker. Dropping the returned future ends it.
+///
+/// A client's call runs in its connection's task, which can wait for seconds if the connection is in one of the slow
+/// classes. Work that takes a permit of the whole node must not keep it meanwhile, so it goes through here.
+pub async fn in_own_task<T: 'static>(work: impl Future<Output = T> + 'static) -> T {
+    AbortOnDropHandle::new(spawn_local(work)).await.expect("only its handle can end the task")
 }

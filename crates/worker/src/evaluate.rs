@@ -11,6 +11,7 @@
 //! | The same, as a long read | about 2 s | scans of large groups |
 
 use std::pin::Pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -118,13 +119,28 @@ impl Worker {
         if work > ORDINARY {
             admission.charge(Class::HeavyRead, tenant, Duration::from_nanos(work));
         }
-        let (mut reply, view, class) = match result {
-            Ok(reply) => (reply, view, Class::HeavyRead),
-            Err(_) => {
-                let (reply, view) = Box::pin(self.evaluate_at_length(request, view, deadline)).await?;
-                (reply, view, Class::MediumRead)
-            }
+        if let Ok(reply) = result {
+            return self.account_for(request, reply, view, Class::HeavyRead).await;
+        }
+        // This runs apart from the caller's task, for the reason that `in_own_task` gives.
+        let request = request.clone();
+        let at_length = move |worker: Rc<Worker>| async move {
+            let (reply, view) = worker.evaluate_at_length(&request, view, deadline).await?;
+            worker.account_for(&request, reply, view, Class::MediumRead).await
         };
+        self.workers.call(self.index(), at_length).await
+    }
+
+    /// Tells the store of a finished read, charges its project in `class` for sending the reply, and counts the
+    /// reply's memory.
+    async fn account_for(
+        &self,
+        request: &ReadRequest,
+        mut reply: Reply,
+        view: View,
+        class: Class,
+    ) -> Result<(Reply, View), AttemptError> {
+        let (tenant, admission) = (request.read.tenant(), self.admission());
         self.shared.store.offer_listing(&view, &request.read, &reply);
         if let Some(wish) = reply.wish.take() {
             self.shared.store.grant(request.group, wish);

@@ -41,7 +41,7 @@ mod validate;
 mod worker;
 mod workers;
 
-pub use admission::{Admission, Permit, count_refusal};
+pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use batch_window::wake_for;
 pub use counter::Counter;
 pub use driver::{Driver, uptime};

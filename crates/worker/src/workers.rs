@@ -198,7 +198,10 @@ async fn tend_shared_classes(shared: Arc<Shared>) {
         if now >= adjusted + ADJUST_EVERY {
             adjusted = now;
             let load = shared.loads.iter().fold(Load::default(), |worst, load| worst.worse(*load.lock()));
-            desk.act(|controller, now| controller.adjust(now, &load));
+            desk.act(|controller, now| {
+                controller.remove_abandoned(|waiter| waiter.is_closed());
+                controller.adjust(now, &load);
+            });
         }
     }
 }

@@ -9,7 +9,7 @@ use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Mutation, Outcome, ReadSet, pb};
 use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
-use quorate_worker::{CommitRequest, uptime};
+use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
@@ -122,18 +122,21 @@ impl Call<'_> {
         bytes: usize,
         admitted: Admitted,
     ) -> Result<Outcome, Error> {
-        let txn = if bytes > MAX_INLINE_WEIGHT {
-            let request = Request::new(Class::Prepare, self.tenant).holding(bytes).with(Priority::Prepaid);
-            let request = request.by(self.deadline.min(Instant::now() + MAX_WAIT_TO_COMPRESS));
-            let compressed = self.router.worker().run_in_background(request, |_| commit.into_txn()).await;
-            compressed.map_err(|why| self.router.refusal(why))?
-        } else {
-            commit.into_txn()
+        let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
+        let sending = async move {
+            let txn = if bytes > MAX_INLINE_WEIGHT {
+                let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
+                let request = request.by(deadline.min(Instant::now() + MAX_WAIT_TO_COMPRESS));
+                let compressed = router.worker().run_in_background(request, |_| commit.into_txn()).await;
+                compressed.map_err(|why| router.refusal(why))?
+            } else {
+                commit.into_txn()
+            };
+            let (txn, is_prepaid) = (Txn { tenant, ..txn }, admitted == Admitted::Already);
+            router.commit(CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes }, deadline).await
         };
-        let (txn, is_prepaid) = (Txn { tenant: self.tenant, ..txn }, admitted == Admitted::Already);
-        self.router
-            .commit(CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes }, self.deadline)
-            .await
+        let is_large = bytes > self.router.worker().options().protocol.large_entry;
+        if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_admission::Priority;
+use quorate_entity::tenant_of;
 use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Call, Datastore, Method};
+use super::{Call, Datastore, Envelope, Method, refusal};
 use crate::server::Message;
 use crate::transaction::TxnStatus;
 
@@ -59,12 +60,22 @@ impl Datastore {
             }
         };
         // The node that the client reached has checked its token.
-        let answer = self.call(method, request, None, Priority::Normal, deadline).await;
+        let answer = self.call(method, request.clone(), None, Priority::Normal, deadline).await;
         crate::metrics::flush();
-        Some(match answer {
-            Ok(reply) => encode(&Answer::Reply(reply.bytes())),
-            Err(status) => encode(&Answer::Refusal(status.code().into(), status.message())),
-        })
+        let status = match answer {
+            Ok(reply) => {
+                // The reply may wait for a slow link, and counts against its own project meanwhile.
+                let tenant = tenant_of(Envelope::of(method, &request).ok()?.project.as_bytes());
+                match self.router.worker().count_reply(tenant, encode(&Answer::Reply(reply.bytes()))).await {
+                    Ok(counted) => return Some(counted),
+                    // The commit has taken effect, so the asker must learn its outcome from the log.
+                    Err(_) if method.writes() => return None,
+                    Err(rejected) => refusal(&self.router, rejected),
+                }
+            }
+            Err(status) => status,
+        };
+        Some(encode(&Answer::Refusal(status.code().into(), status.message())))
     }
 
     fn end(&self, id: TxnId) -> Option<Bytes> {

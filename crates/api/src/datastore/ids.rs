@@ -22,14 +22,14 @@ use crate::transaction::unguessable;
 const RANDOM: i64 = 1 << 52;
 /// Counted ids are from here to twice this, where Datastore puts none.
 const COUNTED: i64 = 1 << 51;
-/// How many ids a node takes from the counter at once. It loses the rest of them when it stops.
+/// How many ids a worker takes from the counter at once. It loses the rest of them when it stops.
 const BLOCK: i64 = 1 << 20;
 /// The group that holds the counter. No key hashes to it.
 const COUNTER: GroupId = GroupId(*b"quorate id count");
 /// How long to wait behind a call that is fetching a block.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// What is left of this node's block.
+/// What is left of one worker's block.
 pub type Stock = tokio::sync::Mutex<Range<i64>>;
 
 /// The id for the mutation at `place` of a transaction.

@@ -20,11 +20,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
-use quorate_admission::{Class, Priority, Rejected};
+use quorate_admission::{Class, Priority, Rejected, Request};
 use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
-use quorate_worker::{PerWorker, Permit, uptime};
+use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tonic::Status;
 
 use crate::auth::{Access, Pass};
@@ -40,6 +40,9 @@ use survey::{Envelope, Part};
 const MAX_INLINE_WEIGHT: usize = 256 << 10;
 /// A prepared request of up to this size is bounded by the number of requests in progress.
 const ORDINARY_BYTES: usize = 16 << 10;
+/// A call that holds more than this is counted by the whole node. It may need more than one worker's part of the
+/// memory, and must not push that worker's ordinary calls out.
+const LARGE_CALL_BYTES: usize = 256 << 10;
 /// A call that has many groups starts this many, and then lets other calls have the thread.
 const GROUPS_PER_SLICE: usize = 8;
 
@@ -53,13 +56,13 @@ pub struct Datastore {
     router: Rc<Router>,
     workers: PerWorker<Datastore>,
     transactions: RefCell<Table>,
-    ids: Arc<ids::Stock>,
+    ids: ids::Stock,
 }
 
 /// One call, and what all methods need to know of it.
 struct Call<'a> {
     node: &'a Node,
-    router: &'a Router,
+    router: &'a Rc<Router>,
     transactions: &'a RefCell<Table>,
     ids: &'a ids::Stock,
     /// The project and the database.
@@ -86,9 +89,10 @@ struct Incoming {
 impl Datastore {
     /// Gives each of the node's workers its part.
     pub fn start_all(node: &Arc<Node>) -> PerWorker<Datastore> {
-        let (shared, ids) = (node.clone(), Arc::<ids::Stock>::default());
+        let shared = node.clone();
         node.routers().derive(move |router, workers| {
-            let (node, ids, transactions) = (shared.clone(), ids.clone(), RefCell::default());
+            let (node, ids) = (shared.clone(), ids::Stock::default());
+            let transactions = RefCell::new(Table::new(workers.workers()));
             let datastore = Rc::new(Datastore { node, router, workers, transactions, ids });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
@@ -125,10 +129,12 @@ impl Datastore {
             admission.note_project(tenant);
             // Under overload many calls only wait and are refused, so none is decoded before it is admitted.
             let request =
-                quorate_admission::Request::new(Class::Call, tenant).holding(bytes.len()).costing(1);
+                Request::new(Class::Call, tenant).holding(bytes.len().min(LARGE_CALL_BYTES)).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
-            let permit =
-                admission.admit(request.by(deadline - DELIVERY)).await.map_err(|why| self.refusal(why))?;
+            let permit = admission
+                .admit(request.by(deadline - DELIVERY))
+                .await
+                .map_err(|why| refusal(&self.router, why))?;
             self.node.check_open().map_err(failed_harmlessly)?;
             Box::pin(self.serve(Incoming { method, bytes, tenant, deadline }, pass, permit)).await
         };
@@ -143,17 +149,24 @@ impl Datastore {
         mut permit: Permit,
     ) -> Result<Message, Status> {
         let (&Incoming { method, ref bytes, tenant, deadline }, worker) = (&call, self.router.worker());
-        let prepared = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
-            let request = quorate_admission::Request::new(Class::Prepare, tenant).holding(bytes.len());
-            let (bytes, grant) = (bytes.clone(), pass.map(|pass| pass.grant.clone()));
-            let step = worker
-                .run_in_background(request.by(deadline), move |_| prepare(method, &bytes, grant.as_deref()));
-            Box::pin(step).await.map_err(|why| self.refusal(why))??
+        let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
+            let (router, bytes) = (self.router.clone(), bytes.clone());
+            let grant = pass.map(|pass| pass.grant.clone());
+            Box::pin(in_own_task(async move {
+                let (worker, arrived) = (router.worker(), bytes.len());
+                let request = Request::new(Class::Prepare, tenant).holding(arrived).by(deadline);
+                let step =
+                    worker.run_in_background(request, move |_| prepare(method, &bytes, grant.as_deref()));
+                let prepared = step.await.map_err(|why| refusal(&router, why))??;
+                count_if_large(&router, tenant, arrived, prepared).await
+            }))
+            .await?
         } else {
-            prepare(method, bytes, pass.map(|pass| &*pass.grant))?
+            let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant))?;
+            count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
-        if prepared.size > ORDINARY_BYTES {
-            permit.grow(prepared.size).map_err(|why| self.refusal(why))?;
+        if large_call.is_none() && prepared.size > ORDINARY_BYTES {
+            permit.grow(prepared.size).map_err(|why| refusal(&self.router, why))?;
         }
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
         match pass {
@@ -204,10 +217,26 @@ impl Datastore {
         }
         call.answer(action, size).await
     }
+}
 
-    fn refusal(&self, rejected: Rejected) -> Status {
-        failed_harmlessly(self.router.refusal(rejected))
+/// The error of a call that this node has refused before it did anything.
+fn refusal(router: &Router, rejected: Rejected) -> Status {
+    failed_harmlessly(router.refusal(rejected))
+}
+
+/// If a request that `arrived` as so many bytes is large, takes the permit that counts its memory.
+async fn count_if_large(
+    router: &Router,
+    tenant: Tenant,
+    arrived: usize,
+    prepared: Prepared,
+) -> Result<(Prepared, Option<Permit>), Status> {
+    if arrived + prepared.size <= LARGE_CALL_BYTES {
+        return Ok((prepared, None));
     }
+    let request = Request::new(Class::LargeCall, tenant).holding(arrived + prepared.size);
+    let permit = Box::pin(router.worker().admission().admit(request)).await;
+    Ok((prepared, Some(permit.map_err(|why| refusal(router, why))?)))
 }
 
 impl Call<'_> {
@@ -221,9 +250,8 @@ impl Call<'_> {
         Ok(stamp)
     }
 
-    /// The error of a call that this node has refused before it did anything.
     fn refusal(&self, rejected: Rejected) -> Status {
-        failed_harmlessly(self.router.refusal(rejected))
+        refusal(self.router, rejected)
     }
 
     /// For a call that has so many parts, such as groups. Returns how many of them it may do at once.

@@ -77,7 +77,11 @@ impl Dispatcher {
                 body::collect(incoming, health::MAX_BYTES, Tenant::default(), &mut charge, self.router())
                     .await?,
             )?;
-            let reply = health::check(Box::pin(guard.readiness(node)).await.is_ok(), request)?;
+            // Callers take turns at finding out, so none may do it in a task that waits for its connection's time.
+            let (asked, guard) = (node.clone(), guard.clone());
+            let readiness = node.control().spawn(async move { guard.readiness(&asked).await });
+            let reply =
+                health::check(matches!(AbortOnDropHandle::new(readiness).await, Ok(Ok(()))), request)?;
             return Ok(body::charged(reply.into_framed(), charge));
         }
         let mut charge = self.connection.clone().admit_call()?;

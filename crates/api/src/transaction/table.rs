@@ -20,7 +20,10 @@ const IDLE: u64 = 60_000_000;
 
 /// For each worker.
 const MAX_OPEN: usize = 100_000;
-const MAX_OBSERVED_BYTES: usize = 96 << 20;
+/// The memory for what open transactions have read. The workers divide the first figure among them, but each gets
+/// the second at least, which is enough for several of the largest read sets.
+const OBSERVED_BYTES_OF_NODE: usize = 256 << 20;
+const MIN_OBSERVED_BYTES: usize = 32 << 20;
 /// At least this many fates are kept, and at most twice as many. Without its fate, a resent commit
 /// still learns the truth from the log; only a late Rollback has to say that it cannot tell.
 const FATES: usize = 100_000;
@@ -78,6 +81,7 @@ pub enum TxnStatus {
 pub struct Table {
     open: FxHashMap<TxnId, Open>,
     observed_bytes: usize,
+    max_observed_bytes: usize,
     /// How much of each [`Resource`] each project holds.
     shares: FxHashMap<Tenant, [usize; 2]>,
     /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
@@ -87,6 +91,12 @@ pub struct Table {
 }
 
 impl Table {
+    /// The table of one of so many workers.
+    pub fn new(workers: usize) -> Table {
+        let max_observed_bytes = (OBSERVED_BYTES_OF_NODE / workers).max(MIN_OBSERVED_BYTES);
+        Table { max_observed_bytes, ..Table::default() }
+    }
+
     pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> Result<(), Status> {
         while self.open.len() >= MAX_OPEN {
             self.make_room(Resource::Places, tenant, 1)?;
@@ -132,7 +142,7 @@ impl Table {
     /// Adds to what an open transaction has read. After an error, the read must not be shown.
     pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<(), Status> {
         let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(()) };
-        while self.observed_bytes + observed.size() > MAX_OBSERVED_BYTES {
+        while self.observed_bytes + observed.size() > self.max_observed_bytes {
             self.make_room(Resource::ObservedBytes, tenant, observed.size())?;
         }
         let open = self.open.get_mut(&id).expect("only other projects give way");
@@ -198,7 +208,7 @@ mod tests {
 
     #[test]
     fn use_postpones_idleness_but_not_old_age() {
-        let mut table = Table::default();
+        let mut table = Table::new(1);
         table.begin(id(1), Tenant(1), Instant(0)).unwrap();
         table.begin(id(2), Tenant(1), Instant(0)).unwrap();
         for now in (IDLE..=LIFETIME).step_by(IDLE as usize / 2) {
@@ -213,7 +223,7 @@ mod tests {
 
     #[test]
     fn open_transactions_are_bounded_and_old_fates_make_room() {
-        let mut table = Table::default();
+        let mut table = Table::new(1);
         (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
         assert!(table.begin(id(MAX_OPEN), Tenant(1), Instant(0)).is_err());
         for number in 0..=2 * FATES {
@@ -226,7 +236,7 @@ mod tests {
 
     #[test]
     fn a_project_that_fills_the_table_gives_way_to_the_others() {
-        let (mut table, modest, greedy) = (Table::default(), Tenant(1), Tenant(2));
+        let (mut table, modest, greedy) = (Table::new(1), Tenant(1), Tenant(2));
         table.begin(id(0), modest, Instant(0)).unwrap();
         (1..MAX_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)).unwrap());
         assert!(table.begin(id(MAX_OPEN), greedy, Instant(0)).is_err());

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
-use quorate_protocol::Tenant;
+
 use quorate_transport::frame::Connection;
 use quorate_transport::rpc::{self, Responder};
 use quorate_worker::{AttemptError, Permit, count_refusal};
@@ -49,12 +49,11 @@ impl Router {
                     Err(rejected) => responder.send(failure(rejected.into())),
                 }
             }
-            // A client's call is admitted as such, under its project, by the handler.
+            // The handler admits a client's call, and counts its reply, under the call's own project.
             WorkerRequest::Transaction(question) => {
                 let answering = async {
-                    let answer =
-                        self.transactions.get().ok_or(AttemptError::Elsewhere)?(question, deadline).await;
-                    Ok::<_, AttemptError>(self.worker.count_reply(Tenant::default(), answer).await?)
+                    let handler = self.transactions.get().ok_or(AttemptError::Elsewhere)?;
+                    Ok::<_, AttemptError>(handler(question, deadline).await)
                 };
                 if let Some(answer) = responder.unless_abandoned(answering).await {
                     responder.send_when_drained(answer.as_ref().map_or(0, Bytes::len), answer).await;

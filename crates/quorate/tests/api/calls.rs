@@ -108,6 +108,12 @@ impl Client {
         Ok(self.stub().lookup(self.signed(request)).await?.into_inner())
     }
 
+    /// Completes the keys with new ids.
+    pub async fn allocate(&self, keys: Vec<pb::Key>) -> Result<Vec<pb::Key>, Status> {
+        let request = pb::AllocateIdsRequest { project_id: self.project.into(), keys, ..Default::default() };
+        Ok(self.stub().allocate_ids(self.signed(request)).await?.into_inner().keys)
+    }
+
     /// The first batch of a query.
     pub async fn run(&self, query: pb::Query) -> Result<pb::QueryResultBatch, Status> {
         let query_type = Some(pb::run_query_request::QueryType::Query(query));

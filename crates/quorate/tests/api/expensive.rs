@@ -192,3 +192,38 @@ async fn small_lookups_of_many_large_groups_take_little_more_memory_than_their_r
     println!("the node's peak memory grew by {growth} MiB");
     assert!(growth < 500, "the node's peak memory grew by {growth} MiB");
 }
+
+/// These keys take 34 MB once they are decoded, which is more than one of eight workers has for its calls.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_call_may_use_the_whole_nodes_memory_while_its_worker_serves_others() {
+    let running = Running::start(|options| {
+        (options.partitions, options.settings) = (Some(8), vec!["workers=8".into()]);
+    })
+    .await;
+    let (client, mut neighbours) = (Client::plain(&running.nodes[0]), JoinSet::new());
+    client.commit(None, &[add("first", 1)]).await.unwrap();
+    for number in 0..8 {
+        let client = client.clone();
+        neighbours.spawn(async move {
+            loop {
+                if let Err(refusal) = client.commit(None, &[add(&number.to_string(), 1)]).await {
+                    return refusal;
+                }
+            }
+        });
+    }
+    assert_eq!(client.allocate(vec![key("?"); 71_000]).await.unwrap().len(), 71_000);
+    assert!(neighbours.try_join_next().is_none(), "a small commit was refused meanwhile");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_never_allocate_the_same_id() {
+    let running = Running::start(|options| options.settings = vec!["workers=2".into()]).await;
+    // Connections that are open together go to different workers.
+    let clients = [(); 4].map(|()| Client::plain(&running.nodes[0]));
+    let mut ids = std::collections::BTreeSet::new();
+    for client in clients.iter().chain(&clients) {
+        ids.extend(client.allocate(vec![key("?"); 10]).await.unwrap().iter().map(quorate_entity::describe));
+    }
+    assert_eq!(ids.len(), 80);
+}

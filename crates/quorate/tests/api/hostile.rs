@@ -2,12 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
+use quorate_entity::pb;
+use tokio::io::{AsyncWriteExt, copy, sink};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tonic::Code;
 
 use crate::Running;
-use crate::calls::{Client, add, code};
+use crate::calls::{Client, add, code, key};
 
 const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
@@ -56,4 +62,65 @@ async fn bad_connections_harm_only_themselves() {
     // This ends only if the node hangs up on every one of them.
     slow.into_iter().map(last_words).for_each(drop);
     assert_eq!(running.demo.nodes().await.unwrap(), running.nodes);
+}
+
+/// One frame of HTTP/2.
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Opens connections that each send a call now and then, among so many pings that the node gives them very little
+/// of its time. `message` makes the request of the connection with that number.
+fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>) -> JoinSet<()> {
+    // POST and http, then the path and the content type, by their numbers in HPACK's static table.
+    let head = [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"];
+    let head = head.concat();
+    let connection = |number| {
+        let (endpoint, head, message) = (endpoint.to_owned(), head.clone(), message(number));
+        let body = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
+        async move {
+            let mut socket = tokio::net::TcpStream::connect(endpoint).await.unwrap();
+            let ((mut answers, mut requests), mut nowhere) = (socket.split(), sink());
+            let send = async {
+                requests.write_all(&[HTTP2_PREFACE, &frame(4, 0, 0, &[])].concat()).await?;
+                for stream in (1..400).step_by(2) {
+                    let pings = frame(6, 0, 0, &[0; 8]).repeat(1000);
+                    let call = [frame(1, 4, stream, &head), frame(0, 1, stream, &body)].concat();
+                    requests.write_all(&[pings, call].concat()).await?;
+                }
+                std::io::Result::Ok(())
+            };
+            _ = tokio::join!(send, copy(&mut answers, &mut nowhere));
+        }
+    };
+    (0..200).map(connection).collect()
+}
+
+/// Repeats a call for some seconds. Only one that is stuck misses the limit.
+async fn keeps_being_answered(what: &str, call: impl AsyncFn()) {
+    for _ in 0..16 {
+        sleep(Duration::from_millis(500)).await;
+        timeout(Duration::from_secs(15), call()).await.unwrap_or_else(|_| panic!("{what} is stuck"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn health_checks_on_connections_that_get_no_time_do_not_block_readiness() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let endpoint = &running.nodes[0].endpoint;
+    let _attack = waste_time(endpoint, "/grpc.health.v1.Health/Check", |_| Vec::new());
+    keeps_being_answered("/readyz", async || _ = quorate_lab::get(endpoint, "/readyz").await.unwrap()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn heavy_requests_on_connections_that_get_no_time_do_not_keep_the_background_threads() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let (node, keys) = (&running.nodes[0], vec![pb::Key::default(); 500]);
+    let _attack = waste_time(&node.endpoint, "/google.datastore.v1.Datastore/Lookup", |number| {
+        let project_id = format!("project-{number}");
+        pb::LookupRequest { project_id, keys: keys.clone(), ..Default::default() }.encode_to_vec()
+    });
+    let client = Client::plain(node);
+    let lookup = async || assert_eq!(client.lookup(vec![key("a"); 500]).await.unwrap().missing.len(), 500);
+    keeps_being_answered("a heavy lookup", lookup).await;
 }
