@@ -33,6 +33,9 @@ pub(crate) struct Env {
     pub changes_left: u32,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
+    /// If too many released entries waited for the disk when that was last measured, how many bytes of them one
+    /// group may have.
+    pub unapplied_share: Option<usize>,
 }
 
 impl Env {

@@ -51,7 +51,8 @@ pub struct Settings {
     /// How many bytes of unreleased entries a replica holds in one group before it declines to vote. A leader
     /// keeps half of this in flight.
     pub held_bytes: usize,
-    /// About how many such bytes the host holds in all the groups that are catching up.
+    /// About how many such bytes the host holds in all the groups that are catching up. The released entries that
+    /// wait to be applied may take half as many again.
     pub held_bytes_in_all: usize,
     /// How many groups one page of a summary or an inventory may have.
     pub page: usize,

@@ -136,7 +136,11 @@ impl Group {
             (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
             return;
         }
-        if self.learner.is_backlogged() {
+        // What this replica has had no room to vote on, it has no room to fetch either.
+        let has_no_room = |share| self.learner.has_declined() || self.learner.ready_bytes > share;
+        if self.learner.is_backlogged()
+            || (cx.env.unapplied_share.is_some_and(has_no_room) && !self.has_clients())
+        {
             return;
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);

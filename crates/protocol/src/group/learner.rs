@@ -31,7 +31,8 @@ pub(super) struct Learner {
     pub released: Head,
     /// The entries that lead from the applied state to `released`.
     ready: VecDeque<Entry>,
-    ready_bytes: usize,
+    /// The size of those entries.
+    pub ready_bytes: usize,
     /// Whether a quick apply has declined the first of the ready entries.
     needs_long_apply: bool,
     /// Whether a job is changing the group's rows.
@@ -121,11 +122,17 @@ impl Learner {
     /// A replica that is fetching earlier slots goes on voting, but cannot release what it votes on. So it takes
     /// only so many bytes, and fetches the rest later. There is always room for the next slot, which may be
     /// waiting for this very vote. Script: catch_up/a_replica_that_is_behind_holds_only_so_many_entries
+    ///
+    /// While the host has too many entries that wait to be applied, no group may exceed an equal share of the limit.
+    /// Those entries need no vote, so that state ends by itself, and small writes go on beside a few large groups.
+    /// Script: catch_up/a_replica_whose_applies_fall_behind_stops_voting
     pub fn hold(&mut self, env: &mut Env, slot: Slot, ballot: Ballot, entry: &Entry) -> bool {
         let is_full = self.unreleased_bytes() >= env.settings.held_bytes
             || (env.is_short_of_memory && self.has_missed_next());
         let is_exempt = || slot == self.released.applied.next() || self.own_ballot(slot).is_some();
-        let instance = if is_full && !is_exempt() { None } else { self.instance(slot) };
+        let exceeds_share = env.unapplied_share.is_some_and(|share| self.ready_bytes + entry.size() > share)
+            && self.own_ballot(slot).is_none();
+        let instance = if exceeds_share || (is_full && !is_exempt()) { None } else { self.instance(slot) };
         let Some(instance) = instance else {
             env.count(Event::VoteDeclined);
             env.backlog.credit(entry.size());

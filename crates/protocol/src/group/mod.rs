@@ -174,6 +174,11 @@ impl Group {
         if self.learner.has_missed_next() { self.learner.unreleased_bytes() } else { 0 }
     }
 
+    /// The size of the released entries that wait for the disk, and for nothing else.
+    pub fn bytes_being_applied(&self) -> usize {
+        if self.learner.is_applying() { self.learner.ready_bytes } else { 0 }
+    }
+
     pub fn applied(&self) -> Slot {
         self.state.head.applied
     }

@@ -275,9 +275,15 @@ impl Host {
     }
 
     /// Each group bounds the entries that it holds, but a region that returns may have many large groups to fetch.
+    /// And if applies fall behind, as they do when checkpoints are slow, entries pile up in all groups at once.
     pub(super) fn measure_held_entries(&mut self) {
         let held: usize = self.groups.busy.values().map(|busy| busy.group.bytes_held_behind_gap()).sum();
         self.env.is_short_of_memory = held > self.env.settings.held_bytes_in_all;
+        let waiting = self.groups.busy.values().map(|busy| busy.group.bytes_being_applied());
+        let (groups, bytes) =
+            waiting.filter(|&bytes| bytes > 0).fold((0, 0), |(n, sum), it| (n + 1, sum + it));
+        let limit = self.env.settings.held_bytes_in_all / 2;
+        self.env.unapplied_share = (bytes > limit).then(|| limit / groups);
     }
 
     pub(super) fn age_cache(&mut self) {

@@ -85,6 +85,7 @@ impl Host {
             random,
             changes_left: CHANGES_PER_SECOND,
             is_short_of_memory: false,
+            unapplied_share: None,
         };
         let mut host = Host {
             env,
