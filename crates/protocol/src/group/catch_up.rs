@@ -136,12 +136,14 @@ impl Group {
             (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
             return;
         }
-        // What this replica has had no room to vote on, it has no room to fetch either.
-        let has_no_room = |share| self.learner.has_declined() || self.learner.ready_bytes > share;
-        if self.learner.is_backlogged()
-            || (cx.env.unapplied_share.is_some_and(has_no_room) && !self.has_clients())
-        {
+        if self.learner.is_backlogged() {
             return;
+        }
+        // What this replica has had no room to vote on, it has no room to fetch either. Many groups may be waiting
+        // like this, so they join the backlog, or they would all fetch at once when there is room again.
+        let has_no_room = |share| self.learner.has_declined() || self.learner.ready_bytes > share;
+        if cx.env.unapplied_share.is_some_and(has_no_room) && !self.has_clients() {
+            return cx.env.backlog.admit(self.id, self.learner.heard);
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
         // If only this node's link to a lease region is cut, its peers have released the slot, and can send

@@ -14,6 +14,7 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Catalog, Commit, MemoryRows, Mutation, ReadSet, Rows, Scope, Window, pb};
 use quorate_protocol::{Digest, Effort, Entry, GroupId, Head, RegionId, Shard, Slot, Txn, TxnId};
+use quorate_storage::Error;
 
 /// Two shards for each of two partitions.
 pub const SHARDS: u16 = 4;
@@ -46,12 +47,15 @@ struct Mailbox {
 /// The logs of all mailboxes, which are as long as anybody asks for.
 pub struct Logs {
     seed: u64,
+    /// The disk may have a bad block, so a group may refuse to be read. No group then ever has a wrong entry, and
+    /// the slot of its last install is not compared, because a damaged group need not remember either.
+    pub has_bad_block: bool,
     mailboxes: Vec<Mailbox>,
 }
 
 impl Logs {
     /// The logs that belong to a seed.
-    pub fn new(seed: u64) -> Logs {
+    pub fn new(seed: u64, has_bad_block: bool) -> Logs {
         let empty = Arc::new(Moment {
             entry: Entry::default(),
             outcomes: Vec::new(),
@@ -69,7 +73,24 @@ impl Logs {
                 moments: Mutex::new(vec![[empty.clone(), empty.clone()]]),
             }));
         }
-        Logs { seed, mailboxes }
+        Logs { seed, has_bad_block, mailboxes }
+    }
+
+    /// The result of a read, or `None` if the group is damaged and may be.
+    pub fn unless_damaged<T>(&self, read: anyhow::Result<T>) -> anyhow::Result<Option<T>> {
+        match read {
+            Err(error)
+                if self.has_bad_block && matches!(error.downcast_ref(), Some(Error::GroupDamaged(_))) =>
+            {
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
+    }
+
+    /// What [`Applied::installed`](crate::state::Applied::installed) says after an install of that slot.
+    pub fn installed(&self, slot: Slot) -> Slot {
+        if self.has_bad_block { Slot(0) } else { slot }
     }
 
     /// All mailboxes.

@@ -10,7 +10,7 @@ use fastrand::Rng;
 use quorate_storage::Store;
 
 use crate::child::{DATA, Task};
-use crate::disk::{Disk, Effect};
+use crate::disk::{Disk, Effect, Inode};
 use crate::history::{Allowed, History, Note};
 use crate::logs::Logs;
 use crate::state::State;
@@ -41,7 +41,16 @@ pub struct Run {
 impl Machine {
     /// A machine with an empty disk.
     pub fn new(seed: u64) -> Machine {
-        let logs = Arc::new(Logs::new(seed));
+        Machine::with_logs(seed, Logs::new(seed, false))
+    }
+
+    /// A machine with an empty disk, which is going to get a bad block.
+    pub fn failing(seed: u64) -> Machine {
+        Machine::with_logs(seed, Logs::new(seed, true))
+    }
+
+    fn with_logs(seed: u64, logs: Logs) -> Machine {
+        let logs = Arc::new(logs);
         let allowed = Allowed::new(&Arc::new(History::opened(&State::empty(&logs), 0)), 1);
         Machine { seed, logs, disk: Disk::new(), allowed, past: Vec::new() }
     }
@@ -49,7 +58,13 @@ impl Machine {
     /// Starts the store, checks what it holds, and runs the workload with so many steps in each shard.
     pub fn run(&self, steps: usize, fault: Fault, random: &mut Rng) -> Run {
         let pause = Duration::from_micros(random.choice([300, 3000, 10_000]).unwrap());
-        let plan = Plan { seed: self.seed, run: random.u64(..), steps, pause };
+        let plan = Plan {
+            seed: self.seed,
+            has_bad_block: self.logs.has_bad_block,
+            run: random.u64(..),
+            steps,
+            pause,
+        };
         let trace = Arc::new(tracer::record(&self.disk, Task::Workload(plan), fault, random));
         for event in &trace.events {
             match event {
@@ -70,6 +85,16 @@ impl Machine {
     /// The machine after a power cut. Without `random`, all that was unsynced is lost.
     pub fn after_power_cut(&self, random: Option<&mut Rng>) -> Machine {
         Machine { disk: self.disk.after_power_cut(random), ..self.clone() }
+    }
+
+    /// The machine after a bit has been flipped for good, if the file has that byte.
+    pub fn with_flipped_bit(&self, file: Inode, offset: usize, random: &mut Rng) -> Option<Machine> {
+        let mut machine = self.clone();
+        let bytes = vec![self.disk.contents(file)?.get(offset)? ^ 1 << random.u8(..8)].into();
+        let time = machine.disk.clock();
+        machine.disk.apply(&Effect::Write { file, offset, bytes, is_direct: false });
+        machine.disk.apply(&Effect::Sync { inode: file, covers: time..time + 1, has_failed: false });
+        Some(machine)
     }
 
     /// Opens a copy of the store, and reads all of it.

@@ -192,10 +192,9 @@ fn a_flipped_bit_in_any_write_is_damage_or_harmless_and_never_a_shorter_history(
     let wanted = ["a harmless flip", "a flip that is reported"];
     trials::run(6, &wanted, |seed| {
         let mut random = Rng::with_seed(seed);
-        let run = Machine::new(seed).run(30, Fault::None, &mut random);
+        let run = Machine::failing(seed).run(30, Fault::None, &mut random);
         let writes = run.trace.events.iter().enumerate().filter_map(|(time, event)| match event {
-            // The copies that are kept aside are for an operator, and have no checksums.
-            Event::Call(call, Effect::Write { file, offset, bytes, .. }) if !call.contains("diverged") => {
+            Event::Call(_, Effect::Write { file, offset, bytes, .. }) => {
                 Some((time, *file, *offset, bytes.len()))
             }
             _ => None,
@@ -205,17 +204,52 @@ fn a_flipped_bit_in_any_write_is_damage_or_harmless_and_never_a_shorter_history(
             // A write that is a little older than the crash is one that a restart still needs.
             let place = random.usize(writes.len() / 4..writes.len());
             let (time, ..) = writes[(place + random.usize(1..30)).min(writes.len() - 1)];
-            let (mut machine, (_, file, offset, length)) = (run.killed(time), writes[place]);
+            let (_, file, offset, length) = writes[place];
             let within = if random.bool() { length.min(64) } else { length };
             let offset = offset + random.usize(..within);
-            let Some(byte) = machine.disk.contents(file).unwrap().get(offset).copied() else { continue };
-            let bytes = vec![byte ^ 1 << random.u8(..8)].into();
-            machine.disk.apply(&Effect::Write { file, offset, bytes, is_direct: false });
+            let Some(machine) = run.killed(time).with_flipped_bit(file, offset, &mut random) else {
+                continue;
+            };
             match machine.open().and_then(|state| machine.allowed.without_the_last_sync().check(&state)) {
                 Ok(()) => reached("a harmless flip"),
                 Err(error) if is_damage(&error) => reached("a flip that is reported"),
                 Err(error) => machine.fail(&format!("a flip at {offset} of file {file}"), error),
             }
+        }
+    });
+}
+
+/// Leaving a bad block out of a table brings back the older rows that it hid, so no crash may come between that
+/// and the marks that say which groups are damaged.
+#[test]
+fn a_power_cut_while_a_bad_block_is_given_up_never_brings_old_rows_back() {
+    let wanted =
+        ["a bad block in a table", "a bad blob", "a repair of a damaged group", "a bad file deleted"];
+    trials::run(6, &wanted, |trial| {
+        let (extension, mut random) = (if trial % 3 == 2 { "blob" } else { "sst" }, Rng::with_seed(trial));
+        let used = Machine::failing(trial).run(40, Fault::None, &mut random).ended();
+        let sound = used.run(0, Fault::None, &mut random).ended().after_power_cut(None);
+        let mut files = sound.disk.paths();
+        files.retain(|(path, _)| path.extension().is_some_and(|it| it == extension));
+        // Most flips are harmless, or cost the whole store.
+        let spoil = |_| {
+            let (_, file) = files[random.usize(..files.len())];
+            let offset = random.usize(..sound.disk.contents(file)?.len());
+            let spoiled = sound.with_flipped_bit(file, offset, &mut random)?;
+            spoiled.open().is_ok_and(|state| state.has_damage).then_some((spoiled, file))
+        };
+        let Some((mut machine, file)) = (0..100).find_map(spoil) else { return };
+        reached(if extension == "sst" { "a bad block in a table" } else { "a bad blob" });
+        for steps in [12, 20] {
+            let run = machine.run(steps, Fault::None, &mut random);
+            let points = run.crash_points();
+            for killed in run.killed_at(points.clone()) {
+                killed.check_power_cuts(usize::from(random.bool()), &mut random);
+            }
+            if run.ended().disk.paths().iter().all(|&(_, inode)| inode != file) {
+                reached("a bad file deleted");
+            }
+            machine = run.killed(points[random.usize(..points.len())]).after_power_cut(Some(&mut random));
         }
     });
 }
@@ -229,7 +263,13 @@ fn is_damage(error: &anyhow::Error) -> bool {
 fn views_and_exports_show_one_moment_across_checkpoints() {
     for seed in 0..2 {
         let home = scratch_folder();
-        let plan = workload::Plan { seed, run: seed, steps: 1000, pause: Duration::from_micros(20) };
+        let plan = workload::Plan {
+            seed,
+            has_bad_block: false,
+            run: seed,
+            steps: 1000,
+            pause: Duration::from_micros(20),
+        };
         workload::run(&home.path().join(child::DATA), &home.path().join("peers"), &plan, &child::Notes(None));
     }
 }

@@ -46,7 +46,12 @@ impl<'a> Replica<'a> {
             // The last user is seldom written, so its undecided votes outlive the files that they were in.
             let among = if self.random.u8(..8) == 0 { users.len() } else { users.len() - 1 };
             let user = users[self.random.usize(..among)];
+            let damaged = self.node.store.damaged_groups(self.partition);
             match self.random.u8(..100) {
+                0..30 if damaged.contains(&self.node.logs.group(user)) => {
+                    self.node.reached("a repair of a damaged group");
+                    self.install_pages(user, &self.pages(user, self.applied[&user].slot))?
+                }
                 _ if self.applied[&user].is_wrong && self.random.bool() => self.repair(user)?,
                 0..36 => self.vote(user),
                 36..40 => self.vote(users[users.len() - 1]),
@@ -169,6 +174,11 @@ impl<'a> Replica<'a> {
 
     fn end_apply(&mut self, user: User, advanced: Advanced, is_wrong: bool) -> Result<()> {
         let (before, slot) = (self.applied[&user], advanced.head.applied);
+        if advanced.is_damaged && self.node.logs.has_bad_block {
+            self.node.reached("an apply in a damaged group");
+            self.changed(user, Applied { slot, ..before }, None);
+            return Ok(());
+        }
         let (votes, mut outcomes) = (self.acceptor(user).votes, Vec::new());
         for slot in (before.slot.0 + 1..=slot.0).map(Slot) {
             outcomes.extend(self.node.logs.moment(user, slot, is_wrong).outcomes.clone());
@@ -216,6 +226,9 @@ impl<'a> Replica<'a> {
 
     /// Makes the group differ from its peers, and usually says so.
     fn diverge(&mut self, user: User) -> Result<()> {
+        if self.node.logs.has_bad_block {
+            return Ok(());
+        }
         let advance = self.begin_apply(user, 1, true);
         self.end_apply(user, self.node.store.advance(&advance, Effort::Long)?, true)?;
         if self.random.u8(..4) > 0 {
@@ -284,9 +297,9 @@ impl<'a> Replica<'a> {
                 self.vote(user);
                 continue;
             }
-            self.node.notes.say(Note::Changing(user, vec![installed(page)]));
+            self.node.notes.say(Note::Changing(user, vec![self.installed(page)]));
             self.node.store.install(group, page)?;
-            self.changed(user, installed(page), None);
+            self.changed(user, self.installed(page), None);
             self.node.reached(if pages.len() > 1 { "an install of several pages" } else { "an install" });
         }
         Ok(())
@@ -298,14 +311,18 @@ impl<'a> Replica<'a> {
         small.retain(|(_, page)| page.next.is_none());
         small
             .iter()
-            .for_each(|(user, page)| self.node.notes.say(Note::Changing(*user, vec![installed(page)])));
+            .for_each(|(user, page)| self.node.notes.say(Note::Changing(*user, vec![self.installed(page)])));
         let pages = Vec::from_iter(small.iter().map(|(user, page)| (self.node.logs.group(*user), page)));
         self.node.store.install_in_bulk(&pages)?;
-        small.iter().for_each(|(user, page)| self.changed(*user, installed(page), None));
+        small.iter().for_each(|(user, page)| self.changed(*user, self.installed(page), None));
         Ok(())
     }
-}
 
-fn installed(page: &Page) -> Applied {
-    Applied { slot: page.head.applied, is_wrong: false, installed: page.head.applied }
+    fn installed(&self, page: &Page) -> Applied {
+        Applied {
+            slot: page.head.applied,
+            is_wrong: false,
+            installed: self.node.logs.installed(page.head.applied),
+        }
+    }
 }

@@ -55,6 +55,8 @@ pub struct State {
     /// By user.
     pub applied: Vec<Applied>,
     pub counter: u64,
+    /// Whether some group could not be read.
+    pub has_damage: bool,
 }
 
 impl State {
@@ -66,7 +68,12 @@ impl State {
                 .acceptors
                 .insert(user, Acceptor::default());
         }
-        State { records, applied: vec![Applied::default(); logs.users().len()], counter: 0 }
+        State {
+            records,
+            applied: vec![Applied::default(); logs.users().len()],
+            counter: 0,
+            has_damage: false,
+        }
     }
 
     /// The records that must be durable once the store is open. A crash may have interrupted a call that
@@ -92,6 +99,8 @@ impl State {
                 ensure!(stored.head == head, "user {user} has one head in its view and another when loaded");
                 *acceptor = Acceptor { stop: stops.remove(&group), ..Acceptor::of(&stored, logs, user)? };
                 state.applied[user] = applied;
+                let read = || Ok(store.view(group, Reach::Disk)?.checksum()?);
+                state.has_damage |= logs.has_bad_block && logs.unless_damaged(read())?.is_none();
                 unsettled.extend(acceptor.votes.keys().last().map(|&slot| (group, slot)));
                 listed.extend((stored != Stored::default()).then_some((group, (stored.acceptor, head))));
                 records
@@ -171,7 +180,16 @@ pub fn read_view(view: &View, logs: &Logs, user: User, reverse: bool) -> Result<
 }
 
 /// Checks a group's rows, indexes, digests and logged entries. Nothing may apply or install meanwhile.
+/// A group that is damaged must still know its head.
 pub fn read_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, Head)> {
+    if let Some(read) = logs.unless_damaged(read_sound_group(store, logs, user))? {
+        return Ok(read);
+    }
+    let head = store.load(logs.group(user))?.head;
+    Ok((Applied { slot: head.applied, ..Applied::default() }, head))
+}
+
+fn read_sound_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, Head)> {
     let group = logs.group(user);
     let view = store.view(group, Reach::Disk)?;
     let ((is_wrong, rows), head) = (read_view(&view, logs, user, false)?, view.head());
@@ -180,7 +198,9 @@ pub fn read_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, He
 
     let moment = |slot| logs.moment(user, slot, is_wrong && slot == head.applied);
     let history = store.history(group)?;
-    ensure!(history.applied == head.applied && !history.digests.is_empty(), "{history:?} is not at {head:?}");
+    // A group may be marked as damaged at any moment, and has no digests from then on.
+    let has_digest = !history.digests.is_empty() || logs.has_bad_block;
+    ensure!(history.applied == head.applied && has_digest, "{history:?} is not at {head:?}");
     for (slot, &digest) in (1..=head.applied.0).rev().map(Slot).zip(&history.digests) {
         ensure!(moment(slot).has_digest(digest), "its digest after {slot:?} has changed");
     }
@@ -200,7 +220,7 @@ pub fn read_group(store: &Store, logs: &Logs, user: User) -> Result<(Applied, He
     let applied = Vec::from_iter((first..=head.applied.0).map(|slot| moment(Slot(slot)).entry.clone()));
     ensure!(applied.starts_with(&served), "it serves the wrong entries from slot {first} on");
     ensure!(store.entry(group, head.applied.next())?.is_none(), "it serves an entry that it has not applied");
-    Ok((Applied { slot: head.applied, is_wrong, installed: history.installed }, head))
+    Ok((Applied { slot: head.applied, is_wrong, installed: logs.installed(history.installed) }, head))
 }
 
 /// The rows once the catalog's indexes are built, and all others dropped.

@@ -32,6 +32,8 @@ const HELD_VIEWS: usize = 6;
 pub struct Plan {
     /// Decides the groups' logs and the store's options. All runs on one disk have the same.
     pub seed: u64,
+    /// See [`Logs::has_bad_block`]. The scrubber runs only then.
+    pub has_bad_block: bool,
     /// Decides the steps of this run.
     pub run: u64,
     /// How many steps are taken in each shard.
@@ -67,7 +69,7 @@ pub struct Node<'a> {
 
 /// Opens the store in `folder`, takes the plan's steps unless the disk fails, and closes it.
 pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
-    let (logs, options) = (Logs::new(plan.seed), crate::options(plan.seed));
+    let (logs, options) = (Logs::new(plan.seed, plan.has_bad_block), crate::options(plan.seed));
     let (store, saved) = match Store::open(folder, &options) {
         Ok(opened) => opened,
         Err(error) => return notes.failed(error),
@@ -80,6 +82,9 @@ pub fn run(folder: &Path, peers: &Path, plan: &Plan, notes: &Notes) {
     notes.say(Note::Found(state.clone()));
     if plan.steps == 0 {
         return;
+    }
+    if plan.has_bad_block {
+        store.scrub_every(Duration::from_secs(1));
     }
     let other = |name| Store::open(&peers.join(name), &crate::roomy_options()).unwrap().0;
     let peer = other("source");
@@ -201,27 +206,26 @@ impl Node<'_> {
         while self.rest(1, plan, &mut random) {
             let user = random.usize(self.logs.users());
             let reach = random.choice([Reach::Memory, Reach::Disk, Reach::Sweep]).unwrap();
-            let view = match self.store.view(self.logs.group(user), reach) {
-                Err(Error::WouldBlock) if reach == Reach::Memory => continue,
-                view => view?,
-            };
-            let is_wrong = match read_view(&view, &self.logs, user, random.bool()) {
-                Err(error) if reach == Reach::Memory && error.downcast_ref() == Some(&Error::WouldBlock) => {
-                    continue;
-                }
-                read => read?.0,
-            };
-            held.push_back((user, view.reaching(Reach::Disk), is_wrong));
+            let read =
+                self.store.view(self.logs.group(user), reach).map_err(anyhow::Error::from).and_then(|view| {
+                    Ok((read_view(&view, &self.logs, user, random.bool())?.0, view.reaching(Reach::Disk)))
+                });
+            match self.logs.unless_damaged(read) {
+                Err(error) if reach == Reach::Memory && error.downcast_ref() == Some(&Error::WouldBlock) => {}
+                read => held.extend(read?.map(|(is_wrong, view)| (user, view, is_wrong))),
+            }
             if held.len() > HELD_VIEWS {
                 // The oldest is seldom the one to go, so some are held for most of the run.
-                let (user, view, was_wrong) = held.remove(random.usize(..40).min(HELD_VIEWS)).unwrap();
-                ensure!(
-                    read_view(&view, &self.logs, user, random.bool())?.0 == was_wrong,
-                    "a view has changed"
-                );
+                self.read_again(held.remove(random.usize(..40).min(HELD_VIEWS)).unwrap(), random.bool())?;
             }
         }
-        held.iter().try_for_each(|(user, view, _)| read_view(view, &self.logs, *user, false).map(drop))
+        held.into_iter().try_for_each(|held| self.read_again(held, false))
+    }
+
+    fn read_again(&self, (user, view, was_wrong): (User, View, bool), reverse: bool) -> Result<()> {
+        let read = self.logs.unless_damaged(read_view(&view, &self.logs, user, reverse))?;
+        ensure!(read.is_none_or(|(is_wrong, _)| is_wrong == was_wrong), "a view of user {user} has changed");
+        Ok(())
     }
 
     /// All pages of a transfer must show one moment, however slowly they are fetched.
