@@ -102,7 +102,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [faults-that-the-check-lacked](faults-that-the-check-lacked.md) | How our checks missed thirty faults of disks, identity, clocks and tokens |
 | [hostile-clients](hostile-clients.md) | How our checks missed fourteen faults that need only a request, and what they send now |
 | [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
-| [crashing-the-real-store](crashing-the-real-store.md) | Images of a power cut before every sync, forty planted bugs, and three real ones |
+| [crashing-the-real-store](crashing-the-real-store.md) | Images of a power cut before every sync, forty planted bugs, and four real ones |
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
 | [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |

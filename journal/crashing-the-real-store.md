@@ -55,6 +55,26 @@ missed the third because they tried six places in each small file, and only one 
 **A wrong guess.** The third fault first showed as a trial that was slow, on a busy machine. We sampled a healthy run, saw it copying files,
 and blamed the machine. It was found half an hour later, when a trial had used nine minutes. Opening an image now has a watchdog.
 
+## A bound that held for the store and not for the node
+
+The store makes applies wait when checkpoints fall behind, and its test of memory passed. But votes do not wait. We held back the syncs of
+one real node's tables under 11 MB of writes a second. It went on voting, and kept every chosen entry until it could apply it. The protocol
+bounded those entries in each group, and the load had 600 groups.
+
+| That node's memory, with `cache_mib = 32` | Before the stall | After 45 s of it | Most, once it ended |
+|---|---|---|---|
+| Before | 76 MB | 620 MB, and growing | 1,848 MB |
+| Declining what exceeds a group's share | 68 MB | 211 MB | 571 MB, and up to 606 MB at the other nodes |
+| And fetching the rest within the budget of catch-up | 68 MB | 209 MB | 401 MB |
+
+These are single runs on three shared cores. The peak comes from the next checkpoint, which copies every undecided vote. In the second row,
+all 600 groups fetched at once when the stall ended, and writes all but stopped for ten seconds.
+
+We considered making the log's sync wait as well. That stops the votes, but the replica still keeps the entries that the others choose.
+Declining every vote beyond the limit would let one project's expensive transactions stop everybody's writes, so each group gets an equal
+share instead. The script is `catch_up/a_replica_whose_applies_fall_behind_stops_voting`. The simulator had missed this because it does not
+weigh memory, and the store's test because it has no protocol in front of it.
+
 ## Planted bugs
 
 Each was a temporary switch in the store's source. The time is that until the first failure, on one core.
