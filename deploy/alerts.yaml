@@ -57,7 +57,7 @@ groups:
         annotations:
           summary: "Reads in {{ $labels.region }} take {{ $value | humanizeDuration }} at p99."
       - alert: QuorateRecoveryIsLong
-        expr: quorate_seats{standing="recovering"} > 0 and rate(quorate_catch_up_bytes_total[2m]) == 0
+        expr: quorate_replicas{status="recovering"} > 0 and rate(quorate_catch_up_bytes_total[2m]) == 0
         for: 3m
         labels: { severity: page }
         annotations:
@@ -74,7 +74,7 @@ groups:
           summary: "{{ $labels.peer_region }} is dark or slow. Any three regions carry on."
       - alert: QuorateRegionHasNoLease
         expr: >
-          sum by (region) (quorate_leased_seats) < 0.5 * sum by (region) (quorate_seats{standing="good"})
+          sum by (region) (quorate_leased_replicas) < 0.5 * sum by (region) (quorate_replicas{status="good"})
         for: 2m
         labels: { severity: warning }
         annotations:

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// mayLoseDisk keeps to what is promised: a shard has one seat in each region,
+// mayLoseDisk keeps to what is promised: a shard has one replica in each region,
 // so at most two regions may have a disk that is not yet recovered.
 func (s *Storms) mayLoseDisk(victim *member) bool {
 	others := map[string]bool{}

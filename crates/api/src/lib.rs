@@ -4,13 +4,17 @@
 //! which keeps open transactions in `transaction`. All of that runs on the worker that has the call's
 //! connection. Every other path is one of `routes`, which run on the control plane's thread.
 
+#![warn(missing_docs)]
+
 pub mod admin;
 mod auth;
 mod console;
 mod datastore;
+mod message;
 mod metrics;
 mod routes;
 mod server;
+mod tls;
 mod transaction;
 
 pub use auth::{Access, Grant, Hash, Security};

@@ -10,7 +10,7 @@ use tonic::{Code, Status};
 
 use crate::client::request::{self, Operator, Query, entity, indexed, integer, text};
 use crate::client::{Reading, Session, pb};
-use crate::load::{Clock, Count, Crew, Due, Measure, Record, Schedule, Worker, dice};
+use crate::load::{Clock, Count, Due, Generator, Measure, Record, Schedule, Worker, dice};
 
 const SLOT_MICROS: i64 = 15 * 60 * 1_000_000;
 /// The events that a read asks for: the last acknowledged, and those that may be in flight.
@@ -36,7 +36,7 @@ enum TxnStatus {
 #[derive(Default)]
 struct Knowledge {
     /// Of each write, numbered from 1.
-    fates: Vec<TxnStatus>,
+    statuses: Vec<TxnStatus>,
     committed: i64,
     aborted: i64,
     /// The highest count that any answer has shown, or the last event that was acknowledged.
@@ -51,9 +51,15 @@ struct Calendar {
 }
 
 /// Creates a calendar, offers it the schedule's hot rates, and audits it.
-pub async fn run(crew: &Crew, seed: u32, style: Style, schedule: &Schedule, clock: Clock) -> Result<Record> {
+pub async fn run(
+    generator: &Generator,
+    seed: u32,
+    style: Style,
+    schedule: &Schedule,
+    clock: Clock,
+) -> Result<Record> {
     // One thread knows of every write, and is fast enough for one group.
-    let crew = Crew { threads: 1, ..crew.clone() };
+    let generator = Generator { threads: 1, ..generator.clone() };
     let job = move |worker| async move {
         let root = request::root(&format!("{seed:x}"), "Calendar", clock.unix_start.as_micros() as i64);
         let calendar = Rc::new(Calendar { worker, style, root, known: RefCell::default() });
@@ -70,7 +76,7 @@ pub async fn run(crew: &Crew, seed: u32, style: Style, schedule: &Schedule, cloc
         calendar.worker.note_audit(calendar.audit().await);
         Ok(())
     };
-    crew.run(schedule, clock, job).await
+    generator.run(schedule, clock, job).await
 }
 
 impl Calendar {
@@ -105,8 +111,8 @@ impl Calendar {
     }
 
     async fn write(&self, session: &mut Session<'_>) -> Result<(), Status> {
-        self.known.borrow_mut().fates.push(TxnStatus::Unknown);
-        let (number, least) = (self.known.borrow().fates.len(), self.least());
+        self.known.borrow_mut().statuses.push(TxnStatus::Unknown);
+        let (number, least) = (self.known.borrow().statuses.len(), self.least());
         let outcome = match self.style {
             Style::Events => session.transact(async |session| self.book(session, number as i64).await).await,
             Style::Increments => self.increment(session).await,
@@ -120,12 +126,12 @@ impl Calendar {
         let known = &mut *self.known.borrow_mut();
         match &outcome {
             Ok(reached) => {
-                (known.fates[number - 1], known.highest) =
+                (known.statuses[number - 1], known.highest) =
                     (TxnStatus::Committed, known.highest.max(*reached));
                 known.committed += 1;
             }
             Err(status) if status.code() == Code::Aborted => {
-                known.fates[number - 1] = TxnStatus::Aborted;
+                known.statuses[number - 1] = TxnStatus::Aborted;
                 known.aborted += 1;
             }
             Err(_) => {}
@@ -185,7 +191,7 @@ impl Calendar {
     }
 
     fn check_count(&self, least: i64, count: i64) {
-        let most = self.known.borrow().fates.len() as i64 - self.known.borrow().aborted;
+        let most = self.known.borrow().statuses.len() as i64 - self.known.borrow().aborted;
         if !(least..=most).contains(&count) {
             self.wrong(format!("the counter is {count}, but must be from {least} to {most}"));
         }
@@ -200,8 +206,8 @@ impl Calendar {
         let mut present = rustc_hash::FxHashSet::default();
         let all = Query::new(self.root.clone(), "Event");
         session.scan(all, Reading::Current, |event| _ = present.insert(event.id)).await?;
-        for (number, fate) in (1..).zip(&self.known.borrow().fates) {
-            match (fate, present.contains(&number)) {
+        for (number, status) in (1..).zip(&self.known.borrow().statuses) {
+            match (status, present.contains(&number)) {
                 (TxnStatus::Committed, false) => {
                     self.wrong(format!("event {number} was acknowledged, and is lost"))
                 }

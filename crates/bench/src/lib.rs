@@ -3,6 +3,8 @@
 //! A `scenario` writes a schedule; `load` keeps to it; the `mail` and `hot` workloads turn each
 //! arrival into calls by `client`, and check the answers; `report` says what came of it.
 
+#![warn(missing_docs)]
+
 mod client;
 mod cores;
 mod hot;

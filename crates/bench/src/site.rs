@@ -10,13 +10,13 @@ use quorate_lab::{ChildDemo, Cluster, Demo, Region};
 use tempfile::TempDir;
 
 use crate::client::{Credentials, Endpoint, Routes, parse_region};
-use crate::load::{Crew, Slice};
+use crate::load::{Generator, Slice};
 use crate::options::{SiteOptions, TEMPORARY};
 
 pub struct Site {
     pub seed: u32,
     /// Plays every region's clients, for all users.
-    pub crew: Crew,
+    pub generator: Generator,
     /// Absent for mere endpoints, which cannot be metered or broken from here.
     pub cluster: Option<Cluster>,
     /// The demo that `--server` started.
@@ -50,7 +50,7 @@ impl Site {
         }
         let threads = options.threads.unwrap_or(threads);
         let gather = Duration::from_micros(options.gather_us.into());
-        let crew = Crew {
+        let generator = Generator {
             routes,
             origins: Region::ALL.into(),
             process: Slice::WHOLE,
@@ -58,7 +58,7 @@ impl Site {
             gather,
             goes_first: false,
         };
-        Ok(Site { seed, crew, cluster, server_demo, _demo: demo, _folder: folder })
+        Ok(Site { seed, generator, cluster, server_demo, _demo: demo, _folder: folder })
     }
 
     pub fn demo(&self) -> Result<&Cluster> {

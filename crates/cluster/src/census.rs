@@ -11,10 +11,11 @@ use crate::ClusterMap;
 /// What one node has of each shard.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
-    pub seats: BTreeMap<Shard, ReplicaState>,
-    /// The incarnations that each of those seats has recorded.
+    /// The state of each replica that it has.
+    pub replicas: BTreeMap<Shard, ReplicaState>,
+    /// The incarnations that each of those replicas has recorded.
     pub tables: BTreeMap<Shard, Table>,
-    /// It keeps a damaged store in its data folder. That is looked for only if a seat needs a salvage.
+    /// It keeps a damaged store in its data folder. That is looked for only if a replica needs a salvage.
     pub has_damaged_store: bool,
 }
 
@@ -23,22 +24,24 @@ pub struct Holdings {
 pub struct Census(pub BTreeMap<NodeId, Holdings>);
 
 impl Census {
+    /// Whether the node has answered, and has a working disk.
     pub fn has_answered(&self, node: NodeId) -> bool {
         self.0.contains_key(&node)
     }
 
-    pub fn seat(&self, node: NodeId, shard: Shard) -> Option<&ReplicaState> {
-        self.0.get(&node)?.seats.get(&shard)
+    /// The state of a node's replica of the shard, if the node has answered and has one.
+    pub fn replica(&self, node: NodeId, shard: Shard) -> Option<&ReplicaState> {
+        self.0.get(&node)?.replicas.get(&shard)
     }
 
     /// Every node that has something of the shard.
-    pub fn seats(&self, shard: Shard) -> impl Iterator<Item = (NodeId, &ReplicaState)> {
-        self.0.iter().filter_map(move |(&node, holdings)| Some((node, holdings.seats.get(&shard)?)))
+    pub fn replicas(&self, shard: Shard) -> impl Iterator<Item = (NodeId, &ReplicaState)> {
+        self.0.iter().filter_map(move |(&node, holdings)| Some((node, holdings.replicas.get(&shard)?)))
     }
 
-    /// Whether a node that the map names for the seat, and has not retired, is in good standing there.
-    pub fn is_good(&self, map: &ClusterMap, shard: Shard, seat: RegionId) -> bool {
-        let mut occupants = map.occupants(shard, seat).filter(|&node| !map.is_retired(node));
-        occupants.any(|node| self.seat(node, shard).is_some_and(|seat| seat.status == ReplicaStatus::Good))
+    /// Whether a node that the map names for the region's replica, and has not retired, is in good standing there.
+    pub fn is_good(&self, map: &ClusterMap, shard: Shard, region: RegionId) -> bool {
+        let mut occupants = map.occupants(shard, region).filter(|&node| !map.is_retired(node));
+        occupants.any(|node| self.replica(node, shard).is_some_and(|it| it.status == ReplicaStatus::Good))
     }
 }

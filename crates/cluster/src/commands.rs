@@ -10,53 +10,73 @@ use serde::{Deserialize, Serialize};
 use crate::map::gentle_pace;
 use crate::{Census, ClusterMap, Member, Role};
 
+/// An operator's order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Command {
+    /// Gives nodes that have joined their shares of their regions' shards.
     Add {
+        /// Their names.
         nodes: Vec<String>,
     },
+    /// Moves all shards off some nodes, which stay members.
     Drain {
+        /// Their names.
         nodes: Vec<String>,
     },
     /// Retires a node for good, and writes its disk off. Without `with`, the node's shards are spread over its region.
     Replace {
+        /// The name of the node to retire.
         node: String,
+        /// The name of the node that is to take its shards.
         with: Option<String>,
     },
     /// Drains a node that does not answer, and writes nothing off. The cluster gives this order by itself.
     Rebuild {
+        /// The name of the silent node.
         node: String,
     },
+    /// Makes the shares of each region's active nodes equal.
     Rebalance,
-    /// How many of each region's seats may move at a time. The default is one in 64.
+    /// How many of each region's replicas may move at a time. The default is one in 64.
     Pace {
+        /// The new number, or `None` for the default.
         at_once: Option<NonZeroU16>,
     },
 }
 
+/// How far the cluster has got with the operator's orders.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Progress {
+    /// The version of the map that this was read from.
     pub version: u64,
-    /// Seats that are not yet where they should be.
+    /// Replicas that are not yet where they should be.
     pub moves_left: usize,
+    /// Every member.
     pub nodes: Vec<Share>,
 }
 
 /// One member, and how many shards it has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Share {
+    /// The member's name.
     pub name: String,
+    /// The name of its region.
     pub region: String,
+    /// Its peer address.
     pub address: String,
+    /// Whether it is meant to hold shards.
     pub role: Role,
+    /// The shards that it holds now.
     pub held: usize,
+    /// The shards that it is taking over now.
     pub incoming: usize,
+    /// The shards that it should hold in the end.
     pub wanted: usize,
 }
 
 impl ClusterMap {
-    /// After an error the map is half changed, and must be dropped.
+    /// Carries an order out, as far as the map goes. After an error the map is half changed, and must be dropped.
     pub fn obey(&mut self, command: &Command) -> Result<(), String> {
         let before = self.clone();
         let regions: BTreeSet<RegionId> = match command {
@@ -70,16 +90,15 @@ impl ClusterMap {
                 BTreeSet::new()
             }
         };
-        for seat in regions {
-            let region = self.region(seat);
-            if region.iter().all(|member| member.role != Role::Active) {
-                let last = before.region(seat).iter().find(|member| member.role == Role::Active);
+        for region in regions {
+            if self.region(region).iter().all(|member| member.role != Role::Active) {
+                let last = before.region(region).iter().find(|member| member.role == Role::Active);
                 let last = last.map_or("it", |member| &member.name);
                 return Err(format!(
                     "the region of {last} has no other active node to take its shards; add one first"
                 ));
             }
-            self.balance(seat, &before);
+            self.balance(region, &before);
         }
         Ok(())
     }
@@ -132,7 +151,7 @@ impl ClusterMap {
     }
 
     /// Refuses an order that does not fit what the nodes have just said about themselves.
-    pub fn vet(&self, command: &Command, census: &Census) -> Result<(), String> {
+    pub fn validate(&self, command: &Command, census: &Census) -> Result<(), String> {
         let must_answer = |name: &String| match self.find(name)? {
             id if census.has_answered(id) || self.is_retired(id) => Ok(()),
             _ => Err(format!("{name} does not answer, so it cannot be given shards; start it first")),
@@ -141,7 +160,7 @@ impl ClusterMap {
             Command::Add { nodes } => nodes.iter().try_for_each(must_answer),
             Command::Replace { node, with } => {
                 with.iter().try_for_each(must_answer)?;
-                self.vet_retirement(node, census)
+                self.validate_retirement(node, census)
             }
             Command::Rebuild { node } if census.has_answered(self.find(node)?) => {
                 Err(format!("{node} answers, so it needs no rebuild; drain it instead"))
@@ -153,8 +172,8 @@ impl ClusterMap {
     }
 
     /// An acknowledged write is on a majority of the disks. So a node can have the last copy of one only if it
-    /// still counts for its seat, and fewer than a majority of the other seats are known to be in good standing.
-    fn vet_retirement(&self, name: &str, census: &Census) -> Result<(), String> {
+    /// still counts as its region's replica, and fewer than a majority of the other replicas are known to be in good standing.
+    fn validate_retirement(&self, name: &str, census: &Census) -> Result<(), String> {
         let id = self.find(name)?;
         if self.is_retired(id) {
             return Ok(());
@@ -166,23 +185,23 @@ impl ClusterMap {
             ));
         }
         for shard in self.shards() {
-            let is_relied_on = |(_, seat): (NodeId, &ReplicaState)| {
-                seat.handover.and_then(Handover::predecessor) == Some(id)
-                    || seat.occupant.is_some_and(|it| it.node == id)
+            let is_relied_on = |(_, replica): (NodeId, &ReplicaState)| {
+                replica.handover.and_then(Handover::predecessor) == Some(id)
+                    || replica.occupant.is_some_and(|it| it.node == id)
             };
-            let may_have_a_copy = !census.has_answered(id) || census.seat(id, shard).is_some();
+            let may_have_a_copy = !census.has_answered(id) || census.replica(id, shard).is_some();
             let mut successors = self.occupants(shard, id.region).filter(|&node| node != id);
             let is_succeeded =
-                successors.any(|node| census.seat(node, shard).is_some_and(|it| it.is_confirmed));
+                successors.any(|node| census.replica(node, shard).is_some_and(|it| it.is_confirmed));
             let counts = may_have_a_copy
                 && !is_succeeded
-                && (is_named(shard) || census.seats(shard).any(is_relied_on));
+                && (is_named(shard) || census.replicas(shard).any(is_relied_on));
 
             let doubtful: Vec<RegionId> =
-                id.region.others().filter(|&seat| !census.is_good(self, shard, seat)).collect();
+                id.region.others().filter(|&region| !census.is_good(self, shard, region)).collect();
             if counts && doubtful.len() >= REGIONS - MAJORITY {
                 let holders =
-                    doubtful.iter().filter_map(|seat| self.member(self.holders(shard)[seat.index()]));
+                    doubtful.iter().filter_map(|region| self.member(self.holders(shard)[region.index()]));
                 let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();
                 return Err(format!(
                     "{name} could hold the last copy of a write in shard {}, because the copies of {} are empty, \
@@ -200,7 +219,7 @@ impl ClusterMap {
 
 impl ClusterMap {
     /// Adds a new name as a spare. For a known name it changes nothing, and only checks that it may return.
-    pub fn enrol(&mut self, name: &str, seat: RegionId, address: &str) -> Result<(), String> {
+    pub fn enrol(&mut self, name: &str, region: RegionId, address: &str) -> Result<(), String> {
         // A certificate is valid for its name in any case, so names must differ by more than that.
         let known = self.members().find(|member| member.name.eq_ignore_ascii_case(name));
         match known.cloned() {
@@ -209,15 +228,16 @@ impl ClusterMap {
                 "{name} differs from the member {} only in case; choose another name",
                 member.name
             )),
-            Some(member) if member.id.region != seat => {
+            Some(member) if member.id.region != region => {
                 Err(format!("{name} is a node of another region; choose another name"))
             }
             Some(_) => Ok(()),
             None => {
-                let region = &mut self.members[seat.index()];
-                let number = u16::try_from(region.len()).map_err(|_| "the region has used up its numbers")?;
-                let id = NodeId { region: seat, number };
-                region.push(Member { id, name: name.into(), address: address.into(), role: Role::Spare });
+                let members = &mut self.members[region.index()];
+                let number =
+                    u16::try_from(members.len()).map_err(|_| "the region has used up its numbers")?;
+                let id = NodeId { region, number };
+                members.push(Member { id, name: name.into(), address: address.into(), role: Role::Spare });
                 Ok(())
             }
         }

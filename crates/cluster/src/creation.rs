@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Two random numbers that name one data folder, and one process that has opened it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct FounderTicket {
     /// Kept in the data folder.
     pub disk: u64,
     /// Drawn at each start.
@@ -18,7 +18,7 @@ pub struct Creation {
     /// Random, so that two clusters that are created from the same files never mix.
     pub cluster: u128,
     /// The founders' tickets, by region and then by number.
-    pub tickets: [Vec<Ticket>; REGIONS],
+    pub tickets: [Vec<FounderTicket>; REGIONS],
 }
 
 /// What a node can be asked while a cluster is created.
@@ -36,7 +36,7 @@ pub enum CreationStep {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum CreationAnswer {
     /// The node belongs to no cluster, and agrees about the founders.
-    Empty(Ticket),
+    Empty(FounderTicket),
     /// The node belongs to a cluster already.
     Member,
     /// The first founder has created the cluster.

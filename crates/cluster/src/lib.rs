@@ -4,6 +4,8 @@
 //! shards over by itself, one [`Step`] at a time (`moves`). This crate does no I/O. The node stores the map,
 //! spreads it and carries the steps out, and an exhaustive model (`model`) checks the rules.
 
+#![warn(missing_docs)]
+
 mod census;
 mod commands;
 mod creation;
@@ -18,7 +20,7 @@ pub mod testing;
 
 pub use census::{Census, Holdings};
 pub use commands::{Command, Progress, Share, retirement_notice};
-pub use creation::{Creation, CreationAnswer, CreationStep, Ticket};
+pub use creation::{Creation, CreationAnswer, CreationStep, FounderTicket};
 pub use directory::Directory;
 pub use map::{ClusterMap, Member, Place, Role, SYSTEM_GROUP, first_holder};
 pub use moves::{Step, has_been_succeeded};

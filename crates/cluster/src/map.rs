@@ -11,30 +11,38 @@ use crate::creation::Creation;
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
 const FORMAT: u8 = 2;
 
+/// Who the members of a cluster are, and which of them holds each shard in each region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     /// Each change raises it by one. Version 0 is made by `quorate cluster create`.
     pub version: u64,
-    /// Which cluster this is, and who may found its seats. It never changes.
+    /// Which cluster this is, and who may found its replicas. It never changes.
     pub creation: Creation,
+    /// The composite indexes that have been declared.
     pub catalog: Catalog,
-    /// How many of a region's seats may be moving between live nodes at a time. Each is out of use
+    /// How many of a region's replicas may be moving between live nodes at a time. Each is out of use
     /// for about a lease, so this decides how much of the region's traffic notices.
     pub moves_at_once: u16,
-    /// By region, then by number. Nobody is ever removed, so a number keeps its meaning.
+    /// The members, by region and then by number. Nobody is ever removed, so a number keeps its meaning.
     pub members: [Vec<Member>; REGIONS],
+    /// Where each replica is, by shard and then by region.
     pub places: Vec<[Place; REGIONS]>,
 }
 
+/// A node that has joined the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
+    /// Its region, and its number there.
     pub id: NodeId,
+    /// The name in its configuration and its certificate.
     pub name: String,
     /// The peer address that it had when it joined. Nodes learn of later ones without changing the map.
     pub address: String,
+    /// Whether it is meant to hold shards.
     pub role: Role,
 }
 
+/// Whether a member is meant to hold shards, and if not, why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -43,16 +51,17 @@ pub enum Role {
     /// It is to hold none: it has only joined, or it has been drained.
     Spare,
     /// It has been silent for too long, so the cluster is draining it, or has done so, without its help. Its
-    /// disk still counts as a copy of each shard until another node has that seat, and it can be added again.
+    /// disk still counts as a copy of each shard until another node has that replica, and it can be added again.
     Absent,
     /// An operator has written it off for good. Its disk counts as lost, and the node can never be
-    /// added, be given a seat, or join again.
+    /// added, be given a replica, or join again.
     Retired,
 }
 
-/// One seat of one shard. The numbers are those of nodes in that seat's region.
+/// Where one region's replica of one shard is. The numbers are those of nodes in that region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Place {
+    /// The node that has the replica, as far as the map knows.
     pub holder: u16,
     /// Who is taking it over now. That is the holder itself if an abandoned move has displaced it.
     pub incoming: Option<u16>,
@@ -60,6 +69,7 @@ pub struct Place {
     pub wanted: u16,
 }
 
+/// The default of [`ClusterMap::moves_at_once`].
 pub fn gentle_pace(shards: u16) -> u16 {
     shards.div_ceil(64)
 }
@@ -70,18 +80,20 @@ pub fn first_holder(shard: Shard, shards: u16, founders: usize) -> u16 {
 }
 
 impl Place {
-    /// The one node that may try to occupy the seat.
+    /// The one node that may try to take the replica.
     pub fn rightful(self) -> u16 {
         self.incoming.unwrap_or(self.holder)
     }
 
+    /// Whether the node with that number holds the replica, and no move is under way or wanted.
     pub fn is_settled_at(self, number: u16) -> bool {
         self.holder == number && self.incoming.is_none() && self.wanted == number
     }
 }
 
 impl ClusterMap {
-    /// Every region must have a member. Ranges are equal, so regions of one size are aligned.
+    /// The map of a new cluster. Every region must have a member. Each node gets an equal range of shards, so in
+    /// regions of the same size the same nodes share all their shards.
     pub fn new(members: [Vec<Member>; REGIONS], shards: u16, catalog: Catalog) -> ClusterMap {
         let place = |shard: u16, nodes: usize| {
             let holder = first_holder(Shard(shard), shards, nodes);
@@ -93,41 +105,48 @@ impl ClusterMap {
         ClusterMap { version: 0, creation, catalog, moves_at_once: gentle_pace(shards), members, places }
     }
 
+    /// Every member, the retired ones too.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().flatten()
     }
 
-    pub fn region(&self, seat: RegionId) -> &[Member] {
-        &self.members[seat.index()]
+    /// The members of one region, by number.
+    pub fn region(&self, region: RegionId) -> &[Member] {
+        &self.members[region.index()]
     }
 
+    /// The member with that number, if there is one.
     pub fn member(&self, id: NodeId) -> Option<&Member> {
         self.region(id.region).get(usize::from(id.number))
     }
 
+    /// The member with that name, if there is one.
     pub fn named(&self, name: &str) -> Option<&Member> {
         self.members().find(|member| member.name == name)
     }
 
+    /// Every shard of the cluster.
     pub fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
         (0..self.places.len() as u16).map(Shard)
     }
 
-    pub fn place(&self, shard: Shard, seat: RegionId) -> Place {
-        self.places[usize::from(shard.0)][seat.index()]
+    /// Where a region's replica of a shard is.
+    pub fn place(&self, shard: Shard, region: RegionId) -> Place {
+        self.places[usize::from(shard.0)][region.index()]
     }
 
+    /// The node that holds the shard in each region.
     pub fn holders(&self, shard: Shard) -> [NodeId; REGIONS] {
-        RegionId::ALL.map(|seat| NodeId { region: seat, number: self.place(shard, seat).holder })
+        RegionId::ALL.map(|region| NodeId { region, number: self.place(shard, region).holder })
     }
 
-    /// The nodes that may be able to serve a seat, the likelier first.
-    pub fn occupants(&self, shard: Shard, seat: RegionId) -> impl Iterator<Item = NodeId> + use<> {
-        let Place { holder, incoming, .. } = self.place(shard, seat);
+    /// The nodes that may be able to serve the shard in a region, the likelier first.
+    pub fn occupants(&self, shard: Shard, region: RegionId) -> impl Iterator<Item = NodeId> + use<> {
+        let Place { holder, incoming, .. } = self.place(shard, region);
         let incoming = incoming.filter(|&incoming| incoming != holder);
-        let holder_is_gone = incoming.is_some() && self.is_gone(NodeId { region: seat, number: holder });
+        let holder_is_gone = incoming.is_some() && self.is_gone(NodeId { region, number: holder });
         let numbers = if holder_is_gone { [incoming, Some(holder)] } else { [Some(holder), incoming] };
-        numbers.into_iter().flatten().map(move |number| NodeId { region: seat, number })
+        numbers.into_iter().flatten().map(move |number| NodeId { region, number })
     }
 
     /// Whether an operator has retired the node. Once that is so, it is so in every later map.
@@ -140,19 +159,22 @@ impl ClusterMap {
         self.member(id).is_some_and(|member| matches!(member.role, Role::Absent | Role::Retired))
     }
 
+    /// The member with that number, which must exist.
     pub fn member_mut(&mut self, id: NodeId) -> &mut Member {
         &mut self.members[id.region.index()][usize::from(id.number)]
     }
 
-    pub fn place_mut(&mut self, shard: Shard, seat: RegionId) -> &mut Place {
-        &mut self.places[usize::from(shard.0)][seat.index()]
+    /// [`ClusterMap::place`], for changing it.
+    pub fn place_mut(&mut self, shard: Shard, region: RegionId) -> &mut Place {
+        &mut self.places[usize::from(shard.0)][region.index()]
     }
 
+    /// The map as it is stored and sent.
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(&(FORMAT, self)).expect("a map serializes").into()
     }
 
-    /// Whatever this returns can be indexed without a panic.
+    /// Decodes and checks the map of a cluster with so many shards. A map that passes can be indexed without a panic.
     pub fn decode(bytes: &[u8], shards: u16) -> Result<ClusterMap, String> {
         let decoded =
             bytes.strip_prefix(&[FORMAT]).and_then(|rest| postcard::from_bytes::<ClusterMap>(rest).ok());
@@ -161,14 +183,14 @@ impl ClusterMap {
     }
 
     fn is_coherent(&self) -> bool {
-        RegionId::ALL.into_iter().all(|seat| {
-            let region = self.region(seat);
-            let known = |number: u16| usize::from(number) < region.len();
+        RegionId::ALL.into_iter().all(|region| {
+            let members = self.region(region);
+            let known = |number: u16| usize::from(number) < members.len();
             let numbered = |(number, member): (usize, &Member)| {
-                member.id.region == seat && usize::from(member.id.number) == number
+                member.id.region == region && usize::from(member.id.number) == number
             };
-            region.iter().enumerate().all(numbered)
-                && self.shards().map(|shard| self.place(shard, seat)).all(|place| {
+            members.iter().enumerate().all(numbered)
+                && self.shards().map(|shard| self.place(shard, region)).all(|place| {
                     known(place.holder) && known(place.wanted) && place.incoming.is_none_or(known)
                 })
         })

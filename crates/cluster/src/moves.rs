@@ -1,16 +1,16 @@
-//! The rules by which seats change hands. They do no I/O: the node's `mover` carries them out, and
+//! The rules by which replicas change hands. They do no I/O: the node's `mover` carries them out, and
 //! an exhaustive model checks them.
 //!
-//! A node that should get a shard claims it in the map, takes the seat by the recovery procedure, and
-//! then records that it holds it. While a seat is moving in, it can recover only from a majority of peers
-//! in good standing, so a majority of seats that moved at once would wait for each other for ever. Claims
+//! A node that should get a shard claims it in the map, takes the replica by the recovery procedure, and
+//! then records that it holds it. While a replica is moving in, it can recover only from a majority of peers
+//! in good standing, so a majority of replicas that moved at once would wait for each other for ever. Claims
 //! are transactions, and [`ClusterMap::claimable`] keeps their number below that.
 
 use quorate_protocol::{MAJORITY, Mandate, NodeId, REGIONS, RegionId, ReplicaState, ReplicaStatus, Shard};
 
 use crate::{ClusterMap, Role};
 
-/// How many of a shard's seats may be moving in at once, so that the others still make a majority.
+/// How many of a shard's replicas may be moving in at once, so that the others still make a majority.
 const MAX_MOVING_IN: usize = REGIONS - MAJORITY;
 
 /// What a node should do next about one shard.
@@ -18,13 +18,13 @@ const MAX_MOVING_IN: usize = REGIONS - MAJORITY;
 pub enum Step {
     /// Nothing, unless it has a claim to make.
     Stay,
-    /// Recover its own seat. A stale map is enough for that.
+    /// Recover its own replica. A stale map is enough for that.
     Resume,
-    /// Take the seat from another node, once a current read of the map has confirmed it.
+    /// Take the replica from another node, once a current read of the map has confirmed it.
     Take(Mandate),
-    /// Record in the map that it has the seat now.
+    /// Record in the map that it has the replica now.
     Arrive,
-    /// Claim its own seat, from which a node with an abandoned claim has displaced it.
+    /// Claim its own replica, from which a node with an abandoned claim has displaced it.
     Reclaim,
     /// Delete its copy, once [`has_been_succeeded`] says that it may.
     Leave,
@@ -38,24 +38,26 @@ pub fn has_been_succeeded(own: &ReplicaState, holder: &ReplicaState) -> bool {
 }
 
 impl ClusterMap {
-    /// `seat` is `None` if the node has nothing of the shard.
-    pub fn step(&self, shard: Shard, me: NodeId, seat: Option<&ReplicaState>) -> Step {
+    /// What the node `me` should do next about a shard. `replica` is `None` if it has nothing of the shard.
+    pub fn step(&self, shard: Shard, me: NodeId, replica: Option<&ReplicaState>) -> Step {
         let place = self.place(shard, me.region);
         let (has_claim, is_rightful) = (place.incoming == Some(me.number), place.rightful() == me.number);
-        match seat {
+        match replica {
             // A holder's own disk may have the writes that the salvage gave up, so only an operator deletes that.
-            Some(seat) if seat.is_obsolete && place.holder == me.number && seat.handover.is_some() => {
+            Some(replica)
+                if replica.is_obsolete && place.holder == me.number && replica.handover.is_some() =>
+            {
                 Step::Stay
             }
-            Some(seat) if seat.is_obsolete => Step::Discard,
+            Some(replica) if replica.is_obsolete => Step::Discard,
             // A node that has been away may not know yet that it was superseded, so its own word is not enough.
-            Some(seat) if has_claim && seat.is_confirmed => Step::Arrive,
-            Some(seat) if seat.status == ReplicaStatus::Good => Step::Stay,
-            // Also when the seat is moving away, since a move waits for a healthy shard.
-            _ if place.holder == me.number && (seat.is_none() || !is_rightful) => Step::Resume,
+            Some(replica) if has_claim && replica.is_confirmed => Step::Arrive,
+            Some(replica) if replica.status == ReplicaStatus::Good => Step::Stay,
+            // Also when the replica is moving away, since a move waits for a healthy shard.
+            _ if place.holder == me.number && (replica.is_none() || !is_rightful) => Step::Resume,
             Some(_) if !is_rightful && self.heir(shard, me.region) != me => Step::Leave,
             _ if !is_rightful => Step::Stay,
-            _ => match self.mandate(shard, me, seat) {
+            _ => match self.mandate(shard, me, replica) {
                 None => Step::Stay,
                 Some(Mandate::Resume) => Step::Resume,
                 Some(mandate) if mandate.predecessor().is_some() && !has_claim => Step::Reclaim,
@@ -64,18 +66,22 @@ impl ClusterMap {
         }
     }
 
-    /// On what authority the rightful node may take a seat. `None` if another process with its own id
+    /// On what authority the rightful node may take a replica. `None` if another process with its own id
     /// has superseded it, which it must not answer in kind.
-    pub fn mandate(&self, shard: Shard, me: NodeId, seat: Option<&ReplicaState>) -> Option<Mandate> {
+    pub fn mandate(&self, shard: Shard, me: NodeId, replica: Option<&ReplicaState>) -> Option<Mandate> {
         let place = self.place(shard, me.region);
         let holder = NodeId { number: place.holder, ..me };
-        let by_table = seat.and_then(|seat| seat.occupant).map(|it| it.node).filter(|&node| node != me);
+        let by_table =
+            replica.and_then(|replica| replica.occupant).map(|it| it.node).filter(|&node| node != me);
         // Without a claim, only a disk from before the end of a move names a predecessor.
-        let predecessor =
-            seat.and_then(|seat| seat.handover?.predecessor()).filter(|_| place.incoming == Some(me.number));
+        let predecessor = replica
+            .and_then(|replica| replica.handover?.predecessor())
+            .filter(|_| place.incoming == Some(me.number));
         let occupant = by_table.or(predecessor).unwrap_or(holder);
         if occupant == me {
-            seat.is_none_or(|seat| seat.status != ReplicaStatus::Superseded).then_some(Mandate::Resume)
+            replica
+                .is_none_or(|replica| replica.status != ReplicaStatus::Superseded)
+                .then_some(Mandate::Resume)
         } else if self.is_retired(occupant) {
             Some(Mandate::Replace(occupant))
         } else if occupant != holder || self.lacks_a_holder(shard) {
@@ -85,19 +91,19 @@ impl ClusterMap {
         }
     }
 
-    /// Whether the holder of one of the shard's seats is absent or retired.
+    /// Whether the holder of one of the shard's replicas is absent or retired.
     fn lacks_a_holder(&self, shard: Shard) -> bool {
         self.holders(shard).into_iter().any(|holder| self.is_gone(holder))
     }
 
-    /// The rightful node, or the one that is to claim the seat from it because it is retired.
-    pub fn heir(&self, shard: Shard, seat: RegionId) -> NodeId {
-        let place = self.place(shard, seat);
-        let rightful = NodeId { region: seat, number: place.rightful() };
-        if self.is_retired(rightful) { NodeId { region: seat, number: place.wanted } } else { rightful }
+    /// The rightful node, or the one that is to claim the replica from it because it is retired.
+    pub fn heir(&self, shard: Shard, region: RegionId) -> NodeId {
+        let place = self.place(shard, region);
+        let rightful = NodeId { region, number: place.rightful() };
+        if self.is_retired(rightful) { NodeId { region, number: place.wanted } } else { rightful }
     }
 
-    /// Whom a seat should ask. Two heirs of retired nodes are in no table yet, and may need each other.
+    /// The nodes that a replica should ask for its peers. Two heirs of retired nodes are in no table yet, and may need each other.
     pub fn contacts(&self, shard: Shard) -> [NodeId; REGIONS] {
         self.holders(shard)
             .map(|holder| if self.is_retired(holder) { self.heir(shard, holder.region) } else { holder })
@@ -111,7 +117,7 @@ impl ClusterMap {
                 Step::Arrive if place.incoming == Some(me.number) => {
                     (place.holder, place.incoming) = (me.number, None)
                 }
-                // The seat is changing hands already, so this claim waits for no other, and only holds others back.
+                // The replica is changing hands already, so this claim waits for no other, and only holds others back.
                 Step::Reclaim if place.rightful() == me.number => place.incoming = Some(me.number),
                 _ => {}
             }
@@ -125,16 +131,16 @@ impl ClusterMap {
     pub fn claimable(&self, me: NodeId) -> Vec<Shard> {
         let role = |number| self.region(me.region)[usize::from(number)].role;
         let is_paced = |shard| !self.is_gone(self.holders(shard)[me.region.index()]);
-        let has_claim = |shard, seat| self.place(shard, seat).incoming.is_some();
+        let has_claim = |shard, region| self.place(shard, region).incoming.is_some();
         let moving = self.shards().filter(|&shard| has_claim(shard, me.region) && is_paced(shard)).count();
         let mut room = usize::from(self.moves_at_once).saturating_sub(moving);
 
         let may_claim = |&shard: &Shard| {
             let place = self.place(shard, me.region);
-            let claimed = || RegionId::ALL.into_iter().filter(|&seat| has_claim(shard, seat));
-            let is_replacement = |seat: RegionId| self.is_retired(self.holders(shard)[seat.index()]);
+            let claimed = || RegionId::ALL.into_iter().filter(|&region| has_claim(shard, region));
+            let is_replacement = |region: RegionId| self.is_retired(self.holders(shard)[region.index()]);
             match (place.incoming, role(place.holder)) {
-                // The absent node may have taken the seat, so the claim passes on and never lapses.
+                // The absent node may have taken the replica, so the claim passes on and never lapses.
                 (Some(incoming), _) => role(incoming) == Role::Absent && claimed().count() <= MAX_MOVING_IN,
                 (None, _) if place.holder == me.number => false,
                 // A replacement does not move in: it can recover from peers in any state, and waits for nothing.
@@ -162,13 +168,13 @@ mod tests {
     use crate::testing::{cluster, enrol, name};
 
     fn incoming(map: &ClusterMap, shard: Shard) -> usize {
-        RegionId::ALL.into_iter().filter(|&seat| map.place(shard, seat).incoming.is_some()).count()
+        RegionId::ALL.into_iter().filter(|&region| map.place(shard, region).incoming.is_some()).count()
     }
 
     /// Ranges are aligned, so all five regions want to move the same shard. If they did so together,
-    /// five empty seats would recover from each other.
+    /// five empty replicas would recover from each other.
     #[test]
-    fn in_whatever_order_nodes_act_one_seat_of_a_shard_moves_at_a_time() {
+    fn in_whatever_order_nodes_act_one_replica_of_a_shard_moves_at_a_time() {
         for seed in 0..50 {
             let (mut map, mut random) = (cluster(2, 24), SmallRng::seed_from_u64(seed));
             let nodes = enrol(&mut map, &RegionId::ALL, 2..6);
@@ -190,11 +196,11 @@ mod tests {
     fn a_replacement_waits_for_no_move_and_moves_wait_for_it() {
         let (mut map, [a, b, c, ..]) = (cluster(1, 1), RegionId::ALL);
         enrol(&mut map, &RegionId::ALL, 1..2);
-        for seat in [a, c] {
-            map.obey(&Command::Add { nodes: vec![name(seat, 1)] }).unwrap();
-            map.obey(&Command::Drain { nodes: vec![name(seat, 0)] }).unwrap();
+        for region in [a, c] {
+            map.obey(&Command::Add { nodes: vec![name(region, 1)] }).unwrap();
+            map.obey(&Command::Drain { nodes: vec![name(region, 0)] }).unwrap();
         }
-        let heir = |seat| NodeId { region: seat, number: 1 };
+        let heir = |region| NodeId { region, number: 1 };
         map.advance(heir(a), &[]);
         map.obey(&Command::Replace { node: name(b, 0), with: Some(name(b, 1)) }).unwrap();
         assert_eq!(map.claimable(heir(b)).len(), 1);

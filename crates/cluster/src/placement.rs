@@ -12,13 +12,13 @@ use crate::{ClusterMap, Role};
 
 impl ClusterMap {
     /// Gives the region's active nodes equal shares. `like` is the map whose alignment to follow.
-    pub fn balance(&mut self, seat: RegionId, like: &ClusterMap) {
-        let active = self.region(seat).iter().filter(|member| member.role == Role::Active);
+    pub fn balance(&mut self, region: RegionId, like: &ClusterMap) {
+        let active = self.region(region).iter().filter(|member| member.role == Role::Active);
         let mut shares: BTreeMap<u16, Vec<Shard>> =
             active.map(|member| (member.id.number, Vec::new())).collect();
         let mut homeless = Vec::new();
         for shard in self.shards() {
-            shares.get_mut(&self.place(shard, seat).wanted).unwrap_or(&mut homeless).push(shard);
+            shares.get_mut(&self.place(shard, region).wanted).unwrap_or(&mut homeless).push(shard);
         }
         let mut shares: Vec<(u16, Vec<Shard>)> = shares.into_iter().collect();
         // Where shares cannot be equal, the larger ones go to the nodes that have most already.
@@ -27,26 +27,26 @@ impl ClusterMap {
         let quota = |rank: usize| shards / nodes + usize::from(rank < shards % nodes);
 
         for (rank, (_, share)) in shares.iter_mut().enumerate() {
-            self.sort_by_attachment(share, seat, like);
+            self.sort_by_attachment(share, region, like);
             homeless.extend(share.drain(quota(rank).min(share.len())..));
         }
         homeless.sort_unstable_by_key(|&shard| Reverse(shard));
         for (rank, (number, share)) in shares.iter().enumerate() {
             for shard in homeless.split_off(homeless.len() - (quota(rank) - share.len())) {
-                self.place_mut(shard, seat).wanted = *number;
+                self.place_mut(shard, region).wanted = *number;
             }
         }
     }
 
     /// Last come the shards that have not arrived yet, and those that alone need some peer.
-    fn sort_by_attachment(&self, share: &mut [Shard], seat: RegionId, like: &ClusterMap) {
+    fn sort_by_attachment(&self, share: &mut [Shard], region: RegionId, like: &ClusterMap) {
         let peers = |shard| {
-            RegionId::ALL.map(|other| if other == seat { 0 } else { like.place(shard, other).wanted })
+            RegionId::ALL.map(|other| if other == region { 0 } else { like.place(shard, other).wanted })
         };
         let mut sharing = BTreeMap::<[u16; REGIONS], usize>::new();
         share.iter().for_each(|&shard| *sharing.entry(peers(shard)).or_default() += 1);
         share.sort_by_cached_key(|&shard| {
-            let place = self.place(shard, seat);
+            let place = self.place(shard, region);
             (place.rightful() != place.wanted, Reverse(sharing[&peers(shard)]), shard)
         });
     }
@@ -93,8 +93,8 @@ mod tests {
     fn growing_one_node_and_one_region_at_a_time_stays_aligned() {
         let mut map = cluster(1, 1024);
         for number in 1..40 {
-            for seat in RegionId::ALL {
-                let nodes = enrol(&mut map, &[seat], number..number + 1);
+            for region in RegionId::ALL {
+                let nodes = enrol(&mut map, &[region], number..number + 1);
                 assert_eq!(run(&mut map, Command::Add { nodes }), 1024 / (usize::from(number) + 1));
             }
             assert_eq!(most_peers(&map), 4, "at {number}");
@@ -103,10 +103,10 @@ mod tests {
 
     #[test]
     fn a_new_node_takes_back_what_a_dead_one_scattered() {
-        let (mut map, seat) = (cluster(200, 4000), RegionId::ALL[2]);
-        assert_eq!(run(&mut map, Command::Replace { node: name(seat, 77), with: None }), 20);
+        let (mut map, region) = (cluster(200, 4000), RegionId::ALL[2]);
+        assert_eq!(run(&mut map, Command::Replace { node: name(region, 77), with: None }), 20);
         assert_eq!(most_peers(&map), 3 + 20);
-        let nodes = enrol(&mut map, &[seat], 200..201);
+        let nodes = enrol(&mut map, &[region], 200..201);
         assert_eq!(run(&mut map, Command::Add { nodes }), 20);
         assert_eq!(most_peers(&map), 4);
     }
@@ -118,10 +118,10 @@ mod tests {
         assert!(map.clone().obey(&Command::Drain { nodes }).unwrap_err().contains("no other active node"));
 
         // Every node is in good standing, but for the first nodes of three regions, which are silent.
-        let silent = [0, 1, 2].map(|seat| NodeId { region: RegionId::ALL[seat], number: 0 });
-        let mut replace = |seat: usize, silent: &[NodeId]| {
-            let command = Command::Replace { node: name(RegionId::ALL[seat], 0), with: None };
-            map.vet(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
+        let silent = [0, 1, 2].map(|region| NodeId { region: RegionId::ALL[region], number: 0 });
+        let mut replace = |region: usize, silent: &[NodeId]| {
+            let command = Command::Replace { node: name(RegionId::ALL[region], 0), with: None };
+            map.validate(&command, &healthy_but_for(&map, silent)).and_then(|()| map.obey(&command))
         };
         assert!(replace(0, &silent).unwrap_err().contains("last copy"));
         let two = &silent[..2];

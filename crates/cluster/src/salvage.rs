@@ -16,7 +16,7 @@ pub struct Damage {
     pub waiting: Vec<u16>,
     /// The names of those nodes.
     pub silent: BTreeSet<String>,
-    /// Shards with a seat that is recovering, and that need nothing from an operator.
+    /// Shards with a replica that is recovering, and that need nothing from an operator.
     pub recovering: Vec<u16>,
 }
 
@@ -41,28 +41,29 @@ impl ClusterMap {
         let name = |id: NodeId| self.region(id.region)[usize::from(id.number)].name.clone();
         let mut damage = Damage::default();
         for shard in self.shards() {
-            let good = RegionId::ALL.into_iter().filter(|&seat| census.is_good(self, shard, seat)).count();
+            let good =
+                RegionId::ALL.into_iter().filter(|&region| census.is_good(self, shard, region)).count();
             let named = self.contacts(shard).into_iter();
             let silent: Vec<NodeId> = named.filter(|&node| !census.has_answered(node)).collect();
-            let seats = || census.seats(shard).filter(|&(node, _)| self.member(node).is_some());
+            let replicas = || census.replicas(shard).filter(|&(node, _)| self.member(node).is_some());
             let names = |is: fn(&ReplicaState) -> bool| {
-                seats().filter(|(_, seat)| is(seat)).map(|(node, _)| name(node)).collect()
+                replicas().filter(|(_, replica)| is(replica)).map(|(node, _)| name(node)).collect()
             };
             if good < MAJORITY && !silent.is_empty() {
                 damage.waiting.push(shard.0);
                 damage.silent.extend(silent.into_iter().map(name));
-            } else if good < MAJORITY && seats().any(|(_, seat)| seat.needs_salvage) {
+            } else if good < MAJORITY && replicas().any(|(_, replica)| replica.needs_salvage) {
                 damage.lost.push(LostShard {
                     shard: shard.0,
                     holds_the_map: shard == shard_of_map,
-                    damaged: seats()
+                    damaged: replicas()
                         .filter(|(node, _)| census.0[node].has_damaged_store)
                         .map(|(node, _)| name(node))
                         .collect(),
-                    intact: names(|seat| seat.status == ReplicaStatus::Good),
-                    unproven: names(|seat| {
-                        seat.status == ReplicaStatus::Recovering { blank: false }
-                            || seat.handover.is_some_and(Handover::has_votes)
+                    intact: names(|replica| replica.status == ReplicaStatus::Good),
+                    unproven: names(|replica| {
+                        replica.status == ReplicaStatus::Recovering { blank: false }
+                            || replica.handover.is_some_and(Handover::has_votes)
                     }),
                 });
             } else if good + silent.len() < RegionId::ALL.len() {

@@ -14,6 +14,7 @@ use crate::{Fault, Region, probe};
 pub struct NodeInfo {
     /// The region's name and a number from 1: `us-east-1`.
     pub name: String,
+    /// The node's region.
     pub region: Region,
     /// Where clients connect: host:port.
     pub endpoint: String,
@@ -21,19 +22,27 @@ pub struct NodeInfo {
     pub pid: Option<u32>,
     /// The node's data folder, as an absolute path.
     pub data: PathBuf,
+    /// Whether it is running, and whether a fault holds it.
     pub state: NodeState,
     /// Where other nodes connect: host:port.
     pub peer: String,
+    /// Its configuration file.
     pub config: PathBuf,
+    /// The file that it logs to.
     pub log: PathBuf,
 }
 
+/// What the demo has done to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum NodeState {
+    /// Its process runs.
     Running,
+    /// Its process is frozen.
     Paused,
+    /// Its process runs, but its disk hangs.
     Stalled,
+    /// It has no process.
     Down,
 }
 
@@ -47,19 +56,23 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// What a region has sent to the others.
     pub fn sent(&self, region: Region) -> u64 {
         self.bytes[region.index()].iter().sum()
     }
 
+    /// What a region has received from the others.
     pub fn received(&self, region: Region) -> u64 {
         self.bytes.iter().map(|from| from[region.index()]).sum()
     }
 
+    /// What all regions have sent.
     pub fn total(&self) -> u64 {
         self.bytes.iter().flatten().sum()
     }
 }
 
+/// A handle on a running demo.
 #[derive(Clone, Debug)]
 pub struct Cluster {
     pub(crate) dir: PathBuf,
@@ -73,6 +86,7 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The demo's folder.
     pub fn dir(&self) -> &Path {
         &self.dir
     }
@@ -87,6 +101,7 @@ impl Cluster {
         control::call(&self.dir, &Request::Inject(fault)).await
     }
 
+    /// What the WAN has delivered so far.
     pub async fn traffic(&self) -> Result<Traffic> {
         control::call(&self.dir, &Request::Traffic).await
     }
@@ -97,13 +112,13 @@ impl Cluster {
     }
 
     /// Waits until every node that is running says that it is ready.
-    pub async fn ready(&self, patience: Duration) -> Result<()> {
+    pub async fn ready(&self, max_wait: Duration) -> Result<()> {
         let running = self.nodes().await?.into_iter().filter(|node| node.state == NodeState::Running);
-        self.wait_for(running.collect(), patience).await
+        self.wait_for(running.collect(), max_wait).await
     }
 
-    pub(crate) async fn wait_for(&self, nodes: Vec<NodeInfo>, patience: Duration) -> Result<()> {
-        let deadline = Instant::now() + patience;
+    pub(crate) async fn wait_for(&self, nodes: Vec<NodeInfo>, max_wait: Duration) -> Result<()> {
+        let deadline = Instant::now() + max_wait;
         for node in &nodes {
             while let Err(why) = probe::get(&node.endpoint, "/readyz").await {
                 let awaited = |other: &NodeInfo| nodes.iter().any(|node| node.name == other.name);
@@ -112,7 +127,7 @@ impl Cluster {
                 }
                 if Instant::now() > deadline {
                     let (name, log) = (&node.name, node.log.display());
-                    bail!("{name} is not ready after {} s: {why:#}. Its log is {log}", patience.as_secs());
+                    bail!("{name} is not ready after {} s: {why:#}. Its log is {log}", max_wait.as_secs());
                 }
                 tokio::time::sleep(Duration::from_millis(25)).await;
             }

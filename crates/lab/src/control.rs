@@ -16,7 +16,7 @@ use tokio::net::{UnixListener, UnixStream};
 use crate::load::Load;
 use crate::{Fault, Region};
 
-const LONGEST_REQUEST: u64 = 4096;
+const MAX_REQUEST_BYTES: u64 = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "request", rename_all = "kebab-case")]
@@ -97,7 +97,7 @@ impl Call {
     pub async fn answer(mut self, handle: impl AsyncFnOnce(Request) -> Result<serde_json::Value>) {
         let reply = async {
             let mut line = String::new();
-            BufReader::new((&mut self.0).take(LONGEST_REQUEST)).read_line(&mut line).await?;
+            BufReader::new((&mut self.0).take(MAX_REQUEST_BYTES)).read_line(&mut line).await?;
             handle(serde_json::from_str(&line).context("the demo does not understand the request")?).await
         };
         let reply = serde_json::json!(reply.await.map_err(|error| format!("{error:#}")));

@@ -17,7 +17,7 @@ use crate::supervisor::Supervisor;
 use crate::{Cluster, DemoOptions, NodeInfo};
 
 /// Enough for a thousand nodes on a small machine, or for recovery after a reboot.
-const START_PATIENCE: Duration = Duration::from_secs(300);
+const START_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// The WAN emulator and the nodes' parent. Dropping it stops every node; their data stays.
 pub struct Demo {
@@ -42,7 +42,7 @@ impl Demo {
         launched.await.context("the demo's thread has failed")??;
         let nodes = demo.nodes().await?;
         let creation = async { if is_new { create_cluster(&binary, &nodes[0]).await } else { Ok(()) } };
-        tokio::try_join!(creation, demo.wait_for(nodes.clone(), START_PATIENCE))?;
+        tokio::try_join!(creation, demo.wait_for(nodes.clone(), START_TIMEOUT))?;
         control::call::<()>(demo.dir(), &Request::Announce).await?;
         Ok(demo)
     }
@@ -51,7 +51,7 @@ impl Demo {
 /// Runs `quorate cluster create`, which waits for the founders to start.
 async fn create_cluster(binary: &Path, founder: &NodeInfo) -> Result<()> {
     let mut command = tokio::process::Command::new(binary);
-    command.args(["cluster", "create", "--wait", &START_PATIENCE.as_secs().to_string(), "--config"]);
+    command.args(["cluster", "create", "--wait", &START_TIMEOUT.as_secs().to_string(), "--config"]);
     let output = command.arg(&founder.config).kill_on_drop(true).output().await?;
     let said = String::from_utf8_lossy(&output.stderr);
     let verdict = said.lines().filter(|line| !line.starts_with("waiting")).collect::<Vec<_>>().join("\n");

@@ -6,22 +6,27 @@ use serde::{Deserialize, Serialize};
 
 use crate::Region;
 
-const NODE: &str = "A name from cluster.json, such as us-east-1";
-
+/// Something that can be done to a demo's network or to one of its nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, clap::Subcommand)]
 #[serde(tag = "fault", rename_all = "kebab-case")]
 pub enum Fault {
     /// Cut a region off from all the others, silently
-    Dark { region: Region },
+    Dark {
+        /// The region, such as us-east
+        region: Region,
+    },
     /// Add MS to every round trip between a region and the others (0 undoes it)
     Slow {
+        /// The region, such as us-east
         region: Region,
         /// Milliseconds, half of them in each direction
         ms: u32,
     },
     /// Cut the link between two regions, silently
     Cut {
+        /// The region at one end
         a: Region,
+        /// The region at the other end
         b: Region,
         /// Lose only what A sends to B
         #[arg(long)]
@@ -35,6 +40,7 @@ pub enum Fault {
     },
     /// Cap what a region sends to the others, and what it receives
     Bandwidth {
+        /// The region, such as us-east
         region: Region,
         /// Mbit/s in each direction, for all its nodes together
         mbit: f64,
@@ -43,32 +49,32 @@ pub enum Fault {
     Heal,
     /// Kill a node with SIGKILL
     Kill {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
     /// Freeze a node with SIGSTOP
     Pause {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
     /// Stall a node's disk: its next fsync hangs, while the rest of it runs on
     Stall {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
     /// Wake a paused node, or its stalled disk
     Resume {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
     /// Start a node that is down. Returns once it listens, which may be before it is ready
     Start {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
     /// Kill a node and empty its data folder
     Wipe {
-        #[arg(help = NODE)]
+        /// A name from cluster.json, such as us-east-1
         node: String,
     },
 }

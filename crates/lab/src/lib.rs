@@ -5,6 +5,8 @@
 //! WAN's byte counters. This crate knows the nodes only as a user does: by their command line,
 //! configuration file and ports.
 
+#![warn(missing_docs)]
+
 mod child_demo;
 mod cluster;
 mod control;

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::path::PathBuf;
 
+/// The folder of a demo for which none is named.
 pub const DEFAULT_DIR: &str = "demo-data";
 
 /// The flags of `quorate demo`. One that is left out has the node's own default.

@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use crate::NodeInfo;
 use crate::process::LAST_LINE;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The body of a node's answer to a plain HTTP GET. Any status but 200 is an error.
 pub async fn get(endpoint: &str, path: &str) -> Result<String> {
@@ -21,7 +21,7 @@ pub async fn get(endpoint: &str, path: &str) -> Result<String> {
         let mut response = String::new();
         socket.read_to_string(&mut response).await.map(|_| response)
     };
-    let response = tokio::time::timeout(PATIENCE, exchange).await.context("no answer")??;
+    let response = tokio::time::timeout(PROBE_TIMEOUT, exchange).await.context("no answer")??;
     let (head, body) = response.split_once("\r\n\r\n").context("no HTTP answer")?;
     let status = head.split(' ').nth(1).unwrap_or_default();
     ensure!(status == "200", "{path} answers {status}: {}", body.trim());

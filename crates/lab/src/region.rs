@@ -11,10 +11,15 @@ use serde::{Deserialize, Serialize};
 )]
 #[serde(rename_all = "kebab-case")]
 pub enum Region {
+    /// The east of the United States
     UsEast,
+    /// The middle of the United States
     UsCentral,
+    /// The west of the United States
     UsWest,
+    /// The west of Europe
     EuWest,
+    /// The east of Europe
     EuEast,
 }
 
@@ -27,6 +32,7 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 ];
 
 impl Region {
+    /// Every region, in the order of their numbers.
     pub const ALL: [Region; 5] = [Self::UsEast, Self::UsCentral, Self::UsWest, Self::EuWest, Self::EuEast];
 
     /// Its place in [`Region::ALL`].
@@ -34,6 +40,7 @@ impl Region {
         self as usize
     }
 
+    /// The region's name in configurations and on the command line.
     pub fn name(self) -> &'static str {
         ["us-east", "us-central", "us-west", "eu-west", "eu-east"][self.index()]
     }

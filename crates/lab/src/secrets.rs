@@ -18,6 +18,7 @@ const CERTS: &str = "certs";
 pub struct Credentials {
     /// The certificate authority, as a PEM file.
     pub ca: PathBuf,
+    /// The root token.
     pub token: String,
 }
 

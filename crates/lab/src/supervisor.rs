@@ -20,9 +20,9 @@ use crate::process::Process;
 use crate::wan::{Conditions, Wan};
 use crate::{DemoOptions, Fault, NodeInfo, Region, probe, sys};
 
-const FAULT_PATIENCE: Duration = Duration::from_secs(60);
+const FAULT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long nodes get to stop by themselves. Killing one loses nothing.
-const STOP_PATIENCE: Duration = Duration::from_secs(2);
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SLOW_MS: u32 = 600_000;
 const MIN_MBIT: f64 = 0.01;
 
@@ -105,7 +105,7 @@ impl Supervisor {
         self.layout.borrow().withdraw();
         self.nodes.borrow_mut().iter_mut().for_each(|node| node.end(Signal::SIGTERM));
         let all_down = async || Ok(self.list().iter().all(|node| node.pid.is_none()));
-        let _ = self.wait(STOP_PATIENCE, all_down).await;
+        let _ = self.wait(STOP_TIMEOUT, all_down).await;
         self.nodes.borrow_mut().iter_mut().for_each(|node| node.end(Signal::SIGKILL));
     }
 
@@ -136,7 +136,7 @@ impl Supervisor {
             Fault::Kill { node } => self.kill(&node).await?,
             Fault::Pause { node } => {
                 let pid = self.node(&node)?.pause()?;
-                self.wait(FAULT_PATIENCE, async || Ok(!sys::can_run(pid))).await?;
+                self.wait(FAULT_TIMEOUT, async || Ok(!sys::can_run(pid))).await?;
             }
             Fault::Stall { node } => self.node(&node)?.stall()?,
             Fault::Resume { node } => drop(self.node(&node)?.resume()?),
@@ -159,7 +159,7 @@ impl Supervisor {
             node.end(Signal::SIGKILL);
             Ok(node.info.pid.is_none())
         };
-        self.wait(FAULT_PATIENCE, down).await
+        self.wait(FAULT_TIMEOUT, down).await
     }
 
     async fn add_node(&self, region: Region) -> Result<NodeInfo> {
@@ -194,7 +194,7 @@ impl Supervisor {
             ensure!(node.pid.is_some(), probe::obituary(&node));
             Ok(tokio::net::TcpStream::connect(&node.endpoint).await.is_ok())
         };
-        self.wait(FAULT_PATIENCE, listens).await
+        self.wait(FAULT_TIMEOUT, listens).await
     }
 
     fn announce(&self) -> Result<()> {
@@ -218,11 +218,11 @@ impl Supervisor {
             .with_context(|| format!("no node is named {name}. Names are like us-east-1: see cluster.json"))
     }
 
-    async fn wait(&self, patience: Duration, done: impl AsyncFn() -> Result<bool>) -> Result<()> {
-        let deadline = Instant::now() + patience;
+    async fn wait(&self, max_wait: Duration, done: impl AsyncFn() -> Result<bool>) -> Result<()> {
+        let deadline = Instant::now() + max_wait;
         while !done().await? {
             if Instant::now() > deadline {
-                bail!("the node was told, but had not obeyed after {} s", patience.as_secs());
+                bail!("the node was told, but had not obeyed after {} s", max_wait.as_secs());
             }
             tokio::time::sleep(Duration::from_millis(2)).await;
             self.reap();

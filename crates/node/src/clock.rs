@@ -25,7 +25,7 @@ const AGREEMENT_US: i64 = 120_000_000;
 /// How long another region's reading counts, and how long a confirmation lasts.
 const VALID_FOR_US: u64 = 30_000_000;
 /// An exchange that took longer was interrupted by a pause or by a jump of the clock, and is ignored.
-const LONGEST_EXCHANGE_US: u64 = 5_000_000;
+const MAX_EXCHANGE_US: u64 = 5_000_000;
 /// How long a node that has no confirmed time waits for more regions, if those it has heard disagree.
 const WAIT_FOR_MORE_US: u64 = 3_000_000;
 /// The confirmed time is stored this often, as evidence against slow clocks after a restart.
@@ -169,7 +169,7 @@ impl WallClock {
     /// received at its end.
     pub fn observe(&self, region: RegionId, theirs: Reading, exchange: RangeInclusive<Instant>) {
         let (asked, received) = exchange.into_inner();
-        if !is_within(LONGEST_EXCHANGE_US, asked, received) {
+        if !is_within(MAX_EXCHANGE_US, asked, received) {
             return;
         }
         let mut state = self.state.lock();
@@ -244,9 +244,9 @@ mod tests {
 
     /// Lets the clock hear the first few other regions, whose clocks are so many hours ahead of it.
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
-        for (seat, hours) in RegionId::ALL[1..].iter().zip(others) {
+        for (region, hours) in RegionId::ALL[1..].iter().zip(others) {
             let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
-            clock.observe(*seat, Reading { system, confirmed: None }, at..=at);
+            clock.observe(*region, Reading { system, confirmed: None }, at..=at);
         }
     }
 
@@ -304,8 +304,8 @@ mod tests {
     fn a_slow_node_in_a_bare_majority_takes_its_peers_confirmed_time() {
         let clock = WallClock::new();
         let right = clock.at_boot + START.0 + 7 * HOUR as u64;
-        for seat in &RegionId::ALL[1..MAJORITY] {
-            clock.observe(*seat, Reading { system: right, confirmed: Some(right) }, START..=START);
+        for region in &RegionId::ALL[1..MAJORITY] {
+            clock.observe(*region, Reading { system: right, confirmed: Some(right) }, START..=START);
         }
         assert_eq!(hours_of_correction(&clock, START), Some(7));
     }
@@ -326,7 +326,9 @@ mod tests {
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
             let reading = Reading { system: clock.at_boot + START.0, confirmed: None };
-            RegionId::ALL[1..].iter().for_each(|seat| clock.observe(*seat, reading, START..=later(pause)));
+            RegionId::ALL[1..]
+                .iter()
+                .for_each(|region| clock.observe(*region, reading, START..=later(pause)));
             assert_eq!(clock.state.lock().correction, 0);
         }
     }

@@ -13,89 +13,133 @@ use serde::{Deserialize, Serialize};
 const MAX_SHARDS: u16 = 16384;
 const MAX_PARTITIONS: u16 = 64;
 
+/// One node's configuration. `docs/node.example.toml` has the defaults, and advice.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The node's name, which is unique in its cluster.
     pub name: String,
+    /// The name of its region.
     pub region: String,
+    /// Its data folder.
     pub data: PathBuf,
+    /// The address of its client port.
     pub client_listen: SocketAddr,
     /// The host names under which a node without tokens answers HTTP, besides addresses and local names.
     #[serde(default)]
     pub client_hosts: Vec<String>,
+    /// The address of its port for other nodes.
     pub peer_listen: SocketAddr,
+    /// Which regions may answer a group's current reads under a lease.
     #[serde(default)]
     pub readers: LeasePolicy,
+    /// Whether the reads of read-write transactions skip the barrier, and leave the proof to the commit.
     #[serde(default)]
     pub optimistic_reads: bool,
+    /// What the node may fetch in the background, in Mbit/s.
     #[serde(default = "number::<600>")]
     pub catch_up_mbit: usize,
+    /// The most stale groups that it catches up at a time in the background.
     pub catch_up_window: Option<usize>,
+    /// The most stale groups that it fetches at a time for clients.
     pub demand_window: Option<NonZeroUsize>,
+    /// The most slots that a leader keeps in flight in one group.
     pub pipeline: Option<usize>,
+    /// The most transactions in one slot.
     pub batch: Option<usize>,
+    /// The size of the store's cache.
     #[serde(default = "number::<512>")]
     pub cache_mib: usize,
+    /// How many groups' protocol state stays in memory after use.
     #[serde(default = "number::<131_072>")]
     pub cached_groups: usize,
+    /// The most calls that one project may have in progress at each worker.
     #[serde(default = "number::<8192>")]
     pub max_requests: usize,
+    /// The memory that ordinary calls may hold, and as much again for large ones.
     #[serde(default = "number::<256>")]
     pub max_request_mib: usize,
+    /// How long a node may be silent before its shards are rebuilt on others. Zero stands for ever.
     #[serde(default = "number::<1800>")]
     pub rebuild_after_s: usize,
     /// The period in which the scrubber reads the whole store once. Zero turns it off.
     #[serde(default = "number::<604_800>")]
     pub scrub_every_s: usize,
+    /// The number of workers. See [`Config::worker_count`].
     #[serde(alias = "threads")]
     pub workers: Option<usize>,
+    /// The longest that a busy worker gathers work before it looks at its sockets again.
     #[serde(default = "number::<2000>", alias = "longest_beat_us")]
     pub max_batch_window_us: usize,
+    /// The shortest such time, which applies however little there is to do.
     #[serde(default, alias = "shortest_beat_us")]
     pub min_batch_window_us: usize,
+    /// An `index.yaml` with the composite indexes that the cluster is created with.
     pub indexes: Option<PathBuf>,
+    /// The peer address that others dial, if it is not `peer_listen` or the one in `founders`.
     pub advertise: Option<String>,
+    /// The congestion control of the connections that carry votes.
     #[serde(default)]
     pub stream_congestion: Congestion,
+    /// When votes are also sent over spare connections.
     #[serde(default)]
     pub stream_copies: Copies,
+    /// A SOCKS5 proxy for all connections to other regions.
     pub wan_proxy: Option<SocketAddr>,
     /// Set only by `quorate demo`: the socket that the console's buttons talk to.
     pub demo_control: Option<PathBuf>,
+    /// Where the freshness counter lives: in memory that outlives the process, but not the machine.
     #[serde(default = "shared_memory")]
     pub counter_dir: PathBuf,
+    /// The files for mutual TLS between nodes.
     pub tls: Option<TlsFiles>,
+    /// TLS and tokens for clients.
     pub clients: Option<ClientSecurity>,
+    /// What all nodes of the cluster have in common.
     pub cluster: ClusterConfig,
 }
 
+/// The `[cluster]` table of the configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterConfig {
+    /// The cluster's name.
     pub id: String,
+    /// The regions' names. Their order gives them their numbers, so it never changes.
     pub regions: [String; REGIONS],
+    /// The number of shards, which never changes.
     #[serde(default = "default_shards")]
     pub shards: u16,
+    /// The number of partitions, which never changes. A node can use as many workers.
     #[serde(default = "default_partitions")]
     pub partitions: u16,
+    /// Peer addresses at which to ask for the cluster.
     #[serde(default)]
     pub seeds: Vec<String>,
+    /// The nodes that the cluster is created with. Afterwards they serve only as further seeds.
     #[serde(default)]
     pub founders: Vec<Founder>,
 }
 
+/// One of the nodes that a cluster is created with.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Founder {
+    /// The node's name.
     pub name: String,
+    /// The name of its region.
     pub region: String,
+    /// Its peer address.
     pub address: String,
 }
 
+/// The `[clients]` table of the configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClientSecurity {
+    /// The certificate that the client port shows, in PEM format.
     pub cert: PathBuf,
+    /// The certificate's private key.
     pub key: PathBuf,
     /// The first token of a new cluster. A cluster that has any token ignores it.
     pub root_token_hash: String,
@@ -103,6 +147,7 @@ pub struct ClientSecurity {
     pub recovery_token_hash: Option<String>,
 }
 
+/// A configuration file cannot be read, or has a mistake.
 #[derive(Debug, thiserror::Error)]
 #[error("cannot use the configuration in {}: {problem}", path.display())]
 pub struct ConfigError {
@@ -129,13 +174,14 @@ fn shared_memory() -> PathBuf {
 }
 
 impl Config {
+    /// Reads and checks a configuration file.
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let fail = |problem| ConfigError { path: path.to_owned(), problem };
         let text = std::fs::read_to_string(path).map_err(|error| fail(error.to_string()))?;
         Config::parse(&text, path.parent().unwrap_or(Path::new("."))).map_err(fail)
     }
 
-    /// Relative paths in `text` are taken from `base`.
+    /// Parses and checks a configuration. Relative paths in `text` are taken from `base`.
     pub fn parse(text: &str, base: &Path) -> Result<Config, String> {
         let mut config: Config = toml::from_str(text).map_err(|error| error.to_string())?;
         config.check()?;
@@ -189,7 +235,10 @@ impl Config {
         let ClusterConfig { id, regions, shards, partitions, .. } = &self.cluster;
         quorate_transport::Options {
             name: self.name.clone(),
-            region: self.cluster.seat(&self.region).expect("the region was checked when the file was read"),
+            region: self
+                .cluster
+                .region_id(&self.region)
+                .expect("the region was checked when the file was read"),
             addresses: self.own_addresses(),
             shape: Shape {
                 id: id.clone(),
@@ -221,7 +270,8 @@ impl Config {
     pub(crate) fn contacts(&self) -> Vec<(String, Option<RegionId>)> {
         let mut founders: Vec<_> = self.cluster.founders.iter().filter(|it| it.name != self.name).collect();
         founders.sort_by_key(|founder| founder.region != self.region);
-        let founders = founders.iter().map(|it| (it.address.clone(), self.cluster.seat(&it.region).ok()));
+        let founders =
+            founders.iter().map(|it| (it.address.clone(), self.cluster.region_id(&it.region).ok()));
         self.cluster.seeds.iter().map(|seed| (seed.clone(), None)).chain(founders).collect()
     }
 
@@ -244,7 +294,7 @@ impl Config {
         check_name("name", &self.name)?;
         self.advertise.as_deref().map_or(Ok(()), check_address)?;
         self.cluster.check()?;
-        self.cluster.seat(&self.region)?;
+        self.cluster.region_id(&self.region)?;
         let sizes = [
             ("workers", self.workers.unwrap_or(1), 1024),
             ("max_batch_window_us", self.max_batch_window_us.max(1), 10_000),
@@ -272,10 +322,10 @@ impl Config {
 }
 
 impl ClusterConfig {
-    /// The seat of the region with this name.
-    pub fn seat(&self, region: &str) -> Result<RegionId, String> {
-        let seat = RegionId::ALL.into_iter().find(|seat| self.regions[seat.index()] == region);
-        seat.ok_or_else(|| format!("{region} is not one of the regions ({})", self.regions.join(", ")))
+    /// The number of the region with this name.
+    pub fn region_id(&self, name: &str) -> Result<RegionId, String> {
+        let id = RegionId::ALL.into_iter().find(|id| self.regions[id.index()] == name);
+        id.ok_or_else(|| format!("{name} is not one of the regions ({})", self.regions.join(", ")))
     }
 
     fn check(&self) -> Result<(), String> {
@@ -295,7 +345,7 @@ impl ClusterConfig {
         for founder in &self.founders {
             check_name("a founder's name", &founder.name)?;
             check_address(&founder.address)?;
-            self.seat(&founder.region)?;
+            self.region_id(&founder.region)?;
             if let Some(twice) =
                 [&founder.name, &founder.address].into_iter().find(|word| !seen.insert(word.to_lowercase()))
             {

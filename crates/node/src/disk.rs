@@ -68,7 +68,8 @@ pub async fn on_storing_thread<T: Send + 'static>(work: impl FnOnce() -> T + Sen
     result.await.expect("a pool does all its work")
 }
 
-/// Takes a second at least, which paces a node whose disk keeps failing.
+/// Returns when the folder has room and can be written. It takes a second at least, which paces a node whose disk
+/// keeps failing.
 pub async fn wait_for_room(dir: &Path) {
     let mut has_advised = false;
     loop {

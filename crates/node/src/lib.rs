@@ -7,6 +7,8 @@
 //! behind clients. [`Membership`] keeps the shard map, gossips, and moves shards, and `clock` keeps the time that
 //! transactions are stamped with. [`Node::start`] puts all the parts together.
 
+#![warn(missing_docs)]
+
 mod clock;
 mod config;
 mod disk;

@@ -23,8 +23,10 @@ use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, Service, failure};
 use crate::{Config, Error, Membership, Router, disk, stalled};
 
-/// Long enough for peers to hear that this node has resigned, and for short transactions to commit.
+/// How long a stopping node goes on taking calls. It is enough for peers to hear that the node has resigned, and for
+/// short transactions to commit.
 const FAREWELL: Duration = Duration::from_secs(1);
+/// How long it then waits for the calls in progress.
 const MAX_DRAIN: Duration = Duration::from_millis(4500);
 const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);

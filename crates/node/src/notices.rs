@@ -69,7 +69,7 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
     }
 }
 
-/// `0-3,7`
+/// Lists shards as ranges, such as `0-3,7`.
 pub fn ranges(mut shards: Vec<Shard>) -> String {
     shards.sort_unstable();
     shards.dedup();

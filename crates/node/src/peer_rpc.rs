@@ -15,16 +15,11 @@ use serde::{Deserialize, Serialize};
 /// What one worker asks a worker of another node, on a client's behalf.
 #[derive(Serialize, Deserialize)]
 pub enum WorkerRequest {
-    /// With `is_overflow`, it comes from an overloaded region, and is served only if there is room to spare.
-    Read {
-        request: Arc<ReadRequest>,
-        is_overflow: bool,
-    },
-    Commit {
-        request: CommitRequest,
-        is_overflow: bool,
-    },
-    /// It gets no answer.
+    /// A read. With `is_overflow`, it comes from an overloaded region, and is served only if there is room to spare.
+    Read { request: Arc<ReadRequest>, is_overflow: bool },
+    /// A commit, with `is_overflow` as for a read.
+    Commit { request: CommitRequest, is_overflow: bool },
+    /// Lets a transaction's snapshot go. It gets no answer.
     DropSnapshot(SnapshotId),
     /// Something about a transaction, for its home. Only the client port knows what the bytes mean.
     Transaction(Bytes),
@@ -35,13 +30,17 @@ pub enum WorkerRequest {
 pub enum ControlRequest {
     /// How is the node, and which version of the map has it?
     News,
+    /// Asks for the node's map.
     Map,
+    /// Offers the node a newer map.
     AdoptMap(Bytes),
+    /// An order that changes the map.
     Manage(Command),
     /// What state are the node's replicas in?
     Holdings,
     /// An operator accepts the loss that keeps the node's replicas of these shards from recovering.
     Salvage(Vec<Shard>),
+    /// A question for one of the client port's services.
     Call(Service, Bytes),
 }
 

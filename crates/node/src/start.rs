@@ -20,12 +20,13 @@ use crate::membership::{self, Home, Parts, RETIRED};
 use crate::reachability::Reachability;
 use crate::{Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
+/// The name under which a store records which node it belongs to.
 const OWNER: &str = "owner";
-/// The control plane's work that may block, at once. Clients' requests never use these threads.
+/// The most threads for the control plane's work that may block. Clients' requests never use these threads.
 const BLOCKING_THREADS: usize = 32;
-const LONGEST_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
-/// A graceful stop takes no longer.
-const LONGEST_HANDOVER: Duration = Duration::from_secs(6);
+const MAX_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
+/// How long the process before this one may still hold the ports and the counter. A graceful stop takes no longer.
+const MAX_WAIT_FOR_PREDECESSOR: Duration = Duration::from_secs(6);
 const POLL_EVERY: Duration = Duration::from_millis(10);
 const RETRY_EVERY: Duration = Duration::from_millis(500);
 
@@ -65,7 +66,7 @@ impl Node {
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
         let home = Home::load(&store, &config, &saved)?;
 
-        let me = identity::Membership { cluster: map.creation.cluster, id, arrival: home.arrival(&config) };
+        let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival(&config) };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());
         let peers = Peers::new(directory.clone(), membership::load_addresses(&store)?);
         let transport = Arc::new(Transport::new(config.transport_options(), Some((me, peers.clone())))?);
@@ -82,6 +83,7 @@ impl Node {
         let clock = Clock::start(config.name.clone(), workers.admission().clone(), store.clone());
         tokio::spawn(notices::keep_logging(workers.clone(), directory.clone()));
         let parts = Parts {
+            id,
             config: config.clone(),
             store: store.clone(),
             clock: clock.clone(),
@@ -135,7 +137,7 @@ fn settle_identity(store: &Store, config: &Config, map: &ClusterMap) -> Result<N
 /// A transaction that a wrong clock has stamped as old would be answered "outcome unknown", so a node waits a
 /// moment for the other regions' clocks before it serves.
 async fn await_confirmed_time(clock: &Clock) {
-    let give_up = Instant::now() + LONGEST_WAIT_FOR_CLOCKS;
+    let give_up = Instant::now() + MAX_WAIT_FOR_CLOCKS;
     while !clock.wall.is_settled() {
         if Instant::now() >= give_up {
             return tracing::warn!("too few regions answer, so this node refuses writes until more do");
@@ -162,7 +164,7 @@ async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter>
     }
 }
 
-/// With a long backlog, for when a whole region connects at once.
+/// Listens at an address, with a backlog that is long enough for a whole region to connect at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let listener = outwait(|| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -179,7 +181,7 @@ fn outwait<T>(take: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let is_held = |error: &io::Error| matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::ResourceBusy);
     loop {
         match take() {
-            Err(error) if is_held(&error) && began.elapsed() < LONGEST_HANDOVER => {
+            Err(error) if is_held(&error) && began.elapsed() < MAX_WAIT_FOR_PREDECESSOR => {
                 std::thread::sleep(POLL_EVERY)
             }
             result => return result,
@@ -202,7 +204,7 @@ fn check_owner(store: &Store, config: &Config) -> Result<(), StartError> {
     }
 }
 
-/// The settings that a data folder is bound to. A region's place in the list is its seat, so the order counts.
+/// The settings that a data folder is bound to. A region's place in the list is its number, so the order counts.
 fn owner(config: &Config) -> String {
     let (cluster, regions) = (&config.cluster.id, config.cluster.regions.join(", "));
     format!(

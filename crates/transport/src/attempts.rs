@@ -8,27 +8,29 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// The path may have gone dark in the middle of a handshake, so one that is this old gets a rival.
+/// The path may have gone dark in the middle of a handshake, so another may begin beside one that is this old.
 const ALONE_FOR: Duration = Duration::from_secs(1);
 
+/// The attempts to reach one peer for one purpose. It lets only one handshake begin at a time.
 #[derive(Default)]
 pub struct Attempts {
     /// When the latest handshake began, if it has not ended.
     latest: Mutex<Option<Instant>>,
 }
 
-/// Ends when it is dropped.
+/// A handshake in progress. It counts as ended when this is dropped.
 pub struct Handshake<'a> {
     attempts: &'a Attempts,
     began: Instant,
 }
 
 impl Attempts {
+    /// Whether a recent handshake is still in progress, so that no other should begin.
     pub fn are_enough(&self, now: Instant) -> bool {
         is_young(*self.latest.lock(), now)
     }
 
-    /// `None` if there are enough.
+    /// Takes note that a handshake begins. Returns `None` if a recent one is still in progress.
     pub fn begin(&self, now: Instant) -> Option<Handshake<'_>> {
         let mut latest = self.latest.lock();
         if is_young(*latest, now) {

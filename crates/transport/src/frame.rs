@@ -18,16 +18,17 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 
 const HEADER: usize = 12;
-/// What may arrive before the sender has said who it is.
-const LARGEST_GREETING: usize = 4 << 10;
-const LARGEST_CALL: usize = 64 << 20;
+/// The largest frame that may arrive before the sender has said who it is.
+const MAX_GREETING_BYTES: usize = 4 << 10;
+/// The largest frame on a connection for calls.
+const MAX_CALL_BYTES: usize = 64 << 20;
 /// A link refuses nothing that a header can express. All of a group's undecided votes travel in one
 /// message, and one that was refused would be asked for again for ever.
-const LARGEST_MESSAGE: usize = u32::MAX as usize - 1;
+const MAX_MESSAGE_BYTES: usize = u32::MAX as usize - 1;
 /// Bytes that may wait for one connection. A peer that is further behind is cut off.
-const LARGEST_BACKLOG: usize = 128 << 20;
+const MAX_BACKLOG: usize = 128 << 20;
 /// No frame counts for more than this, so that one alone never makes a peer look far behind.
-const HEAVIEST_FRAME: usize = LARGEST_BACKLOG / 4;
+const MAX_FRAME_WEIGHT: usize = MAX_BACKLOG / 4;
 /// A buffer that a burst has grown past this is given back.
 const KEPT_BUFFER: usize = 256 << 10;
 const READ_SIZE: usize = 32 << 10;
@@ -38,9 +39,12 @@ static DAMAGED_FRAMES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!("quorate_damaged_frames_total", help).expect("the name is used once")
 });
 
+/// The receiving half of a connection, with or without TLS.
 pub type Reader = Box<dyn AsyncRead + Send + Unpin>;
+/// The sending half of a connection, with or without TLS.
 pub type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 
+/// Decodes the value in a frame.
 pub fn decode<T: DeserializeOwned>(frame: &[u8]) -> io::Result<T> {
     postcard::from_bytes(frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
@@ -61,18 +65,22 @@ fn checksum(bytes: &[u8]) -> [u8; 4] {
     (xxhash_rust::xxh3::xxh3_64(bytes) as u32).to_le_bytes()
 }
 
+/// A connection to another node, which carries frames in both directions.
 pub struct Connection {
+    /// The receiving half.
     pub inbox: Inbox,
+    /// The sending half. An [`Outbox`] usually writes to it.
     pub writer: Writer,
     /// The socket underneath, if this is a link's stream or carries clients' requests.
     pub socket: Option<OwnedFd>,
 }
 
 impl Connection {
+    /// A connection that accepts only small frames, until its peer is known.
     pub fn new(reader: Reader, writer: Writer) -> Connection {
         // The counter is exported as zero from the first connection on.
         LazyLock::force(&DAMAGED_FRAMES);
-        let inbox = Inbox { reader, buffer: BytesMut::new(), largest: LARGEST_GREETING, unpaused_bytes: 0 };
+        let inbox = Inbox { reader, buffer: BytesMut::new(), largest: MAX_GREETING_BYTES, unpaused_bytes: 0 };
         Connection { inbox, writer, socket: None }
     }
 
@@ -85,6 +93,7 @@ impl Connection {
     }
 }
 
+/// Cuts the bytes that arrive on a connection into frames, and checks their checksums.
 pub struct Inbox {
     reader: Reader,
     buffer: BytesMut,
@@ -96,11 +105,12 @@ pub struct Inbox {
 impl Inbox {
     /// Allows calls of full size, once the peer is known.
     pub fn trust(&mut self) {
-        self.largest = LARGEST_CALL;
+        self.largest = MAX_CALL_BYTES;
     }
 
+    /// Allows frames of any size, for a link that carries the protocol's messages.
     pub fn allow_messages(&mut self) {
-        self.largest = LARGEST_MESSAGE;
+        self.largest = MAX_MESSAGE_BYTES;
     }
 
     /// Waits for more bytes. The buffer grows with what arrives, not with what a header claims.
@@ -150,13 +160,14 @@ impl Inbox {
 
     /// Garbage from a caller that has not said who it is tells nothing about the network, and is not counted.
     fn damaged(&self) -> io::Error {
-        if self.largest > LARGEST_GREETING {
+        if self.largest > MAX_GREETING_BYTES {
             DAMAGED_FRAMES.inc();
             tracing::warn!("a frame from another node was damaged on its way, so its connection is closed");
         }
         io::Error::new(io::ErrorKind::InvalidData, "a frame failed its checksum")
     }
 
+    /// Waits for the next whole frame.
     pub async fn frame(&mut self) -> io::Result<Bytes> {
         loop {
             match self.pop()? {
@@ -166,6 +177,7 @@ impl Inbox {
         }
     }
 
+    /// Waits for the next whole frame, and decodes it.
     pub async fn next<T: DeserializeOwned>(&mut self) -> io::Result<T> {
         decode(&self.frame().await?)
     }
@@ -188,6 +200,7 @@ struct Frames {
 }
 
 impl Outbox {
+    /// Queues a value as one frame. After an overflow it is dropped, and [`Outbox::pump`] ends the connection.
     pub fn send(&self, value: &impl Serialize) {
         let mut queue = self.queue.lock();
         if self.overflowed() {
@@ -195,7 +208,7 @@ impl Outbox {
         }
         let before = queue.bytes.len();
         encode(value, &mut queue.bytes);
-        let weight = (queue.bytes.len() - before).min(HEAVIEST_FRAME);
+        let weight = (queue.bytes.len() - before).min(MAX_FRAME_WEIGHT);
         queue.weight += weight;
         self.backlog.fetch_add(weight, Relaxed);
         if before == 0 {
@@ -203,12 +216,14 @@ impl Outbox {
         }
     }
 
+    /// The bytes that are queued or being written.
     pub fn backlog(&self) -> usize {
         self.backlog.load(Relaxed)
     }
 
+    /// Whether the peer has fallen so far behind that its connection must be closed.
     pub fn overflowed(&self) -> bool {
-        self.backlog() > LARGEST_BACKLOG
+        self.backlog() > MAX_BACKLOG
     }
 
     /// Writes until something goes wrong. It runs after the tasks that were ready when it was woken, so it
@@ -220,7 +235,7 @@ impl Outbox {
             std::mem::swap(&mut writing, &mut self.queue.lock());
             writer.write_all(&writing.bytes).await?;
             writer.flush().await?;
-            let lower = |backlog| (backlog <= LARGEST_BACKLOG).then(|| backlog - writing.weight);
+            let lower = |backlog| (backlog <= MAX_BACKLOG).then(|| backlog - writing.weight);
             if self.backlog.fetch_update(Relaxed, Relaxed, lower).is_err() {
                 return Err(io::Error::other("too much was waiting to be sent"));
             }
@@ -266,10 +281,10 @@ mod tests {
         let mut inbox = Connection::new(Box::new(far), Box::new(tokio::io::sink())).inbox;
         inbox.allow_messages();
         let outbox = Outbox::default();
-        outbox.send(&Bytes::from(vec![0; LARGEST_BACKLOG + 1]));
+        outbox.send(&Bytes::from(vec![0; MAX_BACKLOG + 1]));
         outbox.send(&"next");
         let read = async {
-            assert!(inbox.frame().await.unwrap().len() > LARGEST_BACKLOG);
+            assert!(inbox.frame().await.unwrap().len() > MAX_BACKLOG);
             assert_eq!(inbox.next::<String>().await.unwrap(), "next");
         };
         tokio::select! { () = read => {}, end = outbox.pump(Box::new(near)) => panic!("{end:?}") }
@@ -280,7 +295,7 @@ mod tests {
         let outbox = Outbox::default();
         let page = Bytes::from(vec![0; 1 << 20]);
         (0..200).for_each(|_| outbox.send(&page));
-        assert!(outbox.backlog() < LARGEST_BACKLOG + 2 * page.len());
+        assert!(outbox.backlog() < MAX_BACKLOG + 2 * page.len());
         assert!(outbox.pump(Box::new(tokio::io::sink())).await.is_err());
         assert!(outbox.overflowed());
     }

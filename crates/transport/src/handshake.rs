@@ -19,7 +19,7 @@ use tokio_rustls::TlsStream;
 
 use super::attempts::Attempts;
 use super::frame::{Connection, decode};
-use super::identity::{Arrival, Identity, Membership, Refusal};
+use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::peers::Peers;
 use super::socket;
 use super::tls::{Tls, check_owner};
@@ -32,17 +32,23 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Opens every connection. Its last byte is the version of everything that follows.
 const PREAMBLE: [u8; 8] = *b"quorate\x06";
-/// Four round trips to a region that is very slow.
-const PATIENCE: Duration = Duration::from_secs(4);
+/// The longest that a handshake may take. It allows for four round trips to a region that is very slow.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Handshakes in progress. Beyond this the oldest is dropped, so idle strangers keep nobody out.
 const MAX_UNFINISHED: usize = 1024;
 
+/// What a connection is for. The caller says so in the handshake.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// The ordered connection of a partition's link.
     Stream(Partition),
     /// A further connection of that link's session, for large messages.
-    Bulk { partition: Partition, session: u64 },
+    Bulk {
+        /// The partition that the link belongs to.
+        partition: Partition,
+        /// The random number that names the session.
+        session: u64,
+    },
     /// Clients' reads and commits, passed on. The worker that owns this partition answers them.
     Requests(Partition),
     /// The cluster's own calls, such as gossip, which never wait behind clients.
@@ -54,7 +60,10 @@ pub enum Purpose {
     /// A step of `quorate cluster create`, with the digest of the founders that the caller was given.
     Create(CreationStep, [u8; 32]),
     /// The caller has an empty disk, and asks who it is.
-    Join { seat: RegionId },
+    Join {
+        /// The region that the caller is configured to be in.
+        region: RegionId,
+    },
     /// Another process has taken the caller's place, and the caller asks whether it is gone.
     Return,
 }
@@ -90,28 +99,36 @@ struct Welcome {
     from: Identity,
     /// Why the callee refuses the caller, if it does.
     verdict: Option<Refusal>,
-    /// The caller's [`Membership::arrival`], as the callee last knew it.
+    /// The caller's [`MemberInfo::arrival`], as the callee last knew it.
     your_arrival: Option<Arrival>,
 }
 
+/// A connection that this node has made, after its handshake.
 pub struct Dialed {
+    /// The connection, ready for whatever its purpose is.
     pub connection: Connection,
+    /// The time from this node's greeting to the callee's answer.
     pub round_trip: Duration,
 }
 
 impl Dialed {
-    /// For purposes that are a question in themselves.
+    /// Waits for the callee's one answer, on a connection whose [`Purpose`] is itself the question.
     pub async fn answer<T: DeserializeOwned>(mut self) -> io::Result<T> {
-        tokio::time::timeout(4 * PATIENCE, self.connection.inbox.next()).await?
+        tokio::time::timeout(4 * HANDSHAKE_TIMEOUT, self.connection.inbox.next()).await?
     }
 }
 
+/// A connection that another process has made, after its handshake.
 pub struct Accepted {
+    /// The connection, ready for whatever its purpose is.
     pub connection: Connection,
+    /// Who the caller is. With TLS, its name has been proven.
     pub from: Identity,
+    /// What the caller wants.
     pub purpose: Purpose,
 }
 
+/// Makes and accepts this process's connections to other nodes.
 pub struct Transport {
     me: Identity,
     region: RegionId,
@@ -151,7 +168,7 @@ pub fn refusal(error: &io::Error) -> Option<&Refusal> {
 impl Transport {
     /// Without `member`, the process can only create a cluster or join one. It must be called on the runtime that
     /// is to dial other nodes.
-    pub fn new(options: Options, member: Option<(Membership, Arc<Peers>)>) -> io::Result<Transport> {
+    pub fn new(options: Options, member: Option<(MemberInfo, Arc<Peers>)>) -> io::Result<Transport> {
         let Options { name, region, addresses, shape, proxy, stream_congestion, tls } = options;
         let tls = tls.map(|files| Tls::new(&files, &shape.id, &name)).transpose()?;
         let (membership, peers) = member.unzip();
@@ -176,7 +193,7 @@ impl Transport {
             return Ok(None);
         }
         let (transport, callee, attempts) = (self.clone(), member.clone(), attempts.clone());
-        let dialing = self.runtime.spawn(tokio::time::timeout(PATIENCE, async move {
+        let dialing = self.runtime.spawn(tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
             let address = transport.address(&callee);
             let socket = transport.connect(&address, Some(callee.id.region)).await?;
             let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
@@ -197,7 +214,7 @@ impl Transport {
         purpose: Purpose,
     ) -> io::Result<Dialed> {
         let dialing = async { self.call(self.connect(address, region).await?, address, None, purpose).await };
-        tokio::time::timeout(PATIENCE, dialing).await?
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, dialing).await?
     }
 
     /// The random number by which peers know this process.
@@ -229,7 +246,7 @@ impl Transport {
             }
             let (transport, serve, accepted_on) = (self.clone(), serve.clone(), Handle::current().id());
             let handshake = greeter::spawn(async move {
-                match tokio::time::timeout(PATIENCE, transport.welcome(socket, accepted_on))
+                match tokio::time::timeout(HANDSHAKE_TIMEOUT, transport.welcome(socket, accepted_on))
                     .await
                     .unwrap_or_else(|late| Err(late.into()))
                 {

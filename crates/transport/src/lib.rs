@@ -6,6 +6,8 @@
 //!
 //! Handshakes never run on a worker. A finished connection moves to whichever runtime uses it next (`socket`).
 
+#![warn(missing_docs)]
+
 mod attempts;
 mod cert;
 pub mod frame;

@@ -41,8 +41,11 @@ pub struct Shape {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsFiles {
+    /// The authorities whose certificates this node accepts.
     pub ca: PathBuf,
+    /// This node's certificate.
     pub cert: PathBuf,
+    /// The certificate's private key.
     pub key: PathBuf,
 }
 
@@ -50,8 +53,10 @@ pub struct TlsFiles {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Congestion {
+    /// BBR, which keeps its rate when packets are lost.
     #[default]
     Bbr,
+    /// CUBIC, which has the steadier latency on paths that lose nothing.
     Cubic,
 }
 
@@ -59,9 +64,12 @@ pub enum Congestion {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Copies {
+    /// While the kernel reports that the link loses packets.
     #[default]
     OnLoss,
+    /// At all times, for paths whose losses the kernel cannot see, such as those through a proxy.
     Always,
+    /// At no time.
     Never,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A busy stream that loses one packet in a hundred is nearly always waiting for one, with every
 //! group's votes behind it. So while it loses packets, its latest messages are also sent over the
-//! link's bulk connections in turn. Both ends count the stream's messages, and the receiver delivers
+//! link's bulk connections, one after another. Both ends count the stream's messages, and the receiver delivers
 //! each one once and in order, from wherever it came first. journal/lossy-links.md has the trials.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -11,14 +11,16 @@ use std::time::Duration;
 use quorate_protocol::Message;
 use serde::{Deserialize, Serialize};
 
-use super::socket::Reading;
+use super::socket::PathReading;
 
+/// How often the latest messages are sent again.
 pub const COPY_EVERY: Duration = Duration::from_millis(10);
 /// Each message is in this many successive copies, since the connections for those stall too.
 const COPIES_OF_EACH: usize = 2;
 /// Copies that may wait for a gap before them to be filled. That is a second's worth.
 const MAX_EARLY: usize = 100;
-/// Of the last 32 readings. One alone is often a retransmission that was not needed.
+/// A path counts as lossy if this many of its last 32 readings show a retransmission. A single one is often a
+/// retransmission that was not needed.
 const LOSSY_READINGS: u32 = 3;
 
 /// Successive messages of the stream.
@@ -30,6 +32,7 @@ pub struct Excerpt<M = Message> {
 }
 
 impl Excerpt {
+    /// The same excerpt, with each of its messages changed.
     pub fn map(self, change: impl FnMut(Message) -> Message) -> Excerpt {
         Excerpt { first: self.first, messages: self.messages.into_iter().map(change).collect() }
     }
@@ -38,36 +41,38 @@ impl Excerpt {
 /// What the sender remembers of its stream.
 pub struct Recent<M = Message> {
     sent: u64,
-    /// The messages of the last few turns. It has no turns while no copies are made.
-    turns: VecDeque<Vec<M>>,
+    /// The messages of the last few periods between copies. It is empty while no copies are made.
+    periods: VecDeque<Vec<M>>,
 }
 
 impl<M> Default for Recent<M> {
     fn default() -> Self {
-        Recent { sent: 0, turns: VecDeque::new() }
+        Recent { sent: 0, periods: VecDeque::new() }
     }
 }
 
 impl<M: Clone> Recent<M> {
+    /// Takes note of a message that the stream sends.
     pub fn note(&mut self, message: &M) {
         self.sent += 1;
-        if let Some(turn) = self.turns.back_mut() {
-            turn.push(message.clone());
+        if let Some(period) = self.periods.back_mut() {
+            period.push(message.clone());
         }
     }
 
-    /// Ends a turn, and begins the next.
+    /// Ends a period, and returns the messages to send again.
     pub fn copy(&mut self) -> Option<Excerpt<M>> {
-        let messages: Vec<M> = self.turns.iter().flatten().cloned().collect();
-        if self.turns.len() == COPIES_OF_EACH {
-            self.turns.pop_front();
+        let messages: Vec<M> = self.periods.iter().flatten().cloned().collect();
+        if self.periods.len() == COPIES_OF_EACH {
+            self.periods.pop_front();
         }
-        self.turns.push_back(Vec::new());
+        self.periods.push_back(Vec::new());
         (!messages.is_empty()).then(|| Excerpt { first: self.sent - messages.len() as u64, messages })
     }
 
+    /// Stops remembering messages, until [`Recent::copy`] is called again.
     pub fn forget(&mut self) {
-        self.turns.clear();
+        self.periods.clear();
     }
 }
 
@@ -87,12 +92,14 @@ impl<M> Default for Merge<M> {
 }
 
 impl<M> Merge<M> {
+    /// Takes the next message from the stream itself.
     pub fn add_original(&mut self, message: M) {
         self.take(self.streamed, [message]);
         self.streamed += 1;
     }
 
-    /// A copy may always be dropped, because the original is still to come.
+    /// Takes messages that have come over a bulk connection. They may be dropped, because their originals are still
+    /// to come.
     pub fn add_copy(&mut self, Excerpt { first, messages }: Excerpt<M>) {
         if first <= self.delivered {
             self.take(first, messages);
@@ -101,7 +108,7 @@ impl<M> Merge<M> {
         }
     }
 
-    /// The messages whose turn has come.
+    /// Takes the messages that are next in order.
     pub fn drain(&mut self) -> std::vec::Drain<'_, M> {
         while let Some(copy) = self.early.first_entry().filter(|copy| *copy.key() <= self.delivered) {
             let (first, messages) = copy.remove_entry();
@@ -128,7 +135,8 @@ pub struct Losses {
 }
 
 impl Losses {
-    pub fn call_for_copies(&mut self, Reading { resent, round_trip }: Reading) -> bool {
+    /// Takes note of a reading, and returns whether the stream should be copied now.
+    pub fn call_for_copies(&mut self, PathReading { resent, round_trip }: PathReading) -> bool {
         self.history = self.history << 1 | u32::from(std::mem::replace(&mut self.resent, resent) != resent);
         let shortest = self.shortest_round_trip.map_or(round_trip, |shortest| shortest.min(round_trip));
         self.shortest_round_trip = Some(shortest);
@@ -190,8 +198,9 @@ mod tests {
     #[test]
     fn only_repeated_loss_on_a_path_with_room_calls_for_copies() {
         let mut losses = Losses::default();
-        let mut read =
-            |resent, ms| losses.call_for_copies(Reading { resent, round_trip: Duration::from_millis(ms) });
+        let mut read = |resent, ms| {
+            losses.call_for_copies(PathReading { resent, round_trip: Duration::from_millis(ms) })
+        };
         assert_eq!([0, 9, 9, 10, 11].map(|resent| read(resent, 65)), [false, false, false, false, true]);
         assert!(!read(12, 140), "a queue has built up");
         assert!(read(13, 70));

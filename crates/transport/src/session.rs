@@ -1,4 +1,4 @@
-//! The sending side of one link.
+//! One session of a link: what waits to be sent on its connections, and what has arrived out of order.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,38 +11,51 @@ use tokio::sync::watch;
 use super::frame::Outbox;
 use crate::redundancy::{COPY_EVERY, Excerpt, Merge, Recent};
 
-/// One connection carries only 4 MiB for each round trip, which is less than a machine can.
+/// How many connections a link has for large messages. One connection carries only 4 MiB in each round trip, which is
+/// less than a machine can send.
 pub const BULK_CONNECTIONS: usize = 3;
-/// A stream that carries more than this in two turns is not copied, which bounds the extra traffic.
-const LARGEST_COPY: usize = 128 << 10;
+/// A larger copy is not sent, which bounds the extra traffic.
+const MAX_COPY_BYTES: usize = 128 << 10;
 
+/// What a link's connections carry.
 #[derive(Serialize, Deserialize)]
 pub enum Frame {
-    /// On the stream, these are counted by both ends.
+    /// A message of the protocol. Both ends count those on the stream, so that copies can be matched with them.
     Message(Message),
-    /// Keeps a quiet link alive. It ends when neither side wants it.
-    Beat {
+    /// Keeps a quiet link alive.
+    KeepAlive {
+        /// Whether the sender still needs the link. It ends when neither side does.
         wanted: bool,
     },
+    /// The stream's latest messages again, on a bulk connection. See [`redundancy`](crate::redundancy).
     Copy(Excerpt),
 }
 
+/// One session of a link. When any of its connections ends, the whole session does.
 pub struct Session {
+    /// A random number, by which bulk connections find their session.
     pub id: u64,
+    /// The node at the other end.
     pub peer: NodeId,
+    /// What waits for the one ordered connection, which carries votes and pings.
     pub stream: Outbox,
+    /// What waits for the connections that carry large messages, in no particular order.
     pub bulk: [Outbox; BULK_CONNECTIONS],
+    /// Whether the stream's messages are to be sent again over the bulk connections.
     pub copying: watch::Sender<bool>,
     recent: Mutex<Recent>,
-    /// Held until the protocol has the messages, so that they reach it in order.
+    /// Puts the stream's messages and their copies in order.
     pub merge: Mutex<Merge>,
-    /// Each is set when it happens, and cleared when the links are inspected.
+    /// Whether the stream has brought anything since the link was last inspected.
     pub heard: AtomicBool,
+    /// Whether anything has been sent on the stream since the link was last inspected.
     pub spoke: AtomicBool,
+    /// Whether the peer last said that it needs the link.
     pub wanted_by_peer: AtomicBool,
 }
 
 impl Session {
+    /// A session that has sent nothing.
     pub fn new(id: u64, peer: NodeId) -> Session {
         Session {
             id,
@@ -65,7 +78,8 @@ impl Session {
         self.stream.send(&Frame::Message(message));
     }
 
-    /// Takes turns among the connections, since the kernel hides how much each still has to send.
+    /// Sends a message on the bulk connection that has least waiting. Ties are broken at random, since the kernel
+    /// hides how much each still has to send.
     pub fn send_bulk(&self, message: Message) {
         let first = rand::random_range(0..BULK_CONNECTIONS);
         let outboxes = self.bulk.iter().cycle().skip(first).take(BULK_CONNECTIONS);
@@ -90,6 +104,7 @@ impl Session {
         }
     }
 
+    /// Whether the peer has fallen so far behind on any connection that the session must end.
     pub fn overflowed(&self) -> bool {
         self.stream.overflowed() || self.bulk.iter().any(Outbox::overflowed)
     }
@@ -97,5 +112,5 @@ impl Session {
 
 fn is_small(frame: &Frame) -> bool {
     postcard::serialize_with_flavor(frame, postcard::ser_flavors::Size::default())
-        .is_ok_and(|size| size <= LARGEST_COPY)
+        .is_ok_and(|size| size <= MAX_COPY_BYTES)
 }

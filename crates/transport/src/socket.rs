@@ -1,4 +1,4 @@
-//! TCP, as we want it.
+//! TCP sockets between nodes: their options, dialing through a proxy, and moving them between threads.
 
 use std::io;
 use std::net::SocketAddr;
@@ -73,13 +73,15 @@ impl AsyncWrite for MovableSocket {
     }
 }
 
+/// Dials an address, through a SOCKS5 proxy if one is given.
 pub async fn connect(address: &str, proxy: Option<SocketAddr>) -> io::Result<TcpStream> {
     let Some(proxy) = proxy else { return tune(TcpStream::connect(address).await?) };
     let socket = tune(TcpStream::connect(proxy).await?)?;
     Ok(Socks5Stream::connect_with_socket(socket, address).await.map_err(io::Error::other)?.into_inner())
 }
 
-/// The kernel finds out when the other end of an idle connection has vanished.
+/// Turns off the delay of small packets, and has the kernel find out when the other end of an idle connection has
+/// vanished.
 pub fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
@@ -105,14 +107,16 @@ pub fn set_congestion(socket: &SockRef, algorithm: Congestion) {
 }
 
 /// What the kernel knows of a connection's path.
-pub struct Reading {
+pub struct PathReading {
     /// Packets that were sent again, in all.
     pub resent: u32,
+    /// The smoothed round trip.
     pub round_trip: Duration,
 }
 
+/// Asks the kernel about a connection's path.
 #[allow(unsafe_code, reason = "none of our libraries wraps TCP_INFO")]
-pub fn read_path(socket: &OwnedFd) -> Option<Reading> {
+pub fn read_path(socket: &OwnedFd) -> Option<PathReading> {
     // SAFETY: it holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut size = size_of_val(&info) as libc::socklen_t;
@@ -121,5 +125,5 @@ pub fn read_path(socket: &OwnedFd) -> Option<Reading> {
         libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut size)
     };
     let round_trip = Duration::from_micros(info.tcpi_rtt.into());
-    (status == 0).then_some(Reading { resent: info.tcpi_total_retrans, round_trip })
+    (status == 0).then_some(PathReading { resent: info.tcpi_total_retrans, round_trip })
 }

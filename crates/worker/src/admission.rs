@@ -38,7 +38,7 @@ pub fn count_refusal(rejected: Rejected) -> Rejected {
 type Waiter = oneshot::Sender<Result<Permit, Rejected>>;
 
 /// One controller: a worker's own, whose lock no other thread takes, or the node's.
-pub(crate) struct Desk {
+pub(crate) struct ControllerCell {
     controller: Mutex<Controller<Waiter>>,
     /// Notified when the controller needs a new turn, or has a request waiting.
     pub needs_attention: Notify,
@@ -46,10 +46,10 @@ pub(crate) struct Desk {
     marks: Vec<AtomicU64>,
 }
 
-impl Desk {
-    pub fn new(settings: &Settings) -> Arc<Desk> {
+impl ControllerCell {
+    pub fn new(settings: &Settings) -> Arc<ControllerCell> {
         LazyLock::force(&REFUSALS);
-        Arc::new(Desk {
+        Arc::new(ControllerCell {
             controller: Mutex::new(Controller::new(settings, Instant::now())),
             needs_attention: Notify::new(),
             marks: Class::ALL.iter().map(|_| AtomicU64::new(0)).collect(),
@@ -69,7 +69,7 @@ impl Desk {
         while !decided.is_empty() {
             // Dropping the permit of a caller that has left would come back here, as deeply as the queue is long.
             let answer = |(waiter, answer): (Waiter, Result<Grant, Rejected>)| {
-                let answer = answer.map(|grant| Permit { desk: self.clone(), grant: Some(grant) });
+                let answer = answer.map(|grant| Permit { cell: self.clone(), grant: Some(grant) });
                 waiter.send(answer).err()?.ok()?.grant.take()
             };
             let unwanted: Vec<Grant> = decided.into_iter().filter_map(answer).collect();
@@ -96,7 +96,7 @@ impl Desk {
 
 /// What admitted work holds. Dropping it makes room for other work.
 pub struct Permit {
-    desk: Arc<Desk>,
+    cell: Arc<ControllerCell>,
     grant: Option<Grant>,
 }
 
@@ -104,20 +104,20 @@ impl Permit {
     /// Counts more bytes that the work has come to hold, if they fit.
     pub fn grow(&mut self, bytes: usize) -> Result<(), Rejected> {
         let grant = self.grant.as_mut().expect("a permit has its grant until it is dropped");
-        self.desk.controller.lock().grow(grant, bytes).map_err(count_refusal)
+        self.cell.controller.lock().grow(grant, bytes).map_err(count_refusal)
     }
 
     /// For work that has `parts`. Returns how many of them it may do at once.
     pub fn widen(&mut self, parts: usize) -> usize {
         let grant = self.grant.as_mut().expect("a permit has its grant until it is dropped");
-        self.desk.controller.lock().widen(grant, parts)
+        self.cell.controller.lock().widen(grant, parts)
     }
 }
 
 impl Drop for Permit {
     fn drop(&mut self) {
         if let Some(grant) = self.grant.take() {
-            self.desk.act(|controller, now| controller.release(now, grant));
+            self.cell.act(|controller, now| controller.release(now, grant));
         }
     }
 }
@@ -125,18 +125,18 @@ impl Drop for Permit {
 /// Admission control as one worker sees it: its own classes, and those of the whole node.
 #[derive(Clone)]
 pub struct Admission {
-    pub(crate) own: Arc<Desk>,
-    pub(crate) node: Arc<Desk>,
+    pub(crate) own: Arc<ControllerCell>,
+    pub(crate) node: Arc<ControllerCell>,
 }
 
 impl Admission {
-    fn desk(&self, class: Class) -> &Arc<Desk> {
+    fn cell(&self, class: Class) -> &Arc<ControllerCell> {
         if class.scope() == Scope::Worker { &self.own } else { &self.node }
     }
 
     /// The one call by which work asks to start. It ends when the work may start, or is refused.
     pub async fn admit(&self, request: Request) -> Result<Permit, Rejected> {
-        let (desk, mut answer) = (self.desk(request.class), None);
+        let (cell, mut answer) = (self.cell(request.class), None);
         let decision = self.spend(request.class, request.tenant, |controller, now| {
             controller.admit(now, request, || {
                 let (waiter, receiver) = oneshot::channel();
@@ -145,7 +145,7 @@ impl Admission {
             })
         });
         match (decision, answer) {
-            (Decision::Admitted(grant), _) => Ok(Permit { desk: desk.clone(), grant: Some(grant) }),
+            (Decision::Admitted(grant), _) => Ok(Permit { cell: cell.clone(), grant: Some(grant) }),
             (Decision::Rejected(rejected), _) => Err(count_refusal(rejected)),
             (Decision::Queued, answer) => {
                 let answer = answer.expect("a queued request has a waiter").await;
@@ -167,17 +167,17 @@ impl Admission {
         tenant: Tenant,
         act: impl FnOnce(&mut Controller<Waiter>, Instant) -> R,
     ) -> R {
-        let desk = self.desk(class);
-        let (result, needs_attention) = desk.act(|controller, now| {
+        let cell = self.cell(class);
+        let (result, needs_attention) = cell.act(|controller, now| {
             let result = act(controller, now);
             let is_marked = class.scope() == Scope::Node && controller.debt(now, class, tenant).is_some();
             if is_marked {
-                desk.marks[class as usize].fetch_or(project_mark(tenant), Relaxed);
+                cell.marks[class as usize].fetch_or(project_mark(tenant), Relaxed);
             }
             (result, is_marked || controller.waiting(class) > 0 || controller.wants_turn(class))
         });
         if needs_attention {
-            desk.needs_attention.notify_one();
+            cell.needs_attention.notify_one();
         }
         result
     }
@@ -220,7 +220,7 @@ impl Admission {
 
     /// How many requests of that class are in progress, and how many are waiting.
     pub fn counts(&self, class: Class) -> (usize, usize) {
-        self.desk(class).look(|controller| (controller.in_progress(class), controller.waiting(class)))
+        self.cell(class).look(|controller| (controller.in_progress(class), controller.waiting(class)))
     }
 }
 

@@ -246,7 +246,7 @@ impl Link {
         let session = &self.session;
         self.silent_for = if session.heard.swap(false, Relaxed) { 0 } else { self.silent_for + 1 };
         if !session.spoke.swap(false, Relaxed) || wanted != self.told_wanted {
-            session.stream.send(&Frame::Beat { wanted });
+            session.stream.send(&Frame::KeepAlive { wanted });
             self.told_wanted = wanted;
         }
         if self.silent_for >= DEAD_AFTER {
@@ -280,7 +280,7 @@ async fn listen(
                 Frame::Message(message) if is_stream => messages.push(validate(session.peer, message)),
                 Frame::Message(message) => messages
                     .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await),
-                Frame::Beat { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
+                Frame::KeepAlive { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
                 Frame::Copy(copy) => copies.push(copy.map(|message| validate(session.peer, message))),
             }
         }

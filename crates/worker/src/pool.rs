@@ -26,7 +26,7 @@ pub struct Pool(Arc<Inner>);
 struct Inner {
     name: &'static str,
     max_threads: usize,
-    patience: Duration,
+    max_wait: Duration,
     niceness: i32,
     state: Mutex<State>,
     /// The length of the queue, which can be read without the lock.
@@ -44,14 +44,14 @@ struct State {
 }
 
 impl Pool {
-    /// A pool that has no threads until they are needed. It calls another whenever work has waited for `patience`.
+    /// A pool that has no threads until they are needed. It calls another whenever work has waited for `max_wait`.
     /// `niceness` lowers their priority.
-    pub fn new(name: &'static str, max_threads: usize, patience: Duration, niceness: i32) -> Pool {
+    pub fn new(name: &'static str, max_threads: usize, max_wait: Duration, niceness: i32) -> Pool {
         let state = State { queue: VecDeque::new(), awake: 0, idle: Vec::new(), called: Instant::now() };
         Pool(Arc::new(Inner {
             name,
             max_threads,
-            patience,
+            max_wait,
             niceness,
             state: state.into(),
             waiting: 0.into(),
@@ -94,7 +94,7 @@ impl Inner {
         let Some(&(queued, _)) = state.queue.front() else { return };
         let now = Instant::now();
         if state.awake >= self.max_threads
-            || (state.awake > 0 && now < queued.max(state.called) + self.patience)
+            || (state.awake > 0 && now < queued.max(state.called) + self.max_wait)
         {
             return;
         }

@@ -13,12 +13,12 @@ use quorate_storage::Store;
 use quorate_transport::Copies;
 use quorate_transport::handshake::Transport;
 
-use crate::admission::Desk;
+use crate::admission::ControllerCell;
 use crate::group_commit::GroupCommit;
 use crate::{Failure, Pool};
 
 /// Quick work that has waited this long is worth another thread.
-const PATIENCE: Duration = Duration::from_micros(400);
+const MAX_QUICK_WAIT: Duration = Duration::from_micros(400);
 
 /// How a node's workers are set up.
 pub struct Options {
@@ -66,7 +66,7 @@ pub struct Shared {
     /// The node's replicas take no new work, because it is about to stop.
     pub is_stopping: AtomicBool,
     /// The admission classes that are counted for the whole node.
-    pub admission: Arc<Desk>,
+    pub admission: Arc<ControllerCell>,
     /// What each worker last measured.
     pub loads: Vec<Mutex<Load>>,
     /// [`Load::cpu`], in percent.
@@ -90,9 +90,9 @@ pub struct Pools {
 impl Pools {
     pub fn new(workers: usize) -> Pools {
         Pools {
-            reads: Pool::new("quorate-read", (4 * workers).max(16), PATIENCE, 0),
-            jobs: Pool::new("quorate-job", workers.max(4), 3 * PATIENCE, 0),
-            bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * PATIENCE, 0),
+            reads: Pool::new("quorate-read", (4 * workers).max(16), MAX_QUICK_WAIT, 0),
+            jobs: Pool::new("quorate-job", workers.max(4), 3 * MAX_QUICK_WAIT, 0),
+            bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * MAX_QUICK_WAIT, 0),
             // Admission control limits how many of these run at once.
             long_jobs: Pool::new("quorate-long", usize::MAX, Duration::ZERO, 0),
             expensive: Pool::new("quorate-low", 32, Duration::ZERO, 10),

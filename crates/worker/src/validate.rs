@@ -13,7 +13,7 @@ pub fn validate(peer: NodeId, mut message: Message) -> Message {
     let mut refused = None;
     for (group, fetched) in fetched {
         if let Fetched::Page { page, .. } = fetched
-            && let Err(error) = quorate_storage::vet_page(page)
+            && let Err(error) = quorate_storage::validate_page(page)
         {
             *fetched = Fetched::Nothing;
             refused = Some((*group, error));

@@ -12,7 +12,7 @@ use quorate_protocol::{Answer, GroupId, Partition, RegionId, Saved, Stop};
 use tokio::task::{spawn_local, yield_now};
 use tokio::time::{sleep, timeout};
 
-use crate::admission::Desk;
+use crate::admission::ControllerCell;
 use crate::batch_window::Demand;
 use crate::cpu::thread_time;
 use crate::driver::Pending;
@@ -69,7 +69,7 @@ impl Worker {
     ) -> Rc<Worker> {
         let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
         let admission =
-            Admission { own: Desk::new(&shared.options.admission), node: shared.admission.clone() };
+            Admission { own: ControllerCell::new(&shared.options.admission), node: shared.admission.clone() };
         let mut partitions = vec![None; shared.options.partitions.into()];
         for (partition, saved) in saved {
             let driver =
@@ -233,17 +233,17 @@ impl Worker {
     /// Once a turn's share of clients' work has started, this lets the worker look at its sockets before any more
     /// does. So however many calls wait, votes and pings never stand behind more than one turn of them.
     async fn admit_in_turns(self: Rc<Self>) {
-        let desk = &self.admission.own;
+        let cell = &self.admission.own;
         loop {
-            if desk.look(|controller| Class::ALL.iter().any(|&class| controller.wants_turn(class))) {
+            if cell.look(|controller| Class::ALL.iter().any(|&class| controller.wants_turn(class))) {
                 let began = Instant::now();
                 yield_now().await;
                 self.meters.borrow_mut().turns.observe(began.elapsed());
-                desk.act(|controller, now| controller.next_turn(now, now - began));
-            } else if desk.look(|controller| controller.has_waiters()) {
-                _ = timeout(TICK, desk.needs_attention.notified()).await;
+                cell.act(|controller, now| controller.next_turn(now, now - began));
+            } else if cell.look(|controller| controller.has_waiters()) {
+                _ = timeout(TICK, cell.needs_attention.notified()).await;
             } else {
-                desk.needs_attention.notified().await;
+                cell.needs_attention.notified().await;
             }
             self.housekeep();
         }

@@ -15,7 +15,7 @@ use quorate_transport::handshake::Transport;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
-use crate::admission::Desk;
+use crate::admission::ControllerCell;
 use crate::cpu::CpuMeter;
 use crate::group_commit::GroupCommit;
 use crate::shared::{Pools, Shared};
@@ -46,7 +46,7 @@ impl Workers {
         assert!((1..=saved.len()).contains(&workers), "every worker has a partition");
         let shared = Arc::new(Shared {
             pools: Pools::new(workers),
-            admission: Desk::new(&options.admission),
+            admission: ControllerCell::new(&options.admission),
             loads: (0..workers).map(|_| Default::default()).collect(),
             failure: Failure::default(),
             is_stopping: false.into(),
@@ -181,24 +181,24 @@ impl Workers {
 
 /// Does for the admission classes of the whole node what each worker does for its own, and measures the cores.
 async fn tend_shared_classes(shared: Arc<Shared>) {
-    let (desk, mut meter) = (&shared.admission, CpuMeter::new());
+    let (cell, mut meter) = (&shared.admission, CpuMeter::new());
     let [mut adjusted, mut measured] = [Instant::now(); 2];
     loop {
-        let is_in_use = desk.publish_marks() || desk.look(|controller| controller.has_waiters());
+        let is_in_use = cell.publish_marks() || cell.look(|controller| controller.has_waiters());
         match is_in_use {
             true => tokio::time::sleep(2 * TICK).await,
-            false => _ = timeout(MEASURE_CPU_EVERY, desk.needs_attention.notified()).await,
+            false => _ = timeout(MEASURE_CPU_EVERY, cell.needs_attention.notified()).await,
         }
         let now = Instant::now();
         if now >= measured + MEASURE_CPU_EVERY {
             measured = now;
             shared.cpu_percent.store((100.0 * meter.pressure()) as u32, Relaxed);
         }
-        desk.act(|controller, now| controller.tick(now));
+        cell.act(|controller, now| controller.tick(now));
         if now >= adjusted + ADJUST_EVERY {
             adjusted = now;
             let load = shared.loads.iter().fold(Load::default(), |worst, load| worst.worse(*load.lock()));
-            desk.act(|controller, now| {
+            cell.act(|controller, now| {
                 controller.remove_abandoned(|waiter| waiter.is_closed());
                 controller.adjust(now, &load);
             });

@@ -10,7 +10,7 @@ use quorate_node::{Command, Damage, Error, LostShard, Node, Progress};
 
 use super::Refusal;
 
-const PATIENCE: Duration = Duration::from_secs(60);
+const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
     Json(node.membership().progress())
@@ -20,7 +20,7 @@ pub async fn order(
     State(node): State<Arc<Node>>,
     Json(command): Json<Command>,
 ) -> Result<Json<Progress>, Refusal> {
-    node.membership().manage(command, Instant::now() + PATIENCE).await.map(Json).map_err(refusal)
+    node.membership().manage(command, Instant::now() + ORDER_TIMEOUT).await.map(Json).map_err(refusal)
 }
 
 /// Says which shards need a salvage, and changes nothing.

@@ -12,11 +12,12 @@ use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::group::Held;
-use super::{Answer, QUICK, Question, Refusal, ask, bad_request, name_of, parse_group, region_of};
+use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, bad_request, name_of, parse_group, region_of};
 
 /// The groups that one node does not serve, because their replicas differ.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct StoppedGroups {
+    /// How many there are.
     pub count: usize,
     /// The ids of the first few, each with a sentence that says why.
     pub some: Vec<(String, String)>,
@@ -38,8 +39,8 @@ pub fn stopped_groups(node: &Node, report: &Report) -> StoppedGroups {
         }
         Stop::Outvoted(slot) => format!("this copy is wrong from slot {} on, and is being replaced", slot.0),
         Stop::Damaged => "this copy is damaged, and is being replaced".to_owned(),
-        Stop::Overruled(seat) => {
-            format!("this copy is being replaced with that of {}", region_of(node, seat))
+        Stop::Overruled(region) => {
+            format!("this copy is being replaced with that of {}", region_of(node, region))
         }
     };
     let some = report.stopped.iter().map(|&(group, stop)| (group.to_string(), why(stop)));
@@ -52,14 +53,15 @@ pub async fn keep(
     Json(region): Json<String>,
 ) -> Result<Json<KeptCopy>, Refusal> {
     let group = parse_group(&id)?;
-    let seat = node.config().cluster.seat(&region).map_err(bad_request)?;
+    let region = node.config().cluster.region_id(&region).map_err(bad_request)?;
     let holders = node.map().holders(node.shard_of(group));
-    let holder = holders[seat.index()];
+    let holder = holders[region.index()];
     let name = name_of(&node, holder);
     // The others are asked first, so that a busy group's chosen copy does not seem to be behind them.
     let question = Question::Log { group, limit: 0 };
-    let applied =
-        async |holder| ask::<Held>(&node, holder, &question, QUICK).await.map(|held| held.log.applied);
+    let applied = async |holder| {
+        ask::<Held>(&node, holder, &question, QUICK_TIMEOUT).await.map(|held| held.log.applied)
+    };
     let furthest = join_all(holders.map(&applied)).await.into_iter().flatten().max().unwrap_or(0);
     if let Some(own) = applied(holder).await.ok().filter(|&own| own < furthest) {
         let why = format!(
@@ -68,7 +70,7 @@ pub async fn keep(
         );
         return Err((StatusCode::CONFLICT, why));
     }
-    match ask(&node, holder, &Question::Overrule { group }, QUICK).await {
+    match ask(&node, holder, &Question::Overrule { group }, QUICK_TIMEOUT).await {
         Ok(told) => Ok(Json(KeptCopy { node: name, told })),
         Err(why) => Err((StatusCode::CONFLICT, format!("{name} could not impose its copy: {why}"))),
     }
@@ -79,5 +81,5 @@ pub async fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
         return Err(format!("{damage}. Nothing was changed. Choose another region"));
     }
     let told = node.overrule(group).await.ok_or("it is not in good standing for that group's shard")?;
-    Ok(told.iter().map(|seat| region_of(node, seat)).collect())
+    Ok(told.iter().map(|region| region_of(node, region)).collect())
 }

@@ -9,32 +9,42 @@ use quorate_node::Node;
 use quorate_protocol::{Ballot, Disk, Entry, GroupId, RegionSet, Slot};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, QUICK, Question, Refusal, ask, from_store, name_of, parse_group, region_of};
+use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, from_store, name_of, parse_group, region_of};
 
 const MAX_SLOTS: usize = 1000;
 
+/// One group's log, as its replicas have it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GroupLog {
+    /// The group's id, in hexadecimal.
     pub group: String,
+    /// The shard that holds the group.
     pub shard: u16,
     /// The region that owns the highest ballot which any replica has promised.
     pub leader: Option<String>,
-    /// These two are the most advanced replica's.
-    pub readers: Vec<String>,
+    /// The regions that may answer current reads under a lease, according to the most advanced replica.
+    pub lease_regions: Vec<String>,
+    /// That replica's latest slots, the newest first.
     pub slots: Vec<LoggedSlot>,
+    /// The replica of each region.
     pub replicas: Vec<GroupReplica>,
 }
 
+/// What one node has said about its replica of a group.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GroupReplica {
+    /// The node's name.
     pub node: String,
-    /// Absent if it did not answer, and then `error` says why.
+    /// Its answer, if it gave one.
     pub log: Option<ReplicaLog>,
+    /// Why it gave none.
     pub error: Option<String>,
 }
 
+/// How far one replica of a group has got.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplicaLog {
+    /// The last slot that it has applied.
     pub applied: u64,
     /// The slots after that in which it has voted.
     pub voted: Vec<u64>,
@@ -42,20 +52,25 @@ pub struct ReplicaLog {
     pub promised: Option<(u32, String)>,
 }
 
+/// The entry that was chosen for one slot.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct LoggedSlot {
+    /// The slot's number.
     pub slot: u64,
-    /// Their ids. An entry with none, and no change of readers, is a no-op.
+    /// The ids of the entry's transactions. An entry with none, and no new lease regions, is a no-op.
     pub transactions: Vec<String>,
+    /// The entry's size.
     pub bytes: usize,
-    pub new_readers: Option<Vec<String>>,
+    /// The group's lease regions from this slot on, if the entry changes them.
+    pub new_lease_regions: Option<Vec<String>>,
 }
 
+/// One replica's answer to the node that an operator has asked about a group.
 #[derive(Serialize, Deserialize)]
 pub struct Held {
     pub log: ReplicaLog,
     promise: Ballot,
-    readers: RegionSet,
+    lease_regions: RegionSet,
     slots: Vec<LoggedSlot>,
 }
 
@@ -72,12 +87,13 @@ pub async fn log(
     let group = parse_group(&id)?;
     let shard = node.shard_of(group);
     let (holders, question) = (node.map().holders(shard), Question::Log { group, limit });
-    let mut answers = join_all(holders.map(|holder| ask::<Held>(&node, holder, &question, QUICK))).await;
+    let mut answers =
+        join_all(holders.map(|holder| ask::<Held>(&node, holder, &question, QUICK_TIMEOUT))).await;
 
     let promise = answers.iter().flatten().map(|held| held.promise).max().unwrap_or_default();
     let newest = answers.iter_mut().flatten().max_by_key(|held| (held.log.applied, held.slots.len()));
-    let (readers, slots) =
-        newest.map(|held| (held.readers, std::mem::take(&mut held.slots))).unwrap_or_default();
+    let (lease_regions, slots) =
+        newest.map(|held| (held.lease_regions, std::mem::take(&mut held.slots))).unwrap_or_default();
     let replicas = holders.into_iter().zip(answers).map(|(holder, answer)| GroupReplica {
         node: name_of(&node, holder),
         error: answer.as_ref().err().cloned(),
@@ -87,7 +103,7 @@ pub async fn log(
         group: group.to_string(),
         shard: shard.0,
         leader: owner(&node, promise),
-        readers: regions(&node, readers),
+        lease_regions: regions(&node, lease_regions),
         slots,
         replicas: replicas.collect(),
     }))
@@ -107,15 +123,15 @@ pub async fn of_replica(node: &Arc<Node>, group: GroupId, limit: usize) -> Answe
         voted: stored.votes.iter().map(|vote| vote.slot.0).collect(),
         promised: owner(node, promise).map(|region| (promise.round, region)),
     };
-    Ok(Held { log, promise, readers: stored.head.lease_regions, slots })
+    Ok(Held { log, promise, lease_regions: stored.head.lease_regions, slots })
 }
 
 fn owner(node: &Node, ballot: Ballot) -> Option<String> {
     (ballot != Ballot::default()).then(|| region_of(node, ballot.region))
 }
 
-fn regions(node: &Node, seats: RegionSet) -> Vec<String> {
-    seats.iter().map(|seat| region_of(node, seat)).collect()
+fn regions(node: &Node, set: RegionSet) -> Vec<String> {
+    set.iter().map(|region| region_of(node, region)).collect()
 }
 
 fn summarise(node: &Node, slot: Slot, entry: &Entry) -> LoggedSlot {
@@ -127,6 +143,6 @@ fn summarise(node: &Node, slot: Slot, entry: &Entry) -> LoggedSlot {
             .map(|txn| format!("{:032x}", u128::from_be_bytes(txn.id.0)))
             .collect(),
         bytes: entry.size(),
-        new_readers: entry.lease_regions.map(|readers| regions(node, readers)),
+        new_lease_regions: entry.lease_regions.map(|lease_regions| regions(node, lease_regions)),
     }
 }

@@ -10,27 +10,29 @@ use quorate_entity::Catalog;
 use quorate_node::Node;
 use serde::{Deserialize, Serialize};
 
-use super::{QUICK, Refusal, bad_request};
+use super::{QUICK_TIMEOUT, Refusal, bad_request};
 
+/// The composite indexes that have been declared.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Indexes {
-    /// Such as `Message(folder, time desc)`.
+    /// Their names, such as `Message(folder, time desc)`.
     pub names: Vec<String>,
     /// The same, as an `index.yaml`.
     pub yaml: String,
 }
 
+/// A change to the declared indexes.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum IndexChange {
-    /// Declares those of an `index.yaml`, beside any that are there.
+    /// Declares the indexes of an `index.yaml`, beside those that are there.
     Apply(String),
-    /// Names as in [`Indexes::names`]. One that is not there is left so.
+    /// Drops the indexes that have these [names](Indexes::names). A name that is not there is ignored.
     Drop(Vec<String>),
 }
 
 pub async fn list(State(node): State<Arc<Node>>) -> Result<Json<Indexes>, Refusal> {
-    let catalog = node.membership().catalog(Instant::now() + QUICK).await;
+    let catalog = node.membership().catalog(Instant::now() + QUICK_TIMEOUT).await;
     let catalog = catalog.map_err(|error| (StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
     Ok(Json(Indexes {
         names: catalog.indexes.iter().map(ToString::to_string).collect(),
@@ -50,7 +52,7 @@ pub async fn change(
         catalog.indexes.extend(added.indexes.iter().cloned());
         catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
     };
-    node.membership().change_catalog(edit, Instant::now() + 2 * QUICK).await.map_err(|error| {
+    node.membership().change_catalog(edit, Instant::now() + 2 * QUICK_TIMEOUT).await.map_err(|error| {
         (
             StatusCode::SERVICE_UNAVAILABLE,
             format!("{error}. The change may have been made. It is safe to repeat"),

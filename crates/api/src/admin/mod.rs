@@ -33,13 +33,14 @@ pub use verify::{Finding, Verdict};
 /// The path at which an operator vouches for a node's disk.
 pub(crate) const VOUCH: &str = "/admin/vouch";
 
-/// A question that the disk need not work hard for.
-const QUICK: Duration = Duration::from_secs(5);
-/// Leaves a survey its share of the asker's patience.
-const LONGEST_CATCH_UP: Duration = Duration::from_secs(120);
+/// The time allowed for a question that the disk need not work hard for.
+const QUICK_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a node catches up before it answers a survey. The rest of the asker's time is for the checksums.
+const MAX_CATCH_UP_TIME: Duration = Duration::from_secs(120);
 
 /// Why a node has no answer, in words for the operator.
 type Answer<T> = Result<T, String>;
+/// The status and the text with which an operator's request fails.
 pub(crate) type Refusal = (StatusCode, String);
 
 /// What one node asks another on an operator's behalf.
@@ -53,7 +54,7 @@ enum Question {
     Watch { groups: Vec<GroupId>, length: Duration },
 }
 
-/// Also makes the node answer the other nodes' questions.
+/// The paths under `/admin`. From now on the node also answers the other nodes' questions.
 pub(crate) fn routes(node: &Arc<Node>) -> Router<Arc<Node>> {
     let this = node.clone();
     node.handle(Service::Admin, move |question, _| {
@@ -88,7 +89,7 @@ async fn answer(node: &Arc<Node>, question: Question) -> Bytes {
         Question::Overrule { group } => encode(diverged::overrule(node, group).await),
         Question::Survey { first, last } => {
             // What is still stale after that is reported as behind.
-            let _ = timeout(LONGEST_CATCH_UP, node.use_stale_groups(node.shard_of(first))).await;
+            let _ = timeout(MAX_CATCH_UP_TIME, node.use_stale_groups(node.shard_of(first))).await;
             encode(from_store(node, first, move |store| verify::survey(store, first, last)).await)
         }
         Question::Watch { groups, length } => {
@@ -122,10 +123,10 @@ async fn ask<T: DeserializeOwned>(
     node: &Node,
     to: NodeId,
     question: &Question,
-    patience: Duration,
+    time_limit: Duration,
 ) -> Answer<T> {
     let question = postcard::to_stdvec(question).expect("questions are plain data").into();
-    let reply = node.call(to, Service::Admin, question, Instant::now() + patience).await;
+    let reply = node.call(to, Service::Admin, question, Instant::now() + time_limit).await;
     postcard::from_bytes(&reply.map_err(|error| error.to_string())?)
         .map_err(|_| "its answer is in an unknown format".to_owned())?
 }
@@ -134,8 +135,8 @@ fn name_of(node: &Node, id: NodeId) -> String {
     node.map().member(id).map_or_else(|| region_of(node, id.region), |member| member.name.clone())
 }
 
-fn region_of(node: &Node, seat: quorate_protocol::RegionId) -> String {
-    node.config().cluster.regions[seat.index()].clone()
+fn region_of(node: &Node, region: quorate_protocol::RegionId) -> String {
+    node.config().cluster.regions[region.index()].clone()
 }
 
 fn parse_group(id: &str) -> Result<GroupId, Refusal> {

@@ -13,7 +13,7 @@ use quorate_protocol::{HotGroup, RegionId, ReplicaStatus, Report};
 use quorate_storage::{DamageReport, Reach};
 use serde::{Deserialize, Serialize};
 
-use super::{QUICK, Question, Refusal, ask, bad_request, region_of};
+use super::{QUICK_TIMEOUT, Question, Refusal, ask, bad_request, region_of};
 use crate::auth::Pass;
 use crate::metrics::{BUCKETS_MS, Calls};
 
@@ -21,88 +21,118 @@ use crate::metrics::{BUCKETS_MS, Calls};
 const SAMPLE: Duration = Duration::from_millis(500);
 const NODES_AT_ONCE: usize = 256;
 
+/// The answer of `/admin/status`: what every node says of itself.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// The node that was asked, and that asked the others.
     pub via: String,
+    /// The number of shards, and so of the replicas that each region should have.
     pub shards: u16,
+    /// Each region and its nodes.
     pub regions: Vec<RegionStatus>,
     /// The upper bounds of the buckets in each node's `calls`.
     pub buckets_ms: Vec<f64>,
 }
 
-/// Sums over the nodes that answered.
+/// One region. Its figures are sums over the nodes that answered.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RegionStatus {
+    /// The region's name.
     pub name: String,
-    pub good_seats: usize,
-    pub leased_seats: usize,
+    /// See [`NodeStatus::good_replicas`].
+    pub good_replicas: usize,
+    /// See [`NodeStatus::leased_replicas`].
+    pub leased_replicas: usize,
+    /// See [`NodeStatus::stale_groups`].
     pub stale_groups: usize,
+    /// Its nodes, but for the retired ones.
     pub nodes: Vec<Member>,
 }
 
+/// One node, and its answer.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Member {
+    /// The node's name.
     pub name: String,
-    /// Absent if it did not answer, and then `error` says why.
+    /// Its answer, if it gave one.
     pub status: Option<NodeStatus>,
+    /// Why it gave none.
     pub error: Option<String>,
 }
 
+/// What one node says of itself. It has one replica for each shard that it holds.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// Why `/readyz` fails, if it does.
     pub not_ready: Option<String>,
-    pub good_seats: usize,
-    pub recovering_seats: usize,
-    pub superseded_seats: usize,
-    /// Seats that may answer current reads without a WAN message.
-    pub leased_seats: usize,
-    /// What its recovering seats are doing or waiting for, and how many of them.
+    /// Its replicas that are in good standing, and so vote.
+    pub good_replicas: usize,
+    /// Its replicas that are comparing or copying data before they vote.
+    pub recovering_replicas: usize,
+    /// Its replicas that another node has taken over.
+    pub superseded_replicas: usize,
+    /// Its replicas that may answer current reads without a message to another region.
+    pub leased_replicas: usize,
+    /// What its recovering replicas are doing or waiting for, and how many of them.
     pub waiting_for: BTreeMap<String, usize>,
+    /// The groups that it knows itself to be behind on.
     pub stale_groups: usize,
+    /// The groups that it does not serve.
     pub stopped_groups: super::StoppedGroups,
     /// The bad blocks that its store has found since the node started, and how its scrubber is doing.
     pub damage: DamageReport,
+    /// How quickly it is catching up.
     pub catch_up: CatchUp,
+    /// Its links to each other region.
     pub links: Vec<Link>,
+    /// The size of its store's files.
     pub disk_bytes: u64,
     /// The indexes that it goes by, and from 0 to 1 how far it has built each.
     pub indexes: BTreeMap<String, f64>,
+    /// How long its clients' calls have taken.
     pub calls: Calls,
-    /// Of the groups that it leads.
+    /// The hot groups among those that it leads.
     pub hot: Vec<Hot>,
 }
 
 /// A group that takes more than about 20 transactions a second.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hot {
+    /// The group's id, in hexadecimal.
     pub group: String,
     /// Its root key, if that could be read without waiting for the disk.
     pub root: Option<String>,
     /// Transactions that wait for a slot.
     pub waiting: usize,
-    pub readers: Vec<String>,
+    /// The regions that may answer its current reads under a lease.
+    pub lease_regions: Vec<String>,
 }
 
+/// How quickly a node is catching up.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct CatchUp {
-    /// Since the process started.
+    /// What it has fetched from other regions since its process started.
     pub fetched_bytes: u64,
+    /// What it is fetching now.
     pub bytes_per_second: f64,
+    /// How quickly its stale groups are getting fewer.
     pub groups_per_second: f64,
-    /// At the present rate. Absent unless the stale groups are getting fewer.
+    /// How long it will take at the present rate, if the stale groups are getting fewer.
     pub seconds_left: Option<f64>,
 }
 
 /// The node's links to one region.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Link {
+    /// That region's name.
     pub region: String,
+    /// The nodes there that this one shares shards with.
     pub peers: usize,
+    /// How many of those answer in time.
     pub healthy: usize,
-    /// The shortest among the healthy links, and among those that are open but not healthy.
+    /// The shortest round trip among the healthy links.
     pub round_trip_ms: Option<f64>,
+    /// The shortest among the links that are open but not healthy.
     pub unhealthy_round_trip_ms: Option<f64>,
 }
 
@@ -112,20 +142,21 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
     let asking = alive.map(|member| (member.id, member.name.clone())).map(|(id, name)| {
         let node = node.clone();
         async move {
-            let answer = ask(&node, id, &Question::Status, QUICK).await;
+            let answer = ask(&node, id, &Question::Status, QUICK_TIMEOUT).await;
             (id.region, Member { name, error: answer.as_ref().err().cloned(), status: answer.ok() })
         }
     });
     let mut members: Vec<_> =
         stream::iter(asking.collect::<Vec<_>>()).buffered(NODES_AT_ONCE).collect().await;
-    let regions = RegionId::ALL.map(|seat| {
-        let nodes: Vec<_> = members.extract_if(.., |(of, _)| *of == seat).map(|(_, member)| member).collect();
+    let regions = RegionId::ALL.map(|region| {
+        let nodes: Vec<_> =
+            members.extract_if(.., |(of, _)| *of == region).map(|(_, member)| member).collect();
         let sum =
             |of: fn(&NodeStatus) -> usize| nodes.iter().filter_map(|it| it.status.as_ref()).map(of).sum();
         RegionStatus {
-            name: region_of(&node, seat),
-            good_seats: sum(|status| status.good_seats),
-            leased_seats: sum(|status| status.leased_seats),
+            name: region_of(&node, region),
+            good_replicas: sum(|status| status.good_replicas),
+            leased_replicas: sum(|status| status.leased_replicas),
             stale_groups: sum(|status| status.stale_groups),
             nodes,
         }
@@ -142,14 +173,17 @@ pub async fn of_cluster(State(node): State<Arc<Node>>) -> Json<ClusterStatus> {
 pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let mut report = node.workers().report().await;
     let mut catch_up = CatchUp { fetched_bytes: report.fetched_bytes, ..CatchUp::default() };
-    if stale_groups(&report) > 0 || report.replicas.iter().any(|seat| seat.status != ReplicaStatus::Good) {
+    if stale_groups(&report) > 0
+        || report.replicas.iter().any(|replica| replica.status != ReplicaStatus::Good)
+    {
         tokio::time::sleep(SAMPLE).await;
         let earlier = std::mem::replace(&mut report, node.workers().report().await);
         catch_up = CatchUp::between(&earlier, &report);
     }
-    let seats = |of: fn(ReplicaStatus) -> bool| report.replicas.iter().filter(|seat| of(seat.status)).count();
+    let count =
+        |of: fn(ReplicaStatus) -> bool| report.replicas.iter().filter(|replica| of(replica.status)).count();
     let mut waiting_for = BTreeMap::new();
-    for what in report.replicas.iter().filter_map(|seat| seat.waiting_for.clone()) {
+    for what in report.replicas.iter().filter_map(|replica| replica.waiting_for.clone()) {
         *waiting_for.entry(what).or_default() += 1;
     }
     let store = node.store().clone();
@@ -159,16 +193,16 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
         not_ready: node.membership().readiness().await.err(),
-        good_seats: seats(|standing| standing == ReplicaStatus::Good),
-        recovering_seats: seats(|standing| matches!(standing, ReplicaStatus::Recovering { .. })),
-        superseded_seats: seats(|standing| standing == ReplicaStatus::Superseded),
-        leased_seats: report.replicas.iter().filter(|seat| seat.leased).count(),
+        good_replicas: count(|status| status == ReplicaStatus::Good),
+        recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),
+        superseded_replicas: count(|status| status == ReplicaStatus::Superseded),
+        leased_replicas: report.replicas.iter().filter(|replica| replica.leased).count(),
         waiting_for,
         stale_groups: stale_groups(&report),
         stopped_groups: super::diverged::stopped_groups(node, &report),
         damage: store.damage(),
         catch_up,
-        links: node.id().region.others().map(|seat| link(node, &report, seat)).collect(),
+        links: node.id().region.others().map(|region| link(node, &report, region)).collect(),
         disk_bytes: tokio::task::spawn_blocking(move || store.folder_bytes()).await.unwrap_or_default(),
         indexes,
         calls: Calls::so_far(),
@@ -182,12 +216,12 @@ fn hot(node: &Node, hot: &HotGroup) -> Hot {
         group: hot.group.to_string(),
         root: root.ok().flatten().as_ref().map(quorate_entity::describe),
         waiting: hot.waiting,
-        readers: hot.lease_regions.iter().map(|seat| region_of(node, seat)).collect(),
+        lease_regions: hot.lease_regions.iter().map(|region| region_of(node, region)).collect(),
     }
 }
 
 fn stale_groups(report: &Report) -> usize {
-    report.replicas.iter().map(|seat| seat.stale_groups).sum()
+    report.replicas.iter().map(|replica| replica.stale_groups).sum()
 }
 
 impl CatchUp {
@@ -203,15 +237,15 @@ impl CatchUp {
     }
 }
 
-fn link(node: &Node, report: &Report, seat: RegionId) -> Link {
-    let links = report.links.iter().filter(|link| link.peer.region == seat);
+fn link(node: &Node, report: &Report, region: RegionId) -> Link {
+    let links = report.links.iter().filter(|link| link.peer.region == region);
     let open = links.clone().filter(|link| link.up);
     let shortest = |healthy| {
         let trips = open.clone().filter(|link| link.healthy == healthy).filter_map(|link| link.round_trip);
         trips.min().map(|time| time.as_secs_f64() * 1e3)
     };
     Link {
-        region: region_of(node, seat),
+        region: region_of(node, region),
         peers: links.count(),
         healthy: open.clone().filter(|link| link.healthy).count(),
         round_trip_ms: shortest(true),
@@ -226,7 +260,7 @@ pub struct Proof {
 }
 
 /// The body names the node, so that a wrong address cannot vouch for the wrong disk.
-/// Returns how many seats that put in good standing.
+/// Returns how many replicas that put in good standing.
 pub async fn vouch(
     State(node): State<Arc<Node>>,
     caller: Option<Extension<Pass>>,

@@ -18,16 +18,23 @@ const MAX_LIVE_TOKENS: usize = 10_000;
 const MAX_TOKENS: usize = 100_000;
 const MAX_BYTES: usize = 1024;
 
+/// A request to make a token.
 #[derive(Serialize, Deserialize)]
 pub struct NewToken {
+    /// What people call it. It need not be unique.
     pub name: String,
+    /// What it may do.
     pub grant: Grant,
 }
 
+/// One line of the list of tokens.
 #[derive(Serialize, Deserialize)]
 pub struct ListedToken {
+    /// The beginning of its hash, by which it is revoked.
     pub id: String,
+    /// What people call it.
     pub name: String,
+    /// What it may do.
     #[serde(flatten)]
     pub grant: Grant,
     /// The id of the token that it was made with.
@@ -36,14 +43,17 @@ pub struct ListedToken {
     pub revoked: bool,
 }
 
+/// The answer to a request that has made or revoked a token.
 #[derive(Serialize, Deserialize)]
 pub struct ChangedToken {
+    /// The token's id.
     pub id: String,
     /// The secret, shown only when it is made.
     pub token: Option<String>,
     /// Whether this is a revocation that was made without a majority. It becomes final when it reaches
     /// one, unless the token that asked for it has been revoked there.
     pub provisional: bool,
+    /// Which nodes have the change.
     #[serde(flatten)]
     pub spread: Spread,
 }

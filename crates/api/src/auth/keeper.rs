@@ -6,7 +6,7 @@
 //! revocation that has waited one lease is in force also at the nodes that never heard it.
 //!
 //! A node with an empty or an old disk may have forgotten a revocation that it acknowledged. So the rule
-//! is the one by which seats recover: the majority must be in good standing, or else all must answer.
+//! is the one by which replicas recover: the majority must be in good standing, or else all must answer.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -31,7 +31,7 @@ const STORED_AS: &str = "tokens";
 pub const LEASE: Duration = Duration::from_secs(5);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(3);
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node changes its partners once in so many comparisons, so that no set of nodes only asks itself.
 const ROUNDS_WITH_ONE_SHARD: u32 = 30;
 const NODES_AT_ONCE: usize = 128;
@@ -57,6 +57,7 @@ fn encode(message: &impl Serialize) -> Bytes {
 /// How far a change has got.
 #[derive(Serialize, Deserialize)]
 pub struct Spread {
+    /// How many nodes have stored it.
     pub stored_at: usize,
     /// The nodes that did not confirm it. Each learns of it when it next reaches one that knows.
     pub unconfirmed: Vec<String>,
@@ -237,32 +238,32 @@ impl Keeper {
         self.ask_partners().await.confirms()
     }
 
-    async fn ask_partners(self: &Arc<Self>) -> Census {
+    async fn ask_partners(self: &Arc<Self>) -> Tally {
         let (began, question) = (uptime(), &self.question(Vec::new()));
         let partners = self.node.map().holders(Shard(self.partners.load(Relaxed)));
         let mut answers: FuturesUnordered<_> =
             partners.into_iter().map(|node| self.ask(node, question)).collect();
-        let mut census = Census::default();
+        let mut tally = Tally::default();
         while let Some(answer) = answers.next().await {
-            let before = census;
+            let before = tally;
             match answer {
-                Some(Holding::Nothing) => census.without += 1,
-                Some(Holding::Doubtful) => census.doubtful += 1,
-                Some(Holding::Reliable) => census.reliable += 1,
+                Some(Holding::Nothing) => tally.without += 1,
+                Some(Holding::Doubtful) => tally.doubtful += 1,
+                Some(Holding::Reliable) => tally.reliable += 1,
                 None => {}
             }
             // The lease must not wait for a region that is dark.
-            if census.is_majority() && !before.is_majority() {
+            if tally.is_majority() && !before.is_majority() {
                 self.note_majority(began).await;
             }
-            if census.confirms() && !before.confirms() {
+            if tally.confirms() && !before.confirms() {
                 self.confirm(began).await;
             }
         }
-        if !census.confirms() {
+        if !tally.confirms() {
             self.update(|state| state.failed_at = Some(uptime()));
         }
-        census
+        tally
     }
 
     /// A majority has answered. That is enough for the recovery token, which an operator may need in order to vouch.
@@ -296,7 +297,8 @@ impl Keeper {
         node: NodeId,
         (question, we_have_none): &(Bytes, bool),
     ) -> Option<Holding> {
-        let answer = self.node.call(node, Service::Tokens, question.clone(), Instant::now() + PATIENCE).await;
+        let answer =
+            self.node.call(node, Service::Tokens, question.clone(), Instant::now() + QUESTION_TIMEOUT).await;
         let Answer { tokens, is_in_good_standing } = postcard::from_bytes(&answer.ok()?).ok()?;
         let has_none = tokens.as_ref().map_or(*we_have_none, Vec::is_empty);
         if let Some(tokens) = tokens {
@@ -316,9 +318,9 @@ impl Keeper {
     fn tell(&self, to: NodeId, news: Vec<Token>) {
         if !news.is_empty() {
             let (node, (question, _)) = (self.node.clone(), self.question(news));
-            tokio::spawn(
-                async move { node.call(to, Service::Tokens, question, Instant::now() + PATIENCE).await },
-            );
+            tokio::spawn(async move {
+                node.call(to, Service::Tokens, question, Instant::now() + QUESTION_TIMEOUT).await
+            });
         }
     }
 
@@ -345,13 +347,13 @@ enum Holding {
 
 /// How many of the partners answered, by what their books hold.
 #[derive(Clone, Copy, Default)]
-struct Census {
+struct Tally {
     without: usize,
     doubtful: usize,
     reliable: usize,
 }
 
-impl Census {
+impl Tally {
     fn is_majority(self) -> bool {
         self.doubtful + self.reliable >= MAJORITY
     }
@@ -370,15 +372,15 @@ async fn follow(keeper: Arc<Keeper>, root: Hash) {
             keeper.partners.store(rand::random_range(0..keeper.node.config().cluster.shards), Relaxed);
         }
         let began = tokio::time::Instant::now();
-        let census = keeper.ask_partners().await;
+        let tally = keeper.ask_partners().await;
         // Only in a new cluster do the nodes of all regions have no token.
-        if census.without == REGIONS && keeper.read(Book::is_empty) {
+        if tally.without == REGIONS && keeper.read(Book::is_empty) {
             let first = vec![Token::new(root, "root", Grant::EVERYTHING, None)];
             if keeper.store(first.clone()).await.is_some() {
                 keeper.spread(first).await;
             }
         }
-        let is_confirmed = census.confirms();
+        let is_confirmed = tally.confirms();
         // While no majority answers, other partners are tried much sooner.
         keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
         tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;

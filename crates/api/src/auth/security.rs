@@ -8,13 +8,14 @@ use tokio_rustls::TlsAcceptor;
 
 use super::keeper::Configured;
 use super::{Guard, Hash, Keeper};
-use crate::server::tls;
+use crate::tls;
 
 /// The certificate and the configured tokens, if the node takes tokens.
 pub struct Security(Option<(TlsAcceptor, Configured)>);
 
 impl Security {
-    /// Call it before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
+    /// Reads what the configuration says about clients, and refuses an exposed node that has no protection. Call it
+    /// before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
     pub fn of(config: &Config, insecure: bool) -> io::Result<Security> {
         let exposed =
             [config.client_listen, config.peer_listen].into_iter().find(|at| !at.ip().is_loopback());

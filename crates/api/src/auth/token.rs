@@ -7,12 +7,15 @@ use tonic::Status;
 
 use crate::transaction::unguessable;
 
-/// Each includes those before it.
+/// What a token may do. Each level includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Access {
+    /// Look up, query, and run transactions that write nothing.
     Read,
+    /// Commit mutations, and allocate ids.
     Write,
+    /// Use the console and the operator's endpoints, and manage tokens.
     Admin,
 }
 
@@ -22,17 +25,21 @@ impl fmt::Display for Access {
     }
 }
 
+/// What a token may do, and in which projects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
+    /// What it may do.
     pub access: Access,
-    /// `None` is all of them.
+    /// The projects, or `None` for all of them.
     pub projects: Option<Vec<String>>,
 }
 
 impl Grant {
+    /// The grant of a root token.
     pub const EVERYTHING: Grant = Grant { access: Access::Admin, projects: None };
 
-    /// `project` is `None` for what concerns the whole cluster, and so every project.
+    /// Fails unless this grant gives that access to the project. `project` is `None` for what concerns the whole
+    /// cluster, and so every project.
     pub fn check(&self, access: Access, project: Option<&str>) -> Result<(), Status> {
         let listed = |projects: &Vec<String>| projects.iter().any(|listed| Some(listed.as_str()) == project);
         if self.access >= access && self.projects.as_ref().is_none_or(listed) {
@@ -53,6 +60,7 @@ impl Hash {
     /// Lets people and scanners know a secret when they see one.
     pub const SECRET_PREFIX: &str = "quorate_";
 
+    /// The hash of a secret.
     pub fn of(secret: &[u8]) -> Hash {
         Hash(blake3::hash(secret).into())
     }
@@ -65,10 +73,12 @@ impl Hash {
         (secret, hash)
     }
 
+    /// Parses 64 hexadecimal digits.
     pub fn from_hex(hex: &str) -> Option<Hash> {
         blake3::Hash::from_hex(hex).ok().map(|hash| Hash(hash.into()))
     }
 
+    /// The hash as 64 hexadecimal digits.
     pub fn to_hex(self) -> String {
         blake3::Hash::from(self.0).to_string()
     }

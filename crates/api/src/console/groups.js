@@ -13,11 +13,11 @@ export function hotGroups(regions) {
 
 export function hotTable(groups) {
   if (groups.length === 0) return el("p", { class: "quiet" }, "None at the moment.");
-  const row = ({ group, root, leader, readers, waiting }) => {
+  const row = ({ group, root, leader, lease_regions, waiting }) => {
     const link = el("a", { href: `#${new URLSearchParams({ group, name: root ?? "" })}` }, root ?? group.slice(0, 12));
-    return el("tr", {}, [link, leader, readers.length, count(waiting)].map((content) => el("td", {}, content)));
+    return el("tr", {}, [link, leader, lease_regions.length, count(waiting)].map((content) => el("td", {}, content)));
   };
-  return table(["Group", "Leader", "Readers", "Waiting"], groups.map(row));
+  return table(["Group", "Leader", "Lease regions", "Waiting"], groups.map(row));
 }
 
 /** `log` is an answer of /admin/log, whose replicas are in the order of `regions`. */
@@ -32,7 +32,7 @@ export function groupLog(log, name, regions) {
   const entries = new Map(log.slots.map((entry) => [entry.slot, entry]));
   const row = (replica, index) => {
     const region = regions[index].name;
-    const roles = [region === log.leader && "leader", log.readers.includes(region) && "reader"].filter(Boolean);
+    const roles = [region === log.leader && "leader", log.lease_regions.includes(region) && "lease"].filter(Boolean);
     const cells = replica.log
       ? slots.map((slot) => cell(slot, replica.log, entries.get(slot)))
       : el("td", { colspan: slots.length, class: "absent" }, replica.error);
@@ -44,14 +44,14 @@ export function groupLog(log, name, regions) {
   return [
     heading,
     table(["", ...slots.map(label), "Applied"], log.replicas.map(row)),
-    el("p", { class: "legend" }, key("applied", "applied, with its number of transactions (R: new readers)"), key("voted", "voted for"), key("missing", "not here yet")),
+    el("p", { class: "legend" }, key("applied", "applied, with its number of transactions (R: new lease regions)"), key("voted", "voted for"), key("missing", "not here yet")),
   ];
 }
 
 function cell(slot, replica, entry) {
   const state = slot <= replica.applied ? "applied" : replica.voted.includes(slot) ? "voted" : "missing";
   const known = state === "applied" && entry;
-  const readers = entry?.new_readers ? `, readers become ${entry.new_readers.join(", ") || "none"}` : "";
-  const title = `Slot ${slot}: ${state}` + (known ? `, ${entry.transactions.length} transactions, ${entry.bytes} bytes${readers}` : "");
-  return el("td", {}, el("span", { class: `slot ${state}`, title }, known && (entry.new_readers ? "R" : entry.transactions.length)));
+  const lease_regions = entry?.new_lease_regions ? `, lease regions become ${entry.new_lease_regions.join(", ") || "none"}` : "";
+  const title = `Slot ${slot}: ${state}` + (known ? `, ${entry.transactions.length} transactions, ${entry.bytes} bytes${lease_regions}` : "");
+  return el("td", {}, el("span", { class: `slot ${state}`, title }, known && (entry.new_lease_regions ? "R" : entry.transactions.length)));
 }

@@ -9,7 +9,7 @@ import { map, regionTable, troubles, verdict } from "./regions.js";
 const POLL_MS = 1000;
 /** Each poll asks every node, so a large cluster is polled less often. */
 const POLL_MS_PER_NODE = 4;
-const PATIENCE_MS = 10000;
+const TIMEOUT_MS = 10000;
 
 const model = new Model();
 let status = null;
@@ -19,7 +19,7 @@ let firstHot = null;
 async function call(path, body) {
   const post = body && { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   // With the origin spelled out, this also works if the page's address holds a password.
-  const response = await fetch(location.origin + path, { ...post, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(location.origin + path, { ...post, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

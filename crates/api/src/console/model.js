@@ -50,8 +50,8 @@ export class Model {
       name: region.name,
       members: region.nodes,
       nodes,
-      ...standing(region, nodes, stale),
-      leased: region.leased_seats / status.shards,
+      ...regionStatus(region, nodes, stale),
+      leased: region.leased_replicas / status.shards,
       reads: summary(calls.reads),
       commits: summary(calls.commits),
       failures: calls.failed / seconds,
@@ -96,13 +96,13 @@ function percentile(counts, bounds, share) {
 }
 
 /** The worst that can be said of a region. `serves` is whether it counts towards a majority. */
-function standing(region, nodes, stale) {
+function regionStatus(region, nodes, stale) {
   const silent = region.nodes.length - nodes.length;
   if (nodes.length === 0) return { tone: "bad", word: "not answering", serves: false };
-  if (region.good_seats === 0) return { tone: "bad", word: "recovering", serves: false };
+  if (region.good_replicas === 0) return { tone: "bad", word: "recovering", serves: false };
   const warn = (word) => ({ tone: "warn", word, serves: true });
   if (silent > 0) return warn(`${silent} of ${region.nodes.length} nodes silent`);
-  if (nodes.some((node) => node.recovering_seats > 0)) return warn("recovering");
+  if (nodes.some((node) => node.recovering_replicas > 0)) return warn("recovering");
   if (nodes.some((node) => node.not_ready)) return warn("not ready");
   if (stale > 0) return warn("catching up");
   if (nodes.some((node) => node.links.every((link) => link.peers > 0 && link.healthy === 0))) return warn("slow");

@@ -14,7 +14,7 @@ use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
 use super::{Call, MAX_INLINE_WEIGHT, errors, fence, in_slices};
-use crate::server::Message;
+use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
 const GROUPS_AT_ONCE: usize = 256;
@@ -56,7 +56,7 @@ pub struct Writes {
     pub mutations: Vec<Mutation>,
 }
 
-/// Whether the commit is transactional.
+/// Checks that a commit's mode fits its transaction, and returns whether it is transactional.
 pub fn check_mode(request: &pb::CommitRequest, handle: Option<Handle>, writes: bool) -> Result<bool, Status> {
     let read_only = match (Mode::try_from(request.mode), &request.transaction_selector) {
         (Ok(Mode::NonTransactional), None) => return Ok(false),
@@ -152,7 +152,7 @@ impl Call<'_> {
         let Some(Sealed { open, group, is_old }) = self.seal(handle, written)? else {
             return self.commit_again(handle, written, mutations.iter().map(Mutation::size).sum()).await;
         };
-        self.release(&open);
+        self.drop_snapshot(&open);
         if is_old {
             self.check_not_fenced(handle, now, group.is_none()).await?;
         }
@@ -197,9 +197,9 @@ impl Call<'_> {
         let group =
             written.or(open.group.filter(|_| open.snapshot.is_some_and(|snapshot| snapshot.is_optimistic)));
         let is_old = !handle.read_only && !open.is_younger_than(fence::UNCHECKED_AGE, uptime());
-        let fate =
+        let status =
             group.or(is_old.then(|| self.fence_group(handle))).map_or(TxnStatus::Finished, TxnStatus::Sent);
-        Ok(transactions.close(handle.id, fate).map(|open| Sealed { open, group, is_old }))
+        Ok(transactions.close(handle.id, status).map(|open| Sealed { open, group, is_old }))
     }
 
     async fn commit_again(
@@ -208,7 +208,7 @@ impl Call<'_> {
         written: Option<GroupId>,
         bytes: usize,
     ) -> Result<Option<Committed>, Status> {
-        match (self.fate(handle), written) {
+        match (self.status(handle), written) {
             (Some(TxnStatus::Sent(group)), Some(written)) if group != written => {
                 Err(errors::ended("asked to commit"))
             }

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use super::{Call, Datastore, Envelope, Method, refusal};
-use crate::server::Message;
+use crate::message::Message;
 use crate::transaction::TxnStatus;
 
 /// How long other regions are given to reach a transaction's home.
-const DETOUR_PATIENCE: Duration = Duration::from_millis(1200);
+const DETOUR_TIMEOUT: Duration = Duration::from_millis(1200);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
@@ -82,7 +82,7 @@ impl Datastore {
         let mut transactions = self.transactions.borrow_mut();
         let snapshot = transactions.close(id, TxnStatus::Abandoned).and_then(|open| open.snapshot);
         snapshot.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
-        transactions.fate(id).map(|status| encode(&status))
+        transactions.status(id).map(|status| encode(&status))
     }
 }
 
@@ -90,11 +90,11 @@ impl Call<'_> {
     /// The transaction's home, unless that is this node, or this node knows that it never commits.
     pub(super) fn distant_home(&self) -> Option<NodeId> {
         let handle = self.handle.filter(|handle| handle.home != self.node.id())?;
-        (!matches!(self.fate(handle), Some(TxnStatus::Refused(_) | TxnStatus::Abandoned)))
+        (!matches!(self.status(handle), Some(TxnStatus::Refused(_) | TxnStatus::Abandoned)))
             .then_some(handle.home)
     }
 
-    /// The home's answer. Without one, the caller answers from the transaction's fate if other regions
+    /// The home's answer. Without one, the caller answers from the transaction's status if other regions
     /// could learn that, and otherwise treats it as unknown. Both are safe whether or not the home got the call.
     pub(super) async fn forward(
         &self,
@@ -114,22 +114,22 @@ impl Call<'_> {
     }
 
     /// Perhaps only the link to the home is broken. Then a node of another region can end the
-    /// transaction there, and bring back its fate, which this node records.
+    /// transaction there, and bring back its status, which this node records.
     async fn end_by_detour(&self, home: NodeId) {
-        let Some(handle) = self.handle.filter(|&handle| !handle.read_only && self.fate(handle).is_none())
+        let Some(handle) = self.handle.filter(|&handle| !handle.read_only && self.status(handle).is_none())
         else {
             return;
         };
         let question = encode(&Question::End { home, partition: handle.partition, id: handle.id });
-        let deadline = self.deadline.min(Instant::now() + DETOUR_PATIENCE);
+        let deadline = self.deadline.min(Instant::now() + DETOUR_TIMEOUT);
         let helpers = self.node.map().holders(self.node.shard_of(self.fence_group(handle)));
         let helpers =
             helpers.into_iter().filter(|node| node.region != home.region && *node != self.node.id());
         let ask = |node| self.router.ask_about_transaction(node, question.clone(), deadline);
         let mut detours: FuturesUnordered<_> = helpers.map(ask).collect();
         while let Some(answer) = detours.next().await {
-            if let Some(fate) = answer.and_then(|answer| postcard::from_bytes(&answer).ok()) {
-                return self.transactions.borrow_mut().record(handle.id, fate);
+            if let Some(status) = answer.and_then(|answer| postcard::from_bytes(&answer).ok()) {
+                return self.transactions.borrow_mut().record(handle.id, status);
             }
         }
     }

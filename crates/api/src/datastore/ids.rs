@@ -15,7 +15,7 @@ use quorate_protocol::{GroupId, TxnId};
 use tonic::Status;
 
 use super::{Call, invalid};
-use crate::server::Message;
+use crate::message::Message;
 use crate::transaction::unguessable;
 
 /// Random ids are from here to twice this, like Datastore's.
@@ -27,7 +27,7 @@ const BLOCK: i64 = 1 << 20;
 /// The group that holds the counter. No key hashes to it.
 const COUNTER: GroupId = GroupId(*b"quorate id count");
 /// How long to wait behind a call that is fetching a block.
-const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_WAIT_FOR_BLOCK: Duration = Duration::from_secs(1);
 
 /// What is left of one worker's block.
 pub type Stock = tokio::sync::Mutex<Range<i64>>;
@@ -46,7 +46,7 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 
 impl Call<'_> {
     pub(super) async fn allocate_ids(&self, mut keys: Vec<pb::Key>, size: usize) -> Result<Message, Status> {
-        let stock = tokio::time::timeout(PATIENCE, self.ids.lock()).await;
+        let stock = tokio::time::timeout(MAX_WAIT_FOR_BLOCK, self.ids.lock()).await;
         let mut stock =
             stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
         if stock.end - stock.start < keys.len() as i64 {

@@ -16,6 +16,7 @@ use crate::transaction::{Handle, Open, TxnStatus};
 /// would make a group forget the outcomes that it keeps.
 const MAX_SKEW: u64 = 60_000_000;
 
+/// The advice for a commit whose outcome is not known.
 pub const MAY_STILL_COMMIT: &str =
     "The write may still commit. Send the same commit again; it applies at most once.";
 
@@ -28,6 +29,7 @@ pub fn is_read_only(options: pb::TransactionOptions) -> Result<bool, Status> {
 }
 
 impl Call<'_> {
+    /// Opens a transaction with this worker as its home, and returns it with the bytes by which its client names it.
     pub(super) async fn begin(&self, options: pb::TransactionOptions) -> Result<(Handle, Bytes), Status> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
         let read_only =
@@ -40,19 +42,21 @@ impl Call<'_> {
     }
 
     /// Ends a transaction, if it is open here.
-    pub(super) fn close(&self, handle: Handle, fate: TxnStatus) -> bool {
-        let open = self.transactions.borrow_mut().close(handle.id, fate);
-        open.inspect(|open| self.release(open)).is_some()
+    pub(super) fn close(&self, handle: Handle, status: TxnStatus) -> bool {
+        let open = self.transactions.borrow_mut().close(handle.id, status);
+        open.inspect(|open| self.drop_snapshot(open)).is_some()
     }
 
-    pub(super) fn release(&self, open: &Open) {
+    /// Lets go of the snapshot of a transaction that has ended.
+    pub(super) fn drop_snapshot(&self, open: &Open) {
         if let Some(snapshot) = open.snapshot {
             self.router.drop_snapshot(snapshot);
         }
     }
 
-    pub(super) fn fate(&self, handle: Handle) -> Option<TxnStatus> {
-        self.transactions.borrow_mut().fate(handle.id)
+    /// How the transaction ended, if this worker knows.
+    pub(super) fn status(&self, handle: Handle) -> Option<TxnStatus> {
+        self.transactions.borrow_mut().status(handle.id)
     }
 
     /// Clients run a transaction again if this succeeds, so it does only for one that never commits.
@@ -61,7 +65,7 @@ impl Call<'_> {
         if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
-        let committed = match self.fate(handle) {
+        let committed = match self.status(handle) {
             Some(TxnStatus::Refused(_) | TxnStatus::Abandoned | TxnStatus::RolledBack) => false,
             Some(TxnStatus::Finished) => true,
             Some(TxnStatus::Sent(group)) => match self.settle(handle, group, 0).await? {
@@ -101,30 +105,31 @@ impl Call<'_> {
     ) -> Result<Outcome, Status> {
         let outcome = self.cancel(handle, group, results).await?;
         // Any other outcome shows that the home has sent its one commit, and to this group.
-        if matches!(outcome, Outcome::Cancelled) && self.fate(handle).is_none() {
+        if matches!(outcome, Outcome::Cancelled) && self.status(handle).is_none() {
             self.raise_fence(handle).await?;
         }
         self.learn(handle, group, &outcome);
         Ok(outcome)
     }
 
+    /// Records what a group's log has said of the transaction.
     pub(super) fn learn(&self, handle: Handle, group: GroupId, outcome: &Outcome) {
-        let fate = match outcome {
+        let status = match outcome {
             Outcome::Committed(_) | Outcome::Forgotten => TxnStatus::Sent(group),
             _ => TxnStatus::Refused(group),
         };
-        self.transactions.borrow_mut().record(handle.id, fate);
+        self.transactions.borrow_mut().record(handle.id, status);
     }
 
     /// Why a read cannot be made in a transaction that is not open here.
     pub(super) async fn refuse_read(&self, handle: Handle, group: GroupId) -> Status {
-        match self.fate(handle) {
+        match self.status(handle) {
             Some(TxnStatus::Sent(_) | TxnStatus::Finished) => errors::ended("asked to commit"),
             Some(TxnStatus::RolledBack) => errors::ended("rolled back"),
             Some(TxnStatus::Refused(_) | TxnStatus::Abandoned) => errors::not_open(),
             None if handle.read_only => errors::not_open(),
             // The home has restarted, so the transaction never opens again, and waiting would not help. Its
-            // commit may have been sent before. This log knows only of its own group, so no fate is recorded.
+            // commit may have been sent before. This log knows only of its own group, so no status is recorded.
             None if handle.home == self.node.id() => match self.cancel(handle, group, 0).await {
                 Ok(Outcome::Committed(_) | Outcome::Forgotten) => errors::ended("asked to commit"),
                 Ok(_) => errors::not_open(),

@@ -14,7 +14,7 @@ use quorate_worker::Consistency;
 use tonic::Status;
 
 use super::{Call, in_slices};
-use crate::server::Message;
+use crate::message::Message;
 
 /// The Python client refuses 4 MiB, so a lookup defers the groups that would take it beyond this.
 const MAX_REPLY_BYTES: usize = 7 << 19;

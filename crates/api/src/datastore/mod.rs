@@ -1,6 +1,7 @@
 //! What each Datastore method means, whichever protocol carried it.
 
 mod commit;
+mod envelope;
 mod errors;
 mod fence;
 mod forward;
@@ -10,7 +11,6 @@ mod lookup;
 mod prepare;
 mod read;
 mod request;
-mod survey;
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -28,13 +28,13 @@ use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tonic::Status;
 
 use crate::auth::{Access, Pass};
-use crate::metrics::Stopwatch;
-use crate::server::Message;
+use crate::message::Message;
+use crate::metrics::{CallKind, Stopwatch};
 use crate::transaction::{Handle, Table};
+use envelope::{Envelope, Part};
 pub use errors::{failed_harmlessly, invalid};
 use prepare::{Action, Prepared, prepare};
 pub use request::{Method, PROJECT_FIELD};
-use survey::{Envelope, Part};
 
 /// A request that weighs more than this is prepared away from the threads that serve sockets. It is about 0.25 ms.
 const MAX_INLINE_WEIGHT: usize = 256 << 10;
@@ -99,6 +99,7 @@ impl Datastore {
         })
     }
 
+    /// The router of this worker.
     pub fn router(&self) -> &Router {
         &self.router
     }
@@ -120,7 +121,11 @@ impl Datastore {
         priority: Priority,
         deadline: Instant,
     ) -> Result<Message, Status> {
-        let watch = Stopwatch::start(method);
+        let watch = Stopwatch::start(match method {
+            _ if method.reads() => CallKind::Read,
+            Method::Commit => CallKind::Commit,
+            _ => CallKind::Other,
+        });
         let answer = async {
             let Envelope { project, ends_a_transaction } = Envelope::of(method, &bytes)?;
             // Nobody may use the share of a project that is not theirs.

@@ -13,8 +13,8 @@ use smallvec::SmallVec;
 use tonic::Status;
 
 use super::commit::{Writes, check_mode};
+use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
-use super::survey::{Part, next_field};
 use super::{errors, ids, invalid};
 use crate::auth::{Access, Grant};
 use crate::transaction::{Handle, unguessable};

@@ -9,7 +9,7 @@ use quorate_worker::{Consistency, ReadRequest, SnapshotUse, uptime};
 use tonic::Status;
 
 use super::{Call, errors};
-use crate::server::Message;
+use crate::message::Message;
 use crate::transaction::{Handle, TxnStatus};
 
 /// The number of `transaction`, in all three responses.
@@ -72,10 +72,10 @@ impl Call<'_> {
         });
         let Some(first_read) = open else { return Err(self.refuse_read(handle, group).await) };
         let first_read = first_read.ok_or_else(errors::several_groups)?;
-        let turn = first_read.lock().await;
+        let lock = first_read.lock().await;
         let snapshot =
             self.transactions.borrow_mut().touch(handle.id, uptime()).and_then(|open| open.snapshot);
-        let _turn = snapshot.is_none().then_some(turn);
+        let _lock = snapshot.is_none().then_some(lock);
 
         let (how, read) = if handle.read_only {
             (Consistency::Current, read)
@@ -95,7 +95,8 @@ impl Call<'_> {
             let mut transactions = self.transactions.borrow_mut();
             if let Some(open) = transactions.touch(handle.id, uptime()) {
                 open.snapshot = open.snapshot.or(taken);
-                return transactions.observe(handle.id, reply.observed).map(|()| reply.body);
+                transactions.observe(handle.id, reply.observed)?.map_err(errors::invalid)?;
+                return Ok(reply.body);
             }
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.

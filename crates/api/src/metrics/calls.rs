@@ -10,9 +10,8 @@ use prometheus::{Histogram, IntCounterVec, register_histogram_vec, register_int_
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use crate::datastore::Method;
-
-/// Fine where round trips between regions lie, so that a commit can be compared with its floor.
+/// The upper bounds of the histograms' buckets. They are close together where the round trips between regions lie, so
+/// that a commit's time can be compared with the round trip to a majority.
 pub const BUCKETS_MS: [f64; 36] = [
     0.25, 0.5, 1., 2., 4., 8., 16., 25., 30., 35., 40., 45., 50., 55., 60., 65., 70., 75., 80., 85., 90.,
     95., 100., 110., 125., 140., 160., 180., 200., 250., 300., 400., 600., 1000., 2000., 5000.,
@@ -51,16 +50,28 @@ pub fn flush() {
     UNFLUSHED.with(|histograms| histograms.iter().for_each(LocalHistogram::flush));
 }
 
+/// Which histogram a call's time goes into.
+#[derive(Clone, Copy)]
+pub enum CallKind {
+    /// A lookup, a query or an aggregation.
+    Read,
+    /// A commit.
+    Commit,
+    /// None. Only its failures are counted.
+    Other,
+}
+
 /// Records one call when it is dropped, so also one whose client has hung up.
 pub struct Stopwatch {
-    method: Method,
+    kind: CallKind,
     began: Instant,
     code: Code,
 }
 
 impl Stopwatch {
-    pub fn start(method: Method) -> Stopwatch {
-        Stopwatch { method, began: Instant::now(), code: Code::Cancelled }
+    /// Starts to time a call.
+    pub fn start(kind: CallKind) -> Stopwatch {
+        Stopwatch { kind, began: Instant::now(), code: Code::Cancelled }
     }
 
     pub fn stop<T>(mut self, result: Result<T, Status>) -> Result<T, Status> {
@@ -72,12 +83,10 @@ impl Stopwatch {
 impl Drop for Stopwatch {
     fn drop(&mut self) {
         let seconds = self.began.elapsed().as_secs_f64();
-        match self.method {
-            Method::Lookup | Method::RunQuery | Method::RunAggregationQuery => {
-                UNFLUSHED.with(|[reads, _]| reads.observe(seconds))
-            }
-            Method::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(seconds)),
-            _ => {}
+        match self.kind {
+            CallKind::Read => UNFLUSHED.with(|[reads, _]| reads.observe(seconds)),
+            CallKind::Commit => UNFLUSHED.with(|[_, commits]| commits.observe(seconds)),
+            CallKind::Other => {}
         }
         if self.code != Code::Ok {
             METERS.failures.with_label_values(&[format!("{:?}", self.code)]).inc();
@@ -88,8 +97,9 @@ impl Drop for Stopwatch {
 /// Counts since the process started. The console turns their changes into rates and percentiles.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Calls {
-    /// How many took at most each of the buckets' bounds, and last how many there were in all.
+    /// For each bucket, how many reads took at most its bound, and last how many there were in all.
     pub reads: Vec<u64>,
+    /// The same for commits.
     pub commits: Vec<u64>,
     /// Those that failed through no fault of the client's.
     pub failed: u64,

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::IntoResponse;
-pub use calls::{BUCKETS_MS, Calls, Stopwatch, flush};
+pub use calls::{BUCKETS_MS, CallKind, Calls, Stopwatch, flush};
 use http::header::CONTENT_TYPE;
 use quorate_admission::Class;
 use quorate_node::Node;
@@ -28,7 +28,7 @@ pub async fn scrape(State(node): State<Arc<Node>>) -> impl IntoResponse {
         tokio::task::spawn_blocking(move || asked.membership().kept_stores()).await.unwrap_or_default();
     page.one("kept_stores", "Damaged stores that are kept until this node has recovered.", kept.len());
     page.one("kept_store_bytes", "What those take.", kept.iter().map(|store| store.bytes).sum::<u64>());
-    page.seats(&report);
+    page.replicas(&report);
     page.work(&report);
     page.divergence(&report);
     page.damage(node.store().damage(), &report);
@@ -61,16 +61,20 @@ impl Page {
         self.by("store_memory_bytes", "The store's memory.", "part", memory);
     }
 
-    fn seats(&mut self, report: &Report) {
-        let count = |is: fn(&ReplicaReport) -> bool| report.replicas.iter().filter(|seat| is(seat)).count();
-        let standings = [
-            ("good", count(|seat| seat.status == ReplicaStatus::Good)),
-            ("recovering", count(|seat| matches!(seat.status, ReplicaStatus::Recovering { .. }))),
-            ("superseded", count(|seat| seat.status == ReplicaStatus::Superseded)),
+    fn replicas(&mut self, report: &Report) {
+        let count = |is: fn(&ReplicaReport) -> bool| report.replicas.iter().filter(|it| is(it)).count();
+        let statuses = [
+            ("good", count(|replica| replica.status == ReplicaStatus::Good)),
+            ("recovering", count(|replica| matches!(replica.status, ReplicaStatus::Recovering { .. }))),
+            ("superseded", count(|replica| replica.status == ReplicaStatus::Superseded)),
         ];
-        self.by("seats", "This node's seats, one for each of its shards.", "standing", standings);
-        self.one("leased_seats", "Seats that may answer current reads locally.", count(|seat| seat.leased));
-        let stale: usize = report.replicas.iter().map(|seat| seat.stale_groups).sum();
+        self.by("replicas", "This node's replicas, one for each of its shards.", "status", statuses);
+        self.one(
+            "leased_replicas",
+            "Replicas that may answer current reads locally.",
+            count(|replica| replica.leased),
+        );
+        let stale: usize = report.replicas.iter().map(|replica| replica.stale_groups).sum();
         self.one("stale_groups", "Groups that this node knows itself to be behind on.", stale);
         self.one("catch_up_bytes_total", "Fetched from other regions to catch up.", report.fetched_bytes);
     }
@@ -118,29 +122,30 @@ impl Page {
     }
 
     fn links(&mut self, node: &Node, report: &Report) {
-        let name = |seat: RegionId| &node.config().cluster.regions[seat.index()];
-        let links = |seat| report.links.iter().filter(move |link| link.peer.region == seat);
+        let name = |region: RegionId| &node.config().cluster.regions[region.index()];
+        let links = |region| report.links.iter().filter(move |link| link.peer.region == region);
         let count = |is: fn(&LinkReport) -> bool| {
             node.id()
                 .region
                 .others()
-                .map(move |seat| (name(seat), links(seat).filter(|link| is(link)).count()))
+                .map(move |region| (name(region), links(region).filter(|link| is(link)).count()))
         };
         let by = "peer_region";
         self.by("peers", "Nodes that this one shares shards with.", by, count(|_| true));
         self.by("healthy_peers", "Those that answer in time.", by, count(|link| link.up && link.healthy));
         self.by(
-            "shunned_peers",
-            "Those denied a lease for holding up a write.",
+            "suspended_peers",
+            "Those that get no lease for a time, because they held up a write.",
             by,
             count(|link| link.grants_suspended),
         );
 
-        let round_trip = |seat| links(seat).filter(|link| link.up).filter_map(|link| link.round_trip).min();
+        let round_trip =
+            |region| links(region).filter(|link| link.up).filter_map(|link| link.round_trip).min();
         let mut trips: Vec<(Duration, RegionId)> =
-            node.id().region.others().filter_map(|seat| Some((round_trip(seat)?, seat))).collect();
+            node.id().region.others().filter_map(|region| Some((round_trip(region)?, region))).collect();
         trips.sort();
-        let seconds = trips.iter().map(|&(trip, seat)| (name(seat), trip.as_secs_f64()));
+        let seconds = trips.iter().map(|&(trip, region)| (name(region), trip.as_secs_f64()));
         self.by("round_trip_seconds", "Absent while the region is out of reach.", by, seconds);
         let floor = trips.get(MAJORITY - 2).map_or(f64::NAN, |(trip, _)| trip.as_secs_f64());
         self.one("floor_seconds", "The round trip to the nearest majority: no write can beat it.", floor);

@@ -15,7 +15,7 @@ use super::connections::{Charge, Full};
 use crate::datastore::failed_harmlessly;
 
 /// Datastore's limit, and room for gRPC's frame header.
-pub const MAX_BYTES: usize = (10 << 20) + super::grpc::HEADER;
+pub const MAX_BYTES: usize = (10 << 20) + crate::message::HEADER;
 /// A larger request is read only when the node can take it. It is also as much as gRPC sends unasked.
 pub const LARGE: usize = 256 << 10;
 /// The longest pause within a body.

@@ -27,10 +27,13 @@ const CALL_BYTES: usize = 2 << 10;
 const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.
 const STALL_WHEN_SHORT: Duration = Duration::from_secs(5);
+/// How many calls in a row a connection may make with a bad token or method, or fail without ever succeeding.
 const MAX_NONSENSE: usize = 100;
-/// Several turns of a busy connection.
+/// How many replies may wait for a client that does not read them. A busy connection produces this many in several
+/// rounds.
 const MAX_UNDELIVERED: usize = 4096;
 
+/// All of a node's client connections, and the memory that they hold together.
 pub struct Connections {
     most: usize,
     open: Mutex<Open>,
@@ -74,6 +77,7 @@ impl Drop for Registration {
     }
 }
 
+/// What one connection holds, and how its calls have gone.
 pub struct Connection {
     all: Arc<Connections>,
     held: AtomicUsize,
@@ -110,8 +114,9 @@ impl Connections {
         })
     }
 
-    /// Takes in a new connection, for the worker that has fewest. Refusing newcomers at the limit would let idle sockets lock everybody
-    /// out, so the least useful one makes room: the oldest that has done nothing, if there is one.
+    /// Takes in a new connection, for the worker that has fewest. Refusing newcomers at the limit would let idle
+    /// sockets lock everybody out, so the least useful connection makes room: the oldest that has done nothing, if
+    /// there is one.
     pub fn open(self: &Arc<Self>) -> Registration {
         let connection = Arc::new(Connection {
             all: self.clone(),
@@ -148,8 +153,8 @@ impl Connections {
             if held == 0 {
                 connection.moved.store(now, Relaxed);
             }
-            let patience = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
-            now <= connection.moved.load(Relaxed) + patience.as_secs()
+            let limit = if short && held > RESERVED_BYTES { STALL_WHEN_SHORT } else { STALL };
+            now <= connection.moved.load(Relaxed) + limit.as_secs()
         });
     }
 
@@ -185,6 +190,7 @@ impl Connection {
         self.nonsense.load(Relaxed) > MAX_NONSENSE
     }
 
+    /// Counts a call that has ended with an error.
     pub fn failed(&self) {
         self.failures.fetch_add(1, Relaxed);
     }
@@ -194,6 +200,7 @@ impl Connection {
         !self.is_proven() && self.failures.load(Relaxed) > MAX_NONSENSE
     }
 
+    /// Whether it holds no more than its reserve, and so has few calls in progress.
     pub fn is_light(&self) -> bool {
         self.held.load(Relaxed) <= RESERVED_BYTES
     }
@@ -207,6 +214,7 @@ impl Connection {
         self.proven.load(Relaxed)
     }
 
+    /// Charges a new call to the connection.
     pub fn admit_call(self: Arc<Self>) -> Result<Charge, Full> {
         self.charge(CALL_BYTES)
     }
@@ -256,10 +264,12 @@ impl Charge {
         self
     }
 
+    /// Whether the call's connection has never had a call succeed.
     pub fn is_a_strangers(&self) -> bool {
         !self.connection.is_proven()
     }
 
+    /// Takes note that the call has succeeded.
     pub fn succeeded(&self) {
         let connection = &self.connection;
         connection.proven.store(true, Relaxed);

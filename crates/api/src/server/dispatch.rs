@@ -25,14 +25,15 @@ use tower_service::Service;
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
-use super::{Message, body, grpc, health, rest};
+use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
 use crate::datastore::{Datastore, Method, PROJECT_FIELD};
+use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
-const PATIENCE: Duration = Duration::from_secs(60);
+const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
@@ -93,7 +94,8 @@ impl Dispatcher {
             self.connection.made_nonsense();
         }
         let (pass, method) = allowed?;
-        let deadline = Instant::now() + grpc::timeout(&head.headers).unwrap_or(PATIENCE).min(PATIENCE);
+        let deadline =
+            Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let tenant = uploader(grpc::project(&head.headers), pass.as_ref().map(|pass| &*pass.grant));
         drop(head);
         let request = grpc::unframe(
@@ -150,7 +152,11 @@ impl Dispatcher {
             Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
-        deliver(method, self.call(method, request.into(), pass, Instant::now() + PATIENCE).await?, charge)
+        deliver(
+            method,
+            self.call(method, request.into(), pass, Instant::now() + MAX_CALL_TIME).await?,
+            charge,
+        )
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
@@ -170,11 +176,11 @@ impl Dispatcher {
         if let Some(pass) = &pass {
             // The body may have taken minutes to arrive.
             match needs_majority {
-                true => pass.confirm(Instant::now() + PATIENCE).await?,
+                true => pass.confirm(Instant::now() + MAX_CALL_TIME).await?,
                 false if head.uri.path() == VOUCH => {
-                    pass.confirm_for_vouching(Instant::now() + PATIENCE).await?
+                    pass.confirm_for_vouching(Instant::now() + MAX_CALL_TIME).await?
                 }
-                false => pass.confirm_if_possible(Instant::now() + PATIENCE).await?,
+                false => pass.confirm_if_possible(Instant::now() + MAX_CALL_TIME).await?,
             }
             head.extensions.insert(pass.clone());
         }

@@ -9,8 +9,7 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderValue, Response};
 use tonic::Status;
 
-/// Before each message: whether it is compressed, and its length.
-pub const HEADER: usize = 5;
+use crate::message::HEADER;
 
 pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
@@ -53,32 +52,6 @@ pub fn unframe(mut body: Bytes) -> Result<Bytes, Status> {
     }
 }
 
-/// An encoded reply, with room in front for the frame header so that it need not be copied.
-pub struct Message(Vec<u8>);
-
-impl Message {
-    pub fn build(capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Message {
-        let mut framed = Vec::with_capacity(HEADER + capacity);
-        framed.extend_from_slice(&[0; HEADER]);
-        write(&mut framed);
-        let length = (framed.len() - HEADER) as u32;
-        framed[1..HEADER].copy_from_slice(&length.to_be_bytes());
-        Message(framed)
-    }
-
-    pub fn of(reply: &impl prost::Message) -> Message {
-        Message::build(reply.encoded_len(), |out| reply.encode_raw(out))
-    }
-
-    pub fn bytes(&self) -> &[u8] {
-        &self.0[HEADER..]
-    }
-
-    pub fn into_framed(self) -> Vec<u8> {
-        self.0
-    }
-}
-
 pub fn respond(answer: Result<Bytes, Status>, mut stream: SendResponse<Bytes>) -> Result<(), h2::Error> {
     let framed = match answer {
         Ok(framed) => framed,
@@ -108,6 +81,7 @@ fn shortened(status: Status) -> Status {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::message::Message;
 
     #[test]
     fn timeouts_are_parsed_and_nonsense_is_ignored() {

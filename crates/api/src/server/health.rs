@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tonic::Status;
 
-use super::grpc::Message;
+use crate::message::Message;
 
 pub const PATH: &str = "/grpc.health.v1.Health/Check";
 /// Anybody may ask about health, so nobody may make us hold much for it.

@@ -10,7 +10,6 @@ mod grpc;
 mod health;
 mod http2;
 mod rest;
-pub mod tls;
 mod turns;
 mod waiting;
 
@@ -39,10 +38,10 @@ use tokio_rustls::TlsAcceptor;
 use crate::auth::Security;
 use crate::datastore::Datastore;
 use crate::routes::routes;
+use crate::tls;
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
 use dispatch::{Dispatcher, Services};
-pub use grpc::Message;
 pub use rest::{PROTOBUF, RpcStatus};
 pub use waiting::explain_wait;
 

@@ -10,7 +10,9 @@ use tonic::{Code, Status};
 
 use crate::datastore::Method;
 
+/// The beginning of the path of every such call.
 pub const PREFIX: &str = "/v1/projects/";
+/// The content type of requests and replies over plain HTTP.
 pub const PROTOBUF: &str = "application/x-protobuf";
 
 /// `google.rpc.Status`, which is how errors travel here.
@@ -46,7 +48,7 @@ pub fn parse(head: &Parts) -> Result<(String, Method), Status> {
 
 pub fn respond(answer: Result<Bytes, Status>) -> Response<Body> {
     let (code, body) = match answer {
-        Ok(framed) => (StatusCode::OK, framed.slice(super::grpc::HEADER..)),
+        Ok(framed) => (StatusCode::OK, framed.slice(crate::message::HEADER..)),
         Err(status) => {
             let error = RpcStatus { code: status.code().into(), message: status.message().to_owned() };
             (http_status(status.code()), error.encode_to_vec().into())

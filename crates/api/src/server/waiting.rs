@@ -17,8 +17,9 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tonic::Status;
 
-use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest, tls};
+use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest};
 use crate::auth::Security;
+use crate::tls;
 
 /// Beyond this many open connections, new ones are closed at once.
 const MAX_CONNECTIONS: usize = 256;

@@ -19,24 +19,29 @@ struct Contents {
     secret: [u8; 16],
 }
 
+/// A transaction, as the bytes that its client holds describe it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Handle {
     /// A hash of the bytes, the project and the database: in any other project they name another
     /// transaction, so forging the check gains nothing.
     pub id: TxnId,
+    /// The node that began it.
     pub home: NodeId,
     /// On every node, the worker that owns this partition keeps all that the node knows of the transaction.
     pub partition: Partition,
     /// The home's stamp when it began.
     pub begun: u64,
+    /// Whether it may only read.
     pub read_only: bool,
 }
 
+/// Sixteen bytes from a generator that is fit for secrets.
 pub fn unguessable() -> [u8; 16] {
     rand::random()
 }
 
 impl Handle {
+    /// Makes the handle of a new transaction, and the bytes for its client.
     pub fn issue(
         database: [&str; 2],
         home: NodeId,
@@ -52,6 +57,7 @@ impl Handle {
         (Handle { id, home, partition, begun, read_only }, bytes.into())
     }
 
+    /// Reads the bytes that a client has sent, which must be those of a transaction of this project and database.
     pub fn parse(database: [&str; 2], bytes: &[u8]) -> Result<Handle, Status> {
         let parsed = bytes.split_last_chunk().and_then(|(encoded, given)| {
             let Contents { version, home, partition, begun, read_only, .. } =

@@ -7,7 +7,7 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use quorate_entity::ReadSet;
+use quorate_entity::{Invalid, ReadSet};
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
 use quorate_worker::SnapshotId;
 use rustc_hash::FxHashMap;
@@ -18,15 +18,15 @@ use tonic::Status;
 const LIFETIME: u64 = 270_000_000;
 const IDLE: u64 = 60_000_000;
 
-/// For each worker.
+/// The most open transactions at one worker.
 const MAX_OPEN: usize = 100_000;
 /// The memory for what open transactions have read. The workers divide the first figure among them, but each gets
 /// the second at least, which is enough for several of the largest read sets.
 const OBSERVED_BYTES_OF_NODE: usize = 256 << 20;
 const MIN_OBSERVED_BYTES: usize = 32 << 20;
-/// At least this many fates are kept, and at most twice as many. Without its fate, a resent commit
+/// At least this many statuses are kept, and at most twice as many. Without its status, a resent commit
 /// still learns the truth from the log; only a late Rollback has to say that it cannot tell.
-const FATES: usize = 100_000;
+const MIN_STATUSES: usize = 100_000;
 
 /// A transaction that may still read, and has sent nothing to any log.
 pub struct Open {
@@ -64,6 +64,7 @@ impl Resource {
     }
 }
 
+/// How a transaction that is no longer open has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TxnStatus {
     /// It has committed or still may. This group's log knows.
@@ -72,11 +73,13 @@ pub enum TxnStatus {
     Refused(GroupId),
     /// It never commits: it expired, lost its snapshot, or was shed.
     Abandoned,
+    /// Its client has rolled it back.
     RolledBack,
     /// It committed with nothing to write.
     Finished,
 }
 
+/// One worker's open transactions, and the statuses of those that have ended lately.
 #[derive(Default)]
 pub struct Table {
     open: FxHashMap<TxnId, Open>,
@@ -86,8 +89,8 @@ pub struct Table {
     shares: FxHashMap<Tenant, [usize; 2]>,
     /// The snapshots of transactions that had to give way, until [`Table::expire`] hands them over.
     loose_snapshots: Vec<SnapshotId>,
-    newer_fates: FxHashMap<TxnId, TxnStatus>,
-    older_fates: FxHashMap<TxnId, TxnStatus>,
+    newer_statuses: FxHashMap<TxnId, TxnStatus>,
+    older_statuses: FxHashMap<TxnId, TxnStatus>,
 }
 
 impl Table {
@@ -97,6 +100,7 @@ impl Table {
         Table { max_observed_bytes, ..Table::default() }
     }
 
+    /// Opens a transaction. It fails if the table is full, and this project holds most of it.
     pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> Result<(), Status> {
         while self.open.len() >= MAX_OPEN {
             self.make_room(Resource::Places, tenant, 1)?;
@@ -139,9 +143,10 @@ impl Table {
         Some(open)
     }
 
-    /// Adds to what an open transaction has read. After an error, the read must not be shown.
-    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<(), Status> {
-        let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(()) };
+    /// Adds to what an open transaction has read. The outer error says that the table has no room, and the inner
+    /// one that the transaction has read too much. After either, the read must not be shown.
+    pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<Result<(), Invalid>, Status> {
+        let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(Ok(())) };
         while self.observed_bytes + observed.size() > self.max_observed_bytes {
             self.make_room(Resource::ObservedBytes, tenant, observed.size())?;
         }
@@ -152,11 +157,11 @@ impl Table {
         for bytes in [&mut self.observed_bytes, share] {
             *bytes = *bytes + open.observed.size() - before;
         }
-        merged.map_err(crate::datastore::invalid)
+        Ok(merged)
     }
 
     /// Ends a transaction, if it is open. The caller lets go of its snapshot.
-    pub fn close(&mut self, id: TxnId, fate: TxnStatus) -> Option<Open> {
+    pub fn close(&mut self, id: TxnId, status: TxnStatus) -> Option<Open> {
         let open = self.open.remove(&id)?;
         self.observed_bytes -= open.observed.size();
         let share = self.shares.entry(open.tenant).or_default();
@@ -164,20 +169,22 @@ impl Table {
         if share[Resource::Places as usize] == 0 {
             self.shares.remove(&open.tenant);
         }
-        self.record(id, fate);
+        self.record(id, status);
         Some(open)
     }
 
-    pub fn record(&mut self, id: TxnId, fate: TxnStatus) {
-        if self.newer_fates.len() >= FATES {
-            mem::swap(&mut self.newer_fates, &mut self.older_fates);
-            self.newer_fates.clear();
+    /// Remembers how a transaction has ended.
+    pub fn record(&mut self, id: TxnId, status: TxnStatus) {
+        if self.newer_statuses.len() >= MIN_STATUSES {
+            mem::swap(&mut self.newer_statuses, &mut self.older_statuses);
+            self.newer_statuses.clear();
         }
-        self.newer_fates.insert(id, fate);
+        self.newer_statuses.insert(id, status);
     }
 
-    pub fn fate(&self, id: TxnId) -> Option<TxnStatus> {
-        self.newer_fates.get(&id).or_else(|| self.older_fates.get(&id)).copied()
+    /// How a transaction has ended, if that is remembered.
+    pub fn status(&self, id: TxnId) -> Option<TxnStatus> {
+        self.newer_statuses.get(&id).or_else(|| self.older_statuses.get(&id)).copied()
     }
 
     /// Abandons what is too old or too idle, and returns the snapshots to let go of.
@@ -214,24 +221,24 @@ mod tests {
         for now in (IDLE..=LIFETIME).step_by(IDLE as usize / 2) {
             table.expire(Instant(now));
             assert!(table.touch(id(1), Instant(now)).is_some());
-            assert_eq!(table.fate(id(2)), (now > IDLE).then_some(TxnStatus::Abandoned));
+            assert_eq!(table.status(id(2)), (now > IDLE).then_some(TxnStatus::Abandoned));
         }
         table.expire(Instant(LIFETIME + 1));
         assert!(table.touch(id(1), Instant(LIFETIME + 1)).is_none());
-        assert_eq!(table.fate(id(1)), Some(TxnStatus::Abandoned));
+        assert_eq!(table.status(id(1)), Some(TxnStatus::Abandoned));
     }
 
     #[test]
-    fn open_transactions_are_bounded_and_old_fates_make_room() {
+    fn open_transactions_are_bounded_and_old_statuses_make_room() {
         let mut table = Table::new(1);
         (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
         assert!(table.begin(id(MAX_OPEN), Tenant(1), Instant(0)).is_err());
-        for number in 0..=2 * FATES {
+        for number in 0..=2 * MIN_STATUSES {
             assert!(table.close(id(number), TxnStatus::Finished).is_some());
             table.begin(id(MAX_OPEN + number), Tenant(1), Instant(0)).unwrap();
         }
-        assert_eq!(table.fate(id(FATES - 1)), None);
-        assert_eq!(table.fate(id(FATES)), Some(TxnStatus::Finished));
+        assert_eq!(table.status(id(MIN_STATUSES - 1)), None);
+        assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Finished));
     }
 
     #[test]
@@ -243,7 +250,7 @@ mod tests {
 
         table.begin(id(MAX_OPEN), modest, Instant(0)).unwrap();
         assert_eq!(
-            [0, 1, MAX_OPEN - 1].map(|number| table.fate(id(number))),
+            [0, 1, MAX_OPEN - 1].map(|number| table.status(id(number))),
             [None, Some(TxnStatus::Abandoned), None]
         );
     }

@@ -18,7 +18,7 @@ use super::{Client, Row, pb};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 const GRACE: Duration = Duration::from_millis(500);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 /// Which state a read sees.
 #[derive(Clone)]
@@ -206,7 +206,7 @@ impl<'a> Session<'a> {
                 return Err(status);
             }
             sleep(backoff.mul_f64(fastrand::f64())).await;
-            backoff = LONGEST_BACKOFF.min(backoff * 3);
+            backoff = MAX_BACKOFF.min(backoff * 3);
         }
     }
 

@@ -15,7 +15,7 @@ pub use histogram::Histogram;
 pub use measure::{Count, Measure, floor};
 pub use record::Record;
 pub use schedule::{Clock, Due, Phase, Schedule};
-pub use worker::{Crew, Share, Slice, Worker};
+pub use worker::{Generator, Share, Slice, Worker};
 
 /// Random numbers that every process draws alike from the same `subject`.
 pub fn dice(subject: impl Hash) -> fastrand::Rng {

@@ -18,7 +18,7 @@ use super::{Clock, Count, Due, Measure, Phase, Record, Schedule};
 use crate::client::{Client, Routes, Session};
 
 /// An operation that has not succeeded this long after it was due has failed.
-const PATIENCE: Duration = Duration::from_secs(10);
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this many in one worker, operations fail unsent, so that overload cannot exhaust memory.
 const MAX_IN_FLIGHT: u32 = 200_000;
 
@@ -65,9 +65,9 @@ impl Share {
     }
 }
 
-/// This process's workers, before they start.
+/// How this process generates load: its routes, its part of the whole, and its threads.
 #[derive(Clone)]
-pub struct Crew {
+pub struct Generator {
     pub routes: Routes,
     /// The regions whose clients this process plays.
     pub origins: Vec<Region>,
@@ -79,7 +79,7 @@ pub struct Crew {
     pub gather: Duration,
 }
 
-impl Crew {
+impl Generator {
     /// Runs `job` on every thread, and adds up their records.
     pub async fn run<F: Future<Output = Result<()>>>(
         &self,
@@ -90,12 +90,13 @@ impl Crew {
         let job = Arc::new(job);
         let (sender, mut results) = tokio::sync::mpsc::channel(self.threads as usize);
         for index in 0..self.threads {
-            let (crew, schedule, job, sender) = (self.clone(), schedule.clone(), job.clone(), sender.clone());
+            let (generator, schedule, job, sender) =
+                (self.clone(), schedule.clone(), job.clone(), sender.clone());
             std::thread::Builder::new().name(format!("load-{index}")).spawn(move || {
-                if crew.goes_first {
+                if generator.goes_first {
                     quorate_lab::prefer_this_thread();
                 }
-                let worker = Rc::new(Worker::new(crew, index, schedule, clock));
+                let worker = Rc::new(Worker::new(generator, index, schedule, clock));
                 let _ = sender.blocking_send(worker.clone().work(job(worker)));
             })?;
         }
@@ -120,19 +121,20 @@ pub struct Worker {
 }
 
 impl Worker {
-    fn new(crew: Crew, thread: u32, schedule: Schedule, clock: Clock) -> Worker {
-        let share = Share { process: crew.process, thread: Slice { index: thread, count: crew.threads } };
-        let client = Client::new(&crew.routes, share, clock);
+    fn new(generator: Generator, thread: u32, schedule: Schedule, clock: Clock) -> Worker {
+        let share =
+            Share { process: generator.process, thread: Slice { index: thread, count: generator.threads } };
+        let client = Client::new(&generator.routes, share, clock);
         let (record, in_flight) = Default::default();
         Worker {
             client,
-            origins: crew.origins,
+            origins: generator.origins,
             share,
             schedule,
             clock,
             record,
             in_flight,
-            gather: crew.gather,
+            gather: generator.gather,
         }
     }
 
@@ -206,7 +208,10 @@ impl Worker {
         let end = self.clock.at(self.schedule.seconds());
         tokio::time::sleep_until(end.into()).await;
         while self.in_flight.get() > 0 {
-            ensure!(end.elapsed() < 6 * PATIENCE, "the load generator is overwhelmed; give it more threads");
+            ensure!(
+                end.elapsed() < 6 * OPERATION_TIMEOUT,
+                "the load generator is overwhelmed; give it more threads"
+            );
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
         self.record.borrow_mut().client_cpu = clock_gettime(ClockId::ThreadCPUTime).try_into()?;
@@ -214,12 +219,12 @@ impl Worker {
     }
 
     pub fn session(&self, origin: Region, user: u32, due: Due) -> Session<'_> {
-        Session::new(&self.client, origin, user, due.at + PATIENCE)
+        Session::new(&self.client, origin, user, due.at + OPERATION_TIMEOUT)
     }
 
     /// For work that is not timed, such as the preload and the audit.
     pub fn patient_session(&self, origin: Region) -> Session<'_> {
-        Session::new(&self.client, origin, 0, std::time::Instant::now() + 12 * PATIENCE)
+        Session::new(&self.client, origin, 0, std::time::Instant::now() + 12 * OPERATION_TIMEOUT)
     }
 
     /// An audit that cannot be finished fails the run, but what was measured is still reported.

@@ -40,7 +40,7 @@ impl Mailer {
                 .filter(|&user| self.ledger(user).writes_begun > 0)
         };
         let written = RefCell::new(users().flat_map(|user| iter::repeat(user).zip(self.written(user))));
-        let lane = async || {
+        let caller = async || {
             loop {
                 let batch: Vec<_> = written.borrow_mut().by_ref().take(KEYS_A_CALL).collect();
                 if batch.is_empty() {
@@ -50,8 +50,8 @@ impl Mailer {
             }
         };
         // From another region each call takes a round trip, so more must be in flight.
-        let lanes = if region == home { CALLS_AT_ONCE } else { 4 * CALLS_AT_ONCE };
-        try_join_all((0..lanes).map(|_| lane())).await?;
+        let callers = if region == home { CALLS_AT_ONCE } else { 4 * CALLS_AT_ONCE };
+        try_join_all((0..callers).map(|_| caller())).await?;
         try_join_all(users().take(RECOUNTS).map(|user| self.recount(region, user))).await.map(drop)
     }
 

@@ -22,7 +22,7 @@ pub use mailer::{Mailer, Operation};
 pub use users::{Kind, Mailboxes, Users};
 
 use crate::client::pb;
-use crate::load::{Clock, Crew, Phase, Record, Schedule, progress_bar};
+use crate::load::{Clock, Generator, Phase, Record, Schedule, progress_bar};
 use crate::options::rate;
 use data::{Data, Item};
 use history::History;
@@ -30,7 +30,7 @@ use preload::Preload;
 
 const USERS_FOR_EACH_WRITE: f64 = 240.0;
 /// With full mailboxes the number of users does not follow the rate, or the data would fit on no disk.
-pub const FEWEST_FULL_MAILBOXES: u32 = 50_000;
+pub const MIN_FULL_MAILBOXES: u32 = 50_000;
 const READS_FOR_EACH_WRITE: f64 = 8.0;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -70,7 +70,7 @@ impl MailOptions {
     pub fn user_count(&self) -> u32 {
         self.users.unwrap_or(match self.mailboxes {
             Mailboxes::Small => 100.max((self.writes * USERS_FOR_EACH_WRITE) as u32),
-            Mailboxes::Full => FEWEST_FULL_MAILBOXES,
+            Mailboxes::Full => MIN_FULL_MAILBOXES,
         })
     }
 
@@ -87,7 +87,7 @@ impl MailOptions {
 /// This process's part in the workload.
 pub struct Mail {
     options: MailOptions,
-    crew: Crew,
+    generator: Generator,
     data: Arc<Data>,
     history: Option<Arc<History>>,
     /// No run has changed the preloaded data yet, which allows stricter checks.
@@ -95,12 +95,12 @@ pub struct Mail {
 }
 
 impl Mail {
-    pub fn new(options: &MailOptions, seed: u32, crew: Crew) -> Result<Mail> {
+    pub fn new(options: &MailOptions, seed: u32, generator: Generator) -> Result<Mail> {
         let (count, mailboxes) = (options.user_count(), options.mailboxes);
         let users = Users { seed, count, locality: !options.no_locality, mailboxes };
         Ok(Mail {
             options: options.clone(),
-            crew,
+            generator,
             data: Arc::new(Data::new(users, !options.no_large_bodies)),
             history: options.history.as_deref().map(History::create).transpose()?.map(Arc::new),
             fresh: true,
@@ -117,14 +117,14 @@ impl Mail {
 
     /// Returns the bytes that were stored.
     pub async fn preload(&self) -> Result<u64> {
-        let ours = u64::from(self.users().count) * self.crew.origins.len() as u64
+        let ours = u64::from(self.users().count) * self.generator.origins.len() as u64
             / 5
-            / u64::from(self.crew.process.count);
+            / u64::from(self.generator.process.count);
         let (data, window) = (self.data.clone(), self.options.preload_window);
         let preload =
             Arc::new(Preload { data, window, bar: progress_bar("preloading", ours), bytes: 0.into() });
         let job = preload.clone();
-        self.crew
+        self.generator
             .run(&Schedule::default(), Clock::starting(None)?, move |worker| job.clone().run(worker))
             .await?;
         Ok(preload.bytes.load(Ordering::Relaxed))
@@ -150,7 +150,7 @@ impl Mail {
                 Ok(())
             }
         };
-        let record = self.crew.run(schedule, clock, job).await?;
+        let record = self.generator.run(schedule, clock, job).await?;
         self.history.as_deref().map_or(Ok(()), History::flush)?;
         Ok(record)
     }

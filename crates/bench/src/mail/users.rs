@@ -5,7 +5,7 @@ use quorate_lab::Region;
 use crate::load::{Slice, dice};
 
 const SKEW: f64 = 0.9;
-const LARGEST_MAILBOX: u32 = 100_000;
+const MAX_MAILBOX: u32 = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -105,10 +105,10 @@ impl Users {
             Mailboxes::Small => return 1,
         };
         if user == 0 {
-            return LARGEST_MAILBOX.min(self.count);
+            return MAX_MAILBOX.min(self.count);
         }
         let messages = f64::from(least) / (1.0 - dice((self.seed, user, "messages")).f64()).cbrt();
-        LARGEST_MAILBOX.min(messages.round() as u32)
+        MAX_MAILBOX.min(messages.round() as u32)
     }
 }
 

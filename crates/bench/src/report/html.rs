@@ -10,6 +10,7 @@ const STYLE: &str = "body{font:15px sans-serif;max-width:1000px;margin:2em auto;
     h1{font:bold 17px monospace}body>svg{margin:1em 0}pre{font-size:12px;overflow-x:auto}";
 
 impl Report {
+    /// The report as one web page, with its charts.
     pub fn html(&self) -> String {
         let mut charts = self.curve_charts();
         for measure in self.timed_measures() {

@@ -14,10 +14,11 @@ use serde::{Serialize, Serializer};
 use crate::load::{Histogram, Measure, Outcome};
 pub(crate) use summary::LOCAL;
 
-/// In JSON, a latency that falls among the failures is `null`.
+/// What a benchmark has measured. In JSON, a latency that falls among the failures is `null`.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     format: u32,
+    /// The command line that was run.
     pub command: String,
     seed: u32,
     /// What a reader must know about how the run was set up, by subject.
@@ -181,6 +182,7 @@ impl Report {
         }
     }
 
+    /// The report as JSON.
     pub fn json(&self) -> String {
         serde_json::to_string(self).expect("all keys are strings")
     }

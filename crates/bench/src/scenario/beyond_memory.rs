@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use quorate_lab::Cluster;
 
 use crate::Report;
-use crate::mail::{FEWEST_FULL_MAILBOXES, MailOptions, Mailboxes};
+use crate::mail::{MIN_FULL_MAILBOXES, MailOptions, Mailboxes};
 use crate::memory_limit::{MemoryLimit, MemoryOptions};
 use crate::meter::{Sample, disk_bytes, peak_resident_bytes};
 use crate::options::SiteOptions;
@@ -21,7 +21,7 @@ const MIN_DEFAULT_MEMORY: u64 = 512 << 20;
 const REQUIRED_RATIO: f64 = 4.0;
 /// A node that uses less of a core than this has finished compacting.
 const CORES_OF_A_NODE_AT_REST: f64 = 0.15;
-const LONGEST_REST: Duration = Duration::from_secs(120);
+const MAX_REST: Duration = Duration::from_secs(120);
 
 /// The bytes that each node may use, if there is a limit.
 pub fn budget(memory: &MemoryOptions, mail: &MailOptions, site: &SiteOptions) -> Option<u64> {
@@ -61,7 +61,7 @@ pub async fn let_nodes_rest(cluster: &Cluster, report: &mut Report) -> Result<()
         if (Sample::take(cluster).await?.cpu_micros.saturating_sub(before) as f64) < at_rest {
             break;
         }
-        if began.elapsed() > LONGEST_REST {
+        if began.elapsed() > MAX_REST {
             report.condition("preload", "the nodes were still busy with it when the load began");
             break;
         }
@@ -103,11 +103,11 @@ pub async fn describe(
     report.figures.add("memory_limit_per_node_mib", memory / MIB);
     report.figures.add("most_resident_in_a_node_mib", most_resident as f64 / MIB);
     report.figures.add_ratio("data_over_memory", data, memory);
-    if is_full && (data < REQUIRED_RATIO * memory || mail.user_count() < FEWEST_FULL_MAILBOXES) {
+    if is_full && (data < REQUIRED_RATIO * memory || mail.user_count() < MIN_FULL_MAILBOXES) {
         report.condition(
             "mailboxes",
             format!(
-                "full, but this is only a trial: a result needs {FEWEST_FULL_MAILBOXES} users, and data of \
+                "full, but this is only a trial: a result needs {MIN_FULL_MAILBOXES} users, and data of \
                  {REQUIRED_RATIO} times the memory"
             ),
         );

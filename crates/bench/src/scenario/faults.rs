@@ -165,7 +165,7 @@ impl Turns {
         let load = self.mail.load();
         let mut phases = vec![load.interlude("warm-up", 4), load.then("no fault", self.rest)];
         phases.extend(turns.iter().flat_map(|turn| turn.phases(&load, self.seconds, self.rest)));
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
         let mut report = Report::new(site.seed);
         report.add(&offer_mail(&site, &mut mail, &Schedule { phases }, Clock::starting(None)?).await?);

@@ -71,7 +71,7 @@ impl Grow {
             added.push(demo.add_node(region).await?.name);
         }
         demo.ready(Duration::from_secs(120)).await?;
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
         if self.bytes {
@@ -95,8 +95,8 @@ impl Grow {
         let mut report = Report::new(site.seed);
         report.add(&outcome);
         report.brief = &[Measure::Write, Measure::Read];
-        for (name, (seats, took)) in changes {
-            report.figures.add(format!("{name}_moved_seats"), seats);
+        for (name, (replicas, took)) in changes {
+            report.figures.add(format!("{name}_moved_replicas"), replicas);
             report.figures.add(format!("{name}_took_seconds"), took.as_secs_f64());
         }
         Ok(report)
@@ -137,7 +137,7 @@ impl Grow {
         Ok(report)
     }
 
-    /// Returns how many seats the order moved, and how long that took.
+    /// Returns how many replicas the order moved, and how long that took.
     async fn order(
         &self,
         demo: &Cluster,
@@ -155,15 +155,15 @@ impl Grow {
                 .await?;
             ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
             let progress: Value = serde_json::from_slice(&output.stdout)?;
-            progress["moves_left"].as_f64().context("`quorate cluster` did not say how many seats move")
+            progress["moves_left"].as_f64().context("`quorate cluster` did not say how many replicas move")
         };
         tokio::time::sleep_until(at.into()).await;
         let began = Instant::now();
-        let seats =
+        let replicas =
             cluster([verb, "--no-wait"].into_iter().chain(nodes.iter().map(String::as_str)).collect())
                 .await?;
         cluster(vec!["rebalance"]).await?;
-        Ok((seats, began.elapsed()))
+        Ok((replicas, began.elapsed()))
     }
 }
 
@@ -172,10 +172,10 @@ impl Kill {
     pub async fn run(&self) -> Result<Report> {
         let mut site = Site::open(&self.site).await?;
         let victim = site.demo()?.nodes().await?.pop().context("the demo has no nodes")?;
-        let endpoints = &mut site.crew.routes.endpoints[victim.region.index()];
+        let endpoints = &mut site.generator.routes.endpoints[victim.region.index()];
         endpoints.pop();
         ensure!(!endpoints.is_empty(), "this benchmark needs two nodes in a region");
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
         let victims = Some(users_held_by(&victim, &mail).await.context("cannot ask who holds what")?);

@@ -51,7 +51,7 @@ impl Options {
         let mut attacks = attacks::against(&target.context("the demo has no node in us-east")?)?;
         attacks.retain(|attack| attack.name.contains(&self.only));
         ensure!(!attacks.is_empty(), "no attack has `{}` in its name", self.only);
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
         let load = self.mail.load();

@@ -143,11 +143,11 @@ impl Options {
             alone.then("mail alone", self.seconds),
             both.then(format!("mail beside {} increments a second", both.hot_writes), self.seconds),
         ];
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
         let (schedule, clock) = (Schedule { phases }, Clock::starting(None)?);
         let workers = async {
-            let hot = hot::run(&site.crew, site.seed, Style::Increments, &schedule, clock);
+            let hot = hot::run(&site.generator, site.seed, Style::Increments, &schedule, clock);
             let (mut record, hot) = tokio::try_join!(mail.run(&schedule, clock, Mailer::offer), hot)?;
             record.merge(hot);
             Ok(record)
@@ -189,7 +189,7 @@ fn every_cut() -> impl Iterator<Item = Fault> {
 
 async fn offer(site: &Site, style: Style, phases: Vec<Phase>, report: &mut Report) -> Result<()> {
     let (schedule, clock) = (Schedule { phases }, Clock::starting(None)?);
-    let workers = hot::run(&site.crew, site.seed, style, &schedule, clock);
+    let workers = hot::run(&site.generator, site.seed, style, &schedule, clock);
     report.add(&conduct(site.cluster.as_ref(), &schedule, clock, workers).await?);
     Ok(())
 }

@@ -33,7 +33,7 @@ impl Options {
         let site = Site::open(&self.site).await?;
         let mut options = self.mail.clone();
         options.no_large_bodies = true;
-        let mut mail = Mail::new(&options, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&options, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
         let load = options.load();

@@ -12,7 +12,7 @@ use super::parts::Part;
 use super::{beyond_memory, offer_mail};
 use crate::Report;
 use crate::client::Move;
-use crate::load::{Clock, Count, Crew, Measure, Outcome, Phase, Schedule, Slice};
+use crate::load::{Clock, Count, Generator, Measure, Outcome, Phase, Schedule, Slice};
 use crate::mail::{Mail, MailOptions, Mailboxes};
 use crate::memory_limit::{MemoryLimit, MemoryOptions};
 use crate::meter::{Sample, disk_bytes};
@@ -123,8 +123,8 @@ impl Options {
         let (mut site, limit) = beyond_memory::open(&self.site, &self.memory, budget).await?;
         if self.overload.is_some() && self.site.threads.is_none() && site.cluster.is_some() {
             // Otherwise the backlog would be the load generator's own, and the nodes never see the overload.
-            site.crew.threads *= 3;
-            site.crew.goes_first = true;
+            site.generator.threads *= 3;
+            site.generator.goes_first = true;
         }
         let mut report = match limit {
             None => self.measure(&site, None).await?,
@@ -138,8 +138,8 @@ impl Options {
     }
 
     async fn measure(&self, site: &Site, limit: Option<&MemoryLimit>) -> Result<Report> {
-        let crew = self.many.crew(site.crew.clone());
-        let mut mail = Mail::new(&self.mail, site.seed, crew.clone())?;
+        let generator = self.many.generator(site.generator.clone());
+        let mut mail = Mail::new(&self.mail, site.seed, generator.clone())?;
         mail.fresh = self.many.stage != Some(Stage::LaterRun);
         let mut report = Report::new(site.seed);
         report.figures.add("users", mail.users().count.into());
@@ -186,8 +186,8 @@ impl Options {
             Part {
                 seed: site.seed,
                 start: self.many.start_at,
-                origins: crew.origins,
-                slice: crew.process,
+                origins: generator.origins,
+                slice: generator.process,
                 outcome,
             }
             .save(path)?;
@@ -286,10 +286,10 @@ impl Options {
 }
 
 impl Many {
-    fn crew(&self, mut crew: Crew) -> Crew {
-        crew.origins.retain(|region| self.from.is_empty() || self.from.contains(region));
-        crew.routes.moves = self.moves.clone();
-        Crew { process: self.slice.unwrap_or(Slice::WHOLE), ..crew }
+    fn generator(&self, mut generator: Generator) -> Generator {
+        generator.origins.retain(|region| self.from.is_empty() || self.from.contains(region));
+        generator.routes.moves = self.moves.clone();
+        Generator { process: self.slice.unwrap_or(Slice::WHOLE), ..generator }
     }
 }
 

@@ -21,6 +21,8 @@ use crate::load::{Clock, Outcome, Schedule, conduct};
 use crate::mail::{Mail, Mailer};
 use crate::site::Site;
 
+/// One of the benchmarks, with its options.
+#[allow(missing_docs, reason = "clap takes each one's description from the comment on its options")]
 #[derive(Debug, clap::Subcommand)]
 pub enum Benchmark {
     Mail(mail::Options),
@@ -40,6 +42,7 @@ pub enum Benchmark {
 }
 
 impl Benchmark {
+    /// Runs the benchmark to its end.
     pub async fn run(&self) -> Result<Report> {
         match self {
             Benchmark::Mail(options) => options.run().await,

@@ -10,7 +10,7 @@ use quorate_lab::Region;
 
 use crate::Report;
 use crate::cores::Cores;
-use crate::load::{Clock, Crew, Measure, Outcome, Phase, Schedule, conduct};
+use crate::load::{Clock, Generator, Measure, Outcome, Phase, Schedule, conduct};
 use crate::mail::{Mail, MailOptions, Mailer};
 use crate::options::{SiteOptions, seconds};
 use crate::site::Site;
@@ -18,7 +18,7 @@ use crate::site::Site;
 /// The region whose one node is measured.
 const REGION: Region = Region::UsEast;
 const READS_IN_FLIGHT_PER_CORE: u32 = 256;
-const FEWEST_READS_IN_FLIGHT: u32 = 1024;
+const MIN_READS_IN_FLIGHT: u32 = 1024;
 /// The other four nodes and the emulator have little to do once the users have been created.
 const OTHER_CORES: usize = 2;
 const IDLE_SECONDS: u32 = 5;
@@ -61,12 +61,12 @@ impl Options {
         let site = self.start_demo(&others, &generator).await?;
         // With fewer connections than cores, a node could not spread the work of its client port.
         let threads = self.site.threads.unwrap_or(generator.count().max(self.node_cores.count()) as u32);
-        let crew = Crew { origins: vec![REGION], threads, ..site.crew.clone() };
-        let mut mail = Mail::new(&self.mail, site.seed, crew)?;
+        let readers = Generator { origins: vec![REGION], threads, ..site.generator.clone() };
+        let mut mail = Mail::new(&self.mail, site.seed, readers)?;
         mail.preload().await?;
         Self::confine_others(&site, &others).await?;
 
-        let usual = FEWEST_READS_IN_FLIGHT.max(READS_IN_FLIGHT_PER_CORE * self.node_cores.count() as u32);
+        let usual = MIN_READS_IN_FLIGHT.max(READS_IN_FLIGHT_PER_CORE * self.node_cores.count() as u32);
         let each = self.in_flight.unwrap_or(usual).div_ceil(threads);
         let reads = Phase { reads: f64::INFINITY, ..Phase::default() };
         let phases = vec![

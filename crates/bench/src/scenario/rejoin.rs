@@ -51,7 +51,7 @@ impl Options {
     pub async fn run(&self) -> Result<Report> {
         let (schedule, region) = (self.schedule(), self.region);
         let site = Site::open(&self.site).await?;
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         let needed = 1.25 * self.mail.writes * f64::from(schedule.seconds());
         ensure!(f64::from(mail.users().count) >= needed, "writes to so many groups need --users {needed:.0}");
         let cluster = site.demo()?;

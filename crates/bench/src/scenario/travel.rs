@@ -47,7 +47,7 @@ struct Journey {
 impl Options {
     pub async fn run(&self) -> Result<Report> {
         let site = Site::open(&self.site).await?;
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
         let every = Duration::from_millis(self.every.into());
         let phase =

@@ -65,7 +65,7 @@ fn absent_nodes_that_return_do_not_stop_the_shard() {
 #[test]
 fn a_node_that_returns_copies_the_shard_before_it_holds_it() {
     let events = [Add(A2), Crash(A), Add(A), Drain(A2)];
-    check(|| Membership::new([2, 1, 1, 1, 1], &events, 1), &[(Bug::TrustsItsOwnStanding, ARRIVES_TRULY)]);
+    check(|| Membership::new([2, 1, 1, 1, 1], &events, 1), &[(Bug::TrustsItsOwnStatus, ARRIVES_TRULY)]);
 }
 
 #[test]

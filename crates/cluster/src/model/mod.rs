@@ -1,7 +1,7 @@
 //! An exhaustive check of the rules for adding, moving, rebuilding and retiring.
 //!
 //! Orders, their refusals, claims and each node's steps are the real code. Only the recovery protocol is a
-//! paraphrase, in [`seats`]. Each check has a list of events that happen in order, and a number of further
+//! paraphrase, in [`replicas`]. Each check has a list of events that happen in order, and a number of further
 //! events of any kind. Those, every step of every node, a node's return and the order to rebuild a node
 //! that is down can all come at any moment.
 
@@ -11,7 +11,7 @@ mod replicas;
 use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Shard};
 use stateright::{Model, Property};
 
-use self::replicas::{Copy, PER_REGION, RegionSet, nodes_of};
+use self::replicas::{Copy, PER_REGION, Replicas, nodes_of};
 use crate::census::{Census, Holdings};
 use crate::moves::{Step, has_been_succeeded};
 use crate::testing::{cluster, enrol, name};
@@ -19,8 +19,8 @@ use crate::{ClusterMap, Command, Place, Role};
 
 const SHARD: Shard = Shard(0);
 
-const KEEPS_THE_WRITE: &str = "a seat that recovers has the acknowledged write";
-const ARRIVES_TRULY: &str = "a move is recorded only for a node that has the seat";
+const KEEPS_THE_WRITE: &str = "a replica that recovers has the acknowledged write";
+const ARRIVES_TRULY: &str = "a move is recorded only for a node that has the replica";
 const DELETES_LAST: &str = "a copy is deleted only once its successor is in good standing";
 const COMES_TO_REST: &str = "with every node running, every move ends";
 
@@ -41,7 +41,7 @@ enum Event {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Bug {
     /// Fault 16 of the outside audit: a node's own belief that it is in good standing ends a move.
-    TrustsItsOwnStanding,
+    TrustsItsOwnStatus,
     /// Fault 17: a node that was written off can be added again.
     RetirementCanBeUndone,
     /// Fault 24: a node that stays silent is written off with no operator's order.
@@ -64,8 +64,8 @@ struct Membership {
 struct State {
     roles: [[Role; PER_REGION]; REGIONS],
     places: [Place; REGIONS],
-    seats: RegionSet,
-    /// The seats that have lost a disk, or had one written off by an operator, and have not recovered since.
+    replicas: Replicas,
+    /// The regions that have lost a disk, or had one written off by an operator, and have not recovered since.
     lost: [bool; REGIONS],
     events: u8,
     further_events: u8,
@@ -87,8 +87,8 @@ impl Membership {
     /// `sizes` are the regions' numbers of nodes.
     fn new(sizes: [u16; REGIONS], events: &[Event], further_events: u8) -> Membership {
         let mut first_map = cluster(1, 1);
-        for seat in RegionId::ALL {
-            enrol(&mut first_map, &[seat], 1..sizes[seat.index()]);
+        for region in RegionId::ALL {
+            enrol(&mut first_map, &[region], 1..sizes[region.index()]);
         }
         Membership { first_map, events: events.to_vec(), further_events, bug: None }
     }
@@ -120,9 +120,9 @@ impl Membership {
     }
 
     fn census(&self, state: &State) -> Census {
-        let running = self.admitted(state).filter(|&node| state.seats.machine(node).is_up);
+        let running = self.admitted(state).filter(|&node| state.replicas.machine(node).is_up);
         let holdings = |node| Holdings {
-            seats: state.seats.state(node).map(|seat| (SHARD, seat)).into_iter().collect(),
+            replicas: state.replicas.state(node).map(|it| (SHARD, it)).into_iter().collect(),
             ..Holdings::default()
         };
         Census(running.map(|node| (node, holdings(node))).collect())
@@ -131,12 +131,12 @@ impl Membership {
     fn order(&self, state: &mut State, command: &Command, is_vetted: bool) -> Option<()> {
         let mut map = self.map(state);
         if is_vetted {
-            map.vet(command, &self.census(state)).ok()?;
+            map.validate(command, &self.census(state)).ok()?;
         }
         map.obey(command).ok()?;
         self.store(state, &map);
         // A retired node is refused by all others, which to them is the same as being down.
-        self.nodes().filter(|&node| map.is_retired(node)).for_each(|node| state.seats.stop(node, false));
+        self.nodes().filter(|&node| map.is_retired(node)).for_each(|node| state.replicas.stop(node, false));
         Some(())
     }
 
@@ -144,19 +144,19 @@ impl Membership {
     fn suffer(&self, state: &mut State, event: Event) -> Option<()> {
         let named = |node: NodeId| name(node.region, node.number);
         match event {
-            Event::Crash(node) => state.seats.stop(node, false),
-            Event::PowerOff(node) => state.seats.stop(node, true),
+            Event::Crash(node) => state.replicas.stop(node, false),
+            Event::PowerOff(node) => state.replicas.stop(node, true),
             Event::Wipe(node) | Event::Restore(node) => {
                 state.lose_disk(node);
                 let is_restored = event == Event::Restore(node) && node.number == 0;
-                state.seats.machine_mut(node).copy = is_restored.then(|| Copy::first(node.region));
-                state.seats.stop(node, true);
+                state.replicas.machine_mut(node).copy = is_restored.then(|| Copy::first(node.region));
+                state.replicas.stop(node, true);
                 (state.lost.iter().filter(|&&lost| lost).count() < MAJORITY).then_some(())?;
             }
             Event::Add(node) => {
                 if self.bug == Some(Bug::RetirementCanBeUndone) {
                     state.roles[node.region.index()][usize::from(node.number)] = Role::Spare;
-                    state.seats.machine_mut(node).is_up = true;
+                    state.replicas.machine_mut(node).is_up = true;
                 }
                 self.order(state, &Command::Add { nodes: vec![named(node)] }, true)?;
             }
@@ -184,25 +184,28 @@ impl Membership {
     /// One round of the mover.
     fn follow(&self, state: &mut State, me: NodeId) {
         let mut map = self.map(state);
-        let mut seat = state.seats.state(me);
-        if let Some(seat) = seat.as_mut().filter(|_| self.bug == Some(Bug::TrustsItsOwnStanding)) {
-            seat.is_confirmed = seat.status == ReplicaStatus::Good;
+        let mut replica = state.replicas.state(me);
+        if let Some(replica) = replica.as_mut().filter(|_| self.bug == Some(Bug::TrustsItsOwnStatus)) {
+            replica.is_confirmed = replica.status == ReplicaStatus::Good;
         }
-        let (step, contact) = (map.step(SHARD, me, seat.as_ref()), map.contacts(SHARD)[me.region.index()]);
+        let (step, contact) = (map.step(SHARD, me, replica.as_ref()), map.contacts(SHARD)[me.region.index()]);
         match step {
-            Step::Resume => state.seats.acquire(me, contact, quorate_protocol::Mandate::Resume),
-            Step::Take(mandate) => state.seats.acquire(me, contact, mandate),
-            Step::Arrive if state.seats.occupant(me.region) != me => state.broken = Some(ARRIVES_TRULY),
+            Step::Resume => state.replicas.acquire(me, contact, quorate_protocol::Mandate::Resume),
+            Step::Take(mandate) => state.replicas.acquire(me, contact, mandate),
+            Step::Arrive if state.replicas.occupant(me.region) != me => state.broken = Some(ARRIVES_TRULY),
             Step::Leave => {
-                state.seats.renounce(me);
+                state.replicas.renounce(me);
                 let census = self.census(state);
-                let seats =
-                    state.seats.state(me).zip(census.seat(map.holders(SHARD)[me.region.index()], SHARD));
-                let is_succeeded = seats.is_some_and(|(own, holder)| has_been_succeeded(&own, holder));
+                let replicas = state
+                    .replicas
+                    .state(me)
+                    .zip(census.replica(map.holders(SHARD)[me.region.index()], SHARD));
+                let is_succeeded = replicas.is_some_and(|(own, holder)| has_been_succeeded(&own, holder));
                 if is_succeeded || self.bug == Some(Bug::LeavesEarly) {
-                    let had_votes = state.seats.state(me).is_some_and(|seat| seat.handover.is_some());
-                    state.seats.machine_mut(me).copy = None;
-                    if had_votes && !state.seats.is_filled(me.region) {
+                    let had_votes =
+                        state.replicas.state(me).is_some_and(|replica| replica.handover.is_some());
+                    state.replicas.machine_mut(me).copy = None;
+                    if had_votes && !state.replicas.is_filled(me.region) {
                         state.broken = Some(DELETES_LAST);
                     }
                 }
@@ -215,32 +218,33 @@ impl Membership {
     }
 
     fn steps(&self, state: &State) -> impl Iterator<Item = Action> {
-        let running = self.admitted(state).filter(|&node| state.seats.machine(node).is_up);
+        let running = self.admitted(state).filter(|&node| state.replicas.machine(node).is_up);
         running.flat_map(|node| [Action::Hear(node), Action::FollowTheMap(node), Action::Recover(node)])
     }
 
-    /// Every seat is in good standing where the map wants it, and no other node has a copy.
+    /// Every replica is in good standing where the map wants it, and no other node has a copy.
     fn is_at_rest(&self, state: &State) -> bool {
         self.admitted(state).all(|node| {
             let place = state.places[node.region.index()];
-            let status = state.seats.state(node).map(|seat| seat.status);
+            let status = state.replicas.state(node).map(|replica| replica.status);
             place.is_settled_at(place.wanted)
                 && status == (place.holder == node.number).then_some(ReplicaStatus::Good)
         })
     }
 
     fn is_stuck(&self, state: &State) -> bool {
-        self.admitted(state).all(|node| state.seats.machine(node).is_up)
+        self.admitted(state).all(|node| state.replicas.machine(node).is_up)
             && !self.is_at_rest(state)
             && self.steps(state).all(|step| self.next_state(state, step).is_none())
     }
 }
 
 impl State {
-    /// A disk is no loss to its seat if another node is in good standing there.
+    /// A disk is no loss to its region if another node is in good standing there.
     fn lose_disk(&mut self, node: NodeId) {
-        let is_succeeded = self.seats.occupant(node.region) != node && self.seats.is_filled(node.region);
-        self.lost[node.region.index()] |= !is_succeeded && self.seats.machine(node).copy.is_some();
+        let is_succeeded =
+            self.replicas.occupant(node.region) != node && self.replicas.is_filled(node.region);
+        self.lost[node.region.index()] |= !is_succeeded && self.replicas.machine(node).copy.is_some();
     }
 }
 
@@ -252,7 +256,7 @@ impl Model for Membership {
         let mut state = State {
             roles: [[Role::Retired; PER_REGION]; REGIONS],
             places: self.first_map.places[0],
-            seats: RegionSet::new(),
+            replicas: Replicas::new(),
             lost: [false; REGIONS],
             events: 0,
             further_events: 0,
@@ -266,7 +270,7 @@ impl Model for Membership {
         actions.push(Action::NextEvent);
         actions.extend(self.steps(state));
         for node in self.admitted(state) {
-            if !state.seats.machine(node).is_up {
+            if !state.replicas.machine(node).is_up {
                 actions.extend([Action::Start(node), Action::NoticeSilence(node)]);
             }
             if state.further_events < self.further_events {
@@ -293,14 +297,14 @@ impl Model for Membership {
                 (state != *before).then_some(())?;
                 state.further_events += 1;
             }
-            Action::Start(node) => state.seats.machine_mut(node).is_up = true,
+            Action::Start(node) => state.replicas.machine_mut(node).is_up = true,
             Action::NoticeSilence(node) => self.notice_silence(&mut state, node)?,
-            Action::Hear(node) => state.seats.hear(node),
+            Action::Hear(node) => state.replicas.hear(node),
             Action::FollowTheMap(node) => self.follow(&mut state, node),
             Action::Recover(node) => {
-                if state.seats.recover(node) {
+                if state.replicas.recover(node) {
                     state.lost[node.region.index()] = false;
-                    if state.seats.machine(node).copy.is_some_and(|copy| !copy.has_write) {
+                    if state.replicas.machine(node).copy.is_some_and(|copy| !copy.has_write) {
                         state.broken = Some(KEEPS_THE_WRITE);
                     }
                 }
@@ -316,10 +320,10 @@ impl Model for Membership {
             Property::always(DELETES_LAST, |_, state: &State| state.broken != Some(DELETES_LAST)),
             Property::always(COMES_TO_REST, |model: &Membership, state| !model.is_stuck(state)),
             // A model in which nothing could move would keep every promise.
-            Property::sometimes("a seat has moved", |model: &Membership, state: &State| {
-                let has_moved = RegionId::ALL
-                    .into_iter()
-                    .any(|seat| nodes_of(seat).skip(1).any(|node| state.seats.occupant(seat) == node));
+            Property::sometimes("a replica has moved", |model: &Membership, state: &State| {
+                let has_moved = RegionId::ALL.into_iter().any(|region| {
+                    nodes_of(region).skip(1).any(|node| state.replicas.occupant(region) == node)
+                });
                 has_moved && usize::from(state.events) == model.events.len() && model.is_at_rest(state)
             }),
         ]

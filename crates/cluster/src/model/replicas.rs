@@ -1,8 +1,8 @@
 //! The recovery protocol, reduced to what the map's rules can see of it.
 //!
 //! There is one shard and one acknowledged write. All peers share one table, which running nodes hear of at
-//! once, and a node that has been down only later. A seat chooses its peers, fences and finishes in three
-//! steps, so that several seats can each fence in the belief that the others are in good standing.
+//! once, and a node that has been down only later. A replica chooses its peers, fences and finishes in three
+//! steps, so that several replicas can each fence in the belief that the others are in good standing.
 //! The simulator checks the real protocol.
 
 use quorate_protocol::{
@@ -32,20 +32,20 @@ pub struct Machine {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct RegionSet {
+pub struct Replicas {
     machines: [[Machine; PER_REGION]; REGIONS],
     table: [Holder; REGIONS],
 }
 
-pub fn nodes_of(seat: RegionId) -> impl Iterator<Item = NodeId> {
-    (0..PER_REGION as u16).map(move |number| NodeId { region: seat, number })
+pub fn nodes_of(region: RegionId) -> impl Iterator<Item = NodeId> {
+    (0..PER_REGION as u16).map(move |number| NodeId { region, number })
 }
 
 impl Copy {
     /// The copy of a region's first node when the cluster was created.
-    pub fn first(seat: RegionId) -> Copy {
+    pub fn first(region: RegionId) -> Copy {
         let occupant =
-            Some(Holder { incarnation: Incarnation::default(), node: NodeId { region: seat, number: 0 } });
+            Some(Holder { incarnation: Incarnation::default(), node: NodeId { region, number: 0 } });
         Copy { status: ReplicaStatus::Good, handover: None, occupant, has_write: false }
     }
 
@@ -54,18 +54,18 @@ impl Copy {
     }
 }
 
-impl RegionSet {
+impl Replicas {
     /// Each region's first node holds the shard, and a bare majority of them has the write.
-    pub fn new() -> RegionSet {
-        let machine = |seat: RegionId, number| Machine {
+    pub fn new() -> Replicas {
+        let machine = |region: RegionId, number| Machine {
             is_up: true,
-            copy: (number == 0).then(|| Copy { has_write: seat.index() < MAJORITY, ..Copy::first(seat) }),
+            copy: (number == 0).then(|| Copy { has_write: region.index() < MAJORITY, ..Copy::first(region) }),
             mandate: Mandate::Resume,
             is_fencing: false,
         };
-        RegionSet {
-            machines: RegionId::ALL.map(|seat| std::array::from_fn(|number| machine(seat, number))),
-            table: RegionId::ALL.map(|seat| Copy::first(seat).occupant.unwrap()),
+        Replicas {
+            machines: RegionId::ALL.map(|region| std::array::from_fn(|number| machine(region, number))),
+            table: RegionId::ALL.map(|region| Copy::first(region).occupant.unwrap()),
         }
     }
 
@@ -78,23 +78,23 @@ impl RegionSet {
     }
 
     /// The node that the peers' table names.
-    pub fn occupant(&self, seat: RegionId) -> NodeId {
-        self.table[seat.index()].node
+    pub fn occupant(&self, region: RegionId) -> NodeId {
+        self.table[region.index()].node
     }
 
     /// Whether the node that the table names is in good standing, running or not.
-    pub fn is_filled(&self, seat: RegionId) -> bool {
-        self.machine(self.occupant(seat)).copy.is_some_and(|copy| copy.status == ReplicaStatus::Good)
+    pub fn is_filled(&self, region: RegionId) -> bool {
+        self.machine(self.occupant(region)).copy.is_some_and(|copy| copy.status == ReplicaStatus::Good)
     }
 
-    /// The copy of a running node that has heard the latest news of its seat.
+    /// The copy of a running node that has heard the latest news of its replica.
     fn linked(&self, node: NodeId) -> Option<Copy> {
         let Machine { is_up, copy, .. } = *self.machine(node);
         copy.filter(|copy| is_up && copy.occupant == Some(self.table[node.region.index()]))
     }
 
     fn good_peers(&self, me: NodeId) -> Vec<Copy> {
-        let peers = me.region.others().filter_map(|seat| self.linked(self.occupant(seat)));
+        let peers = me.region.others().filter_map(|region| self.linked(self.occupant(region)));
         peers.filter(|copy| copy.status == ReplicaStatus::Good).collect()
     }
 
@@ -123,7 +123,7 @@ impl RegionSet {
         }
     }
 
-    /// `Host::acquire`. `contact` is the node that the map names for this seat.
+    /// `Host::acquire`. `contact` is the node that the map names for this region.
     pub fn acquire(&mut self, me: NodeId, contact: NodeId, mandate: Mandate) {
         let machine = self.machine_mut(me);
         let blank = Copy { status: BLANK, handover: None, occupant: None, has_write: false };
@@ -168,7 +168,7 @@ impl RegionSet {
         }
     }
 
-    /// Takes the next step of a node's recovery, if it can. Returns whether the seat is now in good standing.
+    /// Takes the next step of a node's recovery, if it can. Returns whether the replica is now in good standing.
     pub fn recover(&mut self, me: NodeId) -> bool {
         let Some(mut copy) =
             self.linked(me).filter(|it| matches!(it.status, ReplicaStatus::Recovering { .. }))
@@ -212,7 +212,7 @@ impl RegionSet {
             Mandate::Move(_) => good == REGIONS - 1,
             Mandate::Rebuild(_) => good >= MAJORITY,
             Mandate::Replace(_) => {
-                good >= MAJORITY || me.region.others().all(|seat| nodes_of(seat).any(answers))
+                good >= MAJORITY || me.region.others().all(|region| nodes_of(region).any(answers))
             }
         }
     }
@@ -226,8 +226,8 @@ impl RegionSet {
             return None;
         }
         let (mut has_write, mut empty) = (false, usize::from(own.status == BLANK));
-        for seat in me.region.others() {
-            let mut chain = vec![self.occupant(seat)];
+        for region in me.region.others() {
+            let mut chain = vec![self.occupant(region)];
             let mut copy = self.linked(chain[0]).filter(|copy| copy.status != ReplicaStatus::Superseded)?;
             let mut is_whole = copy.status != BLANK;
             has_write |= copy.has_write;

@@ -13,7 +13,7 @@ use super::conditions::Path;
 const WINDOW: usize = 4 << 20;
 /// The payload of a packet on a network with an MTU of 1500.
 const PACKET: usize = 1448;
-pub const LARGEST_BURST: usize = 64 << 10;
+pub const MAX_BURST: usize = 64 << 10;
 /// How long one connection may hold a capped link before the next has its turn.
 const TURN: Duration = Duration::from_micros(500);
 /// A connection queues its next turn this early, so that the link is not idle while it wakes up.
@@ -78,7 +78,7 @@ impl<'a> Flight<'a> {
             return Err(self.next_turn);
         }
         let turn = path.caps.iter().flatten().map(|rate| (rate * TURN.as_secs_f64()) as usize).min();
-        let burst = turn.unwrap_or(LARGEST_BURST).clamp(PACKET, LARGEST_BURST);
+        let burst = turn.unwrap_or(MAX_BURST).clamp(PACKET, MAX_BURST);
         Ok(burst.min(WINDOW - self.unacknowledged))
     }
 
@@ -170,7 +170,7 @@ mod tests {
     /// Runs greedy senders side by side for ten seconds. Returns each one's bytes a second.
     fn throughput(connections: usize, path: &Path) -> Vec<f64> {
         let (links, start) = (Default::default(), Instant::now());
-        let data = Bytes::from(vec![0; LARGEST_BURST]);
+        let data = Bytes::from(vec![0; MAX_BURST]);
         let mut flights: Vec<_> = (0..connections).map(|_| (flight(&links), 0)).collect();
         for now in (0..100_000).map(|step| start + MS / 10 * step) {
             for (flight, total) in &mut flights {

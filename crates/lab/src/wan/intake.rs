@@ -12,11 +12,11 @@ use nix::sys::time::TimeSpec;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-use super::flight::LARGEST_BURST;
+use super::flight::MAX_BURST;
 
 thread_local! {
     static BUFFERS: RefCell<(Vec<u8>, Vec<u8>)> =
-        RefCell::new((vec![0; LARGEST_BURST], nix::cmsg_space!(TimeSpec)));
+        RefCell::new((vec![0; MAX_BURST], nix::cmsg_space!(TimeSpec)));
 }
 
 /// Without this, or where the kernel refuses it, bytes count as sent when they are read.

@@ -12,13 +12,13 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 
 use super::conditions::Path;
-use super::flight::{Flight, LARGEST_BURST};
+use super::flight::{Flight, MAX_BURST};
 use super::socks::{self, Answer};
 use super::timer::{Alarm, Timer};
 use super::{Network, intake, socket};
 use crate::Region;
 
-const REQUEST_PATIENCE: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long TCP waits before it sends a lost SYN again.
 const SYN_TIMEOUT: Duration = Duration::from_secs(1);
 const BURSTS_IN_ONE_WRITE: usize = 16;
@@ -30,7 +30,7 @@ pub async fn serve(
     timer: Arc<Timer>,
 ) -> io::Result<()> {
     let mut client = TcpStream::from_std(client)?;
-    let target = tokio::time::timeout(REQUEST_PATIENCE, socks::read_request(&mut client)).await??;
+    let target = tokio::time::timeout(REQUEST_TIMEOUT, socks::read_request(&mut client)).await??;
     let Some(to) = network.subnet.region_of(*target.ip()) else {
         return socks::answer(&mut client, Answer::NotAllowed).await;
     };
@@ -134,7 +134,7 @@ impl Direction<'_> {
                     sender_closed = length == 0;
                     // Bytes that waited for room did not set out before there was some.
                     flight.send(sent.max(now), &self.path(), bytes);
-                    if length > LARGEST_BURST / 4 {
+                    if length > MAX_BURST / 4 {
                         // Bulk must not keep this worker from the small messages of others.
                         tokio::task::yield_now().await;
                     }

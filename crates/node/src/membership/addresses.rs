@@ -22,7 +22,7 @@ use super::Membership;
 const STORED_AS: &str = "addresses";
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// A search that finds nothing is repeated after twice the last pause, up to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// How many configured addresses one search calls, and how many other members.
 const CONTACTS_ASKED: usize = 10;
 const MEMBERS_ASKED: usize = 2;
@@ -43,20 +43,20 @@ pub fn save_addresses(store: &Store, known: &(Addresses, Arrivals)) -> Result<()
 impl Membership {
     /// The peer address of a member, as this node knows it.
     pub(super) fn address_of(&self, member: &Member) -> String {
-        let own = (member.id == self.id).then(|| self.node.config.own_addresses().into_iter().next());
+        let own = (member.id == self.node.id).then(|| self.node.config.own_addresses().into_iter().next());
         own.flatten().unwrap_or_else(|| self.node.peers.address(member))
     }
 
     /// This node's map, and the addresses that it knows, for a node that is looking for the others.
     pub(super) fn whereabouts(&self) -> (Bytes, Addresses) {
         let mut addresses = self.node.peers.addresses();
-        addresses.extend(self.node.config.own_addresses().into_iter().next().map(|own| (self.id, own)));
+        addresses.extend(self.node.config.own_addresses().into_iter().next().map(|own| (self.node.id, own)));
         (self.map().encode(), addresses)
     }
 
     /// The answer to a member that is searching for others.
     pub(super) fn directions(&self) -> Directions {
-        (self.whereabouts(), self.id.region, self.node.peers.arrivals())
+        (self.whereabouts(), self.node.id.region, self.node.peers.arrivals())
     }
 
     /// Searches for the members that do not answer, and saves what is learnt.
@@ -67,7 +67,7 @@ impl Membership {
                 tokio::time::sleep(pause).await;
                 let before = self.node.peers.addresses();
                 let is_in_vain = self.search().await && self.node.peers.addresses() == before;
-                pause = if is_in_vain { LONGEST_PAUSE.min(2 * pause) } else { LOOK_EVERY };
+                pause = if is_in_vain { MAX_PAUSE.min(2 * pause) } else { LOOK_EVERY };
             }
         };
         let saving = async {
@@ -95,7 +95,7 @@ impl Membership {
         }
         let is_missing = |member: &Member| missing.iter().any(|(lost, _)| lost.id == member.id);
         let present =
-            map.members().filter(|it| it.id != self.id && !map.is_retired(it.id) && !is_missing(it));
+            map.members().filter(|it| it.id != self.node.id && !map.is_retired(it.id) && !is_missing(it));
         let present = present.choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
         let mut sources =
             self.node.config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
@@ -113,7 +113,7 @@ impl Membership {
                 let untried = others.filter(|&address| hints.lock().insert(address.clone()));
                 fresh.extend(untried.map(|address| (address.clone(), member.id.region)));
             }
-            join_all(fresh.iter().map(|(address, seat)| self.locate(address, Some(*seat)))).await;
+            join_all(fresh.iter().map(|(address, region)| self.locate(address, Some(*region)))).await;
         };
         let asked = sources.iter().map(async |(address, region)| {
             follow_up(self.locate(address, *region).await.unwrap_or_default()).await;
@@ -127,8 +127,8 @@ impl Membership {
     async fn locate(&self, address: &str, region: Option<RegionId>) -> Option<Addresses> {
         let dialed = self.node.transport.locate(address, region).await.ok()?;
         let ((map, addresses), witness, arrivals): Directions = dialed.answer().await.ok()?;
-        self.adopt_encoded(&map).await;
-        self.node.peers.hear_of_arrivals(self.id.region, witness, &arrivals);
+        self.copy.adopt_encoded(&map).await;
+        self.node.peers.hear_of_arrivals(self.node.id.region, witness, &arrivals);
         Some(addresses)
     }
 }

@@ -1,14 +1,14 @@
-//! Founding seats: the one time that a node may vote without having recovered first.
+//! The founding of replicas, which is the one time that a node may vote without having recovered first.
 //!
 //! A node that has lost its disk cannot know that it ran before, so no start of a node may decide this.
-//! Instead each start draws a random [`Ticket`]. When an operator creates the cluster, every founder hands
-//! in its ticket, and the first map records them all. A node founds its seats only if the map names its
+//! Instead each start draws a random [`FounderTicket`]. When an operator creates the cluster, every founder hands
+//! in its ticket, and the first map records them all. A node founds its replicas only if the map names its
 //! ticket. The ticket dies with the disk, so a founder that is wiped can only recover.
 //!
 //! `sim/src/model/creation.rs` checks these rules exhaustively.
 
 use bytes::Bytes;
-use quorate_cluster::{ClusterMap, Member, Role, Ticket, first_holder};
+use quorate_cluster::{ClusterMap, FounderTicket, Member, Role, first_holder};
 use quorate_entity::Catalog;
 use quorate_protocol::{Batch, NodeId, Partition, REGIONS, Record, RegionId, ReplicaRecord, Saved, Stamp};
 use quorate_storage::{Error, Store};
@@ -20,13 +20,13 @@ use crate::{Config, StartError};
 const DISK_ID: &str = "disk-id";
 
 /// Draws this process's number, and the folder's if it has none yet.
-pub fn draw_ticket(store: &Store) -> Result<Ticket, Error> {
+pub fn draw_ticket(store: &Store) -> Result<FounderTicket, Error> {
     let stored = store.local(DISK_ID)?.and_then(|bytes| bytes.try_into().ok()).map(u64::from_be_bytes);
     let disk = stored.unwrap_or_else(rand::random);
     if stored.is_none() {
         store.set_local(DISK_ID, &disk.to_be_bytes())?;
     }
-    Ok(Ticket { disk, process: rand::random() })
+    Ok(FounderTicket { disk, process: rand::random() })
 }
 
 /// The cluster that a configuration file proposes. It is nobody's map until the founders have agreed on it.
@@ -44,11 +44,11 @@ impl Plan {
         }
         let mut members: [Vec<Member>; REGIONS] = Default::default();
         for founder in &cluster.founders {
-            let seat = cluster.seat(&founder.region)?;
-            let region = &mut members[seat.index()];
-            let number = u16::try_from(region.len()).map_err(|_| "there are too many founders")?;
+            let region = cluster.region_id(&founder.region)?;
+            let neighbours = &mut members[region.index()];
+            let number = u16::try_from(neighbours.len()).map_err(|_| "there are too many founders")?;
             let (name, address) = (founder.name.clone(), founder.address.clone());
-            region.push(Member { id: NodeId { region: seat, number }, name, address, role: Role::Active });
+            neighbours.push(Member { id: NodeId { region, number }, name, address, role: Role::Active });
         }
         let catalog = config.indexes.as_ref().map(|path| {
             let text = std::fs::read_to_string(path).map_err(|error| error.to_string());
@@ -67,7 +67,7 @@ impl Plan {
     }
 
     /// The first map of a new cluster. `tickets` are in the order of the map's members.
-    pub fn seal(&self, tickets: impl IntoIterator<Item = Ticket>) -> Bytes {
+    pub fn seal(&self, tickets: impl IntoIterator<Item = FounderTicket>) -> Bytes {
         let mut map = self.map.clone();
         map.creation.cluster = rand::random();
         for (member, ticket) in self.map.members().zip(tickets) {
@@ -77,16 +77,16 @@ impl Plan {
     }
 }
 
-/// Writes this node's seats of the first map, if the map names its ticket and the store was never written.
+/// Writes this node's replicas of the first map, if the map names its ticket and the store was never written.
 ///
 /// If the node has restarted since it handed in the ticket, the folder may be a copy from before the node
-/// voted. The seats are then written without raising the freshness counter, so they recover as after a reboot.
+/// voted. The replicas are then written without raising the freshness counter, so they recover as after a reboot.
 pub fn found_replicas(
     store: &Store,
     counter: &mut Counter,
     map: &ClusterMap,
     me: NodeId,
-    ticket: Ticket,
+    ticket: FounderTicket,
     saved: &mut [Saved],
 ) -> Result<(), StartError> {
     let founders = &map.creation.tickets;

@@ -1,4 +1,4 @@
-//! Asking nodes what state their seats are in. The map says only who should have a copy of a shard, so
+//! Asking nodes what state their replicas are in. The map says only who should have a copy of a shard, so
 //! whatever gives a copy up first finds out who really has one.
 
 use std::time::{Duration, Instant};
@@ -16,7 +16,7 @@ pub(super) const SILENT_AFTER: Duration = Duration::from_millis(2500);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 impl Membership {
-    /// `None` if its disk has failed.
+    /// What this node has of each shard, or `None` if its disk has failed.
     pub(super) async fn holdings(&self) -> Option<Holdings> {
         let shards = self.node.config.cluster.shards;
         let held = move |driver: &Driver| -> Vec<_> {
@@ -25,19 +25,19 @@ impl Membership {
         };
         let mut holdings = Holdings::default();
         for (shard, replica, table) in self.node.workers.on_all(held).await.into_iter().flatten() {
-            holdings.seats.insert(shard, replica);
+            holdings.replicas.insert(shard, replica);
             holdings.tables.insert(shard, table);
         }
-        holdings.has_damaged_store = holdings.seats.values().any(|replica| replica.needs_salvage)
+        holdings.has_damaged_store = holdings.replicas.values().any(|replica| replica.needs_salvage)
             && !quorate_storage::kept_stores(&self.node.config.data).is_empty();
         (!self.node.workers.failure().has_happened()).then_some(holdings)
     }
 
-    /// Asks these nodes at once, and keeps trying those that do not answer for `patience`.
-    pub(super) async fn census(&self, nodes: impl IntoIterator<Item = NodeId>, patience: Duration) -> Census {
-        let deadline = Instant::now() + patience;
+    /// Asks these nodes at once, and keeps trying those that do not answer for `max_wait`.
+    pub(super) async fn census(&self, nodes: impl IntoIterator<Item = NodeId>, max_wait: Duration) -> Census {
+        let deadline = Instant::now() + max_wait;
         let ask = async |node| {
-            if node == self.id {
+            if node == self.node.id {
                 return Some((node, self.holdings().await?));
             }
             while Instant::now() < deadline {

@@ -12,9 +12,10 @@ use super::census::SILENT_AFTER;
 use crate::Error;
 
 impl Membership {
-    /// A refusal is [`Error::Invalid`], and changes nothing.
+    /// Checks an operator's order against what the nodes say of themselves, and records it in the map. A refusal is
+    /// [`Error::Invalid`], and changes nothing.
     pub async fn manage(&self, command: Command, deadline: Instant) -> Result<Progress, Error> {
-        self.change_map(deadline, |_| Ok(())).await?;
+        self.system.change_map(deadline, |_| Ok(())).await?;
         let map = self.map();
         map.as_ref().clone().obey(&command).map_err(Error::refusal)?;
         let census = match &command {
@@ -25,16 +26,17 @@ impl Membership {
             Command::Replace { .. } => self.full_census(&map).await,
             Command::Drain { .. } | Command::Rebalance | Command::Pace { .. } => Census::default(),
         };
-        self.change_map(deadline, |map| {
-            map.vet(&command, &census)?;
-            map.obey(&command)
-        })
-        .await?;
+        self.system
+            .change_map(deadline, |map| {
+                map.validate(&command, &census)?;
+                map.obey(&command)
+            })
+            .await?;
         tracing::info!(?command, "changed the cluster");
         Ok(self.progress())
     }
 
-    /// From this node's copy of the map.
+    /// How far the cluster has got with the operator's orders, according to this node's copy of the map.
     pub fn progress(&self) -> Progress {
         let map = self.map();
         let share = |member: &quorate_cluster::Member| Share {
@@ -49,9 +51,9 @@ impl Membership {
         let mut nodes: BTreeMap<NodeId, Share> =
             map.members().map(|member| (member.id, share(member))).collect();
         let mut moves_left = 0;
-        for (shard, seat) in map.shards().flat_map(|shard| RegionId::ALL.map(|seat| (shard, seat))) {
-            let place = map.place(shard, seat);
-            let id = |number| NodeId { region: seat, number };
+        for (shard, region) in map.shards().flat_map(|shard| RegionId::ALL.map(|region| (shard, region))) {
+            let place = map.place(shard, region);
+            let id = |number| NodeId { region, number };
             nodes.entry(id(place.holder)).and_modify(|share| share.held += 1);
             nodes.entry(id(place.wanted)).and_modify(|share| share.wanted += 1);
             nodes

@@ -15,7 +15,7 @@ use crate::Config;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How long the command stays after the creation, to see every founder take its place.
-const LONGEST_CONFIRMATION: Duration = Duration::from_secs(10);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How [`create_cluster`] ended, when a cluster exists afterwards.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,10 +27,10 @@ pub enum Created {
 }
 
 /// Creates the cluster that `config` describes, once every founder is running with an empty disk.
-/// It waits for that for up to `patience`, and calls `report` whenever what it waits for changes.
+/// It waits for that for up to `max_wait`, and calls `report` whenever what it waits for changes.
 pub async fn create_cluster(
     config: &Config,
-    patience: Duration,
+    max_wait: Duration,
     mut report: impl FnMut(&str),
 ) -> Result<Created, String> {
     let transport =
@@ -40,14 +40,14 @@ pub async fn create_cluster(
     loop {
         let obstacle = match creator.attempt().await {
             Ok(Created::Now) => {
-                _ = tokio::time::timeout(LONGEST_CONFIRMATION, creator.confirm()).await;
+                _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, creator.confirm()).await;
                 return Ok(Created::Now);
             }
             Ok(already) => return Ok(already),
             Err(Obstacle::Lasting(why)) => return Err(format!("{why}. Nothing was created")),
             Err(Obstacle::Passing(why)) => why,
         };
-        if began.elapsed() >= patience {
+        if began.elapsed() >= max_wait {
             return Err(format!(
                 "every founder must be running, and {obstacle}. Start it, or correct its address, and run \
                  this command again"
@@ -80,8 +80,8 @@ impl Creator<'_> {
         let founders = self.plan.map.members().map(|it| (Some(&it.name), &it.address, Some(it.id.region)));
         let nodes = founders.chain(self.seeds.iter().map(|seed| (None, seed, None)));
         let mut answers: FuturesUnordered<_> = nodes
-            .map(async |(name, address, seat)| {
-                (name, address, self.ask(address, seat, CreationStep::Survey).await)
+            .map(async |(name, address, region)| {
+                (name, address, self.ask(address, region, CreationStep::Survey).await)
             })
             .collect();
         let mut obstacles = Vec::new();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use quorate_cluster::ClusterMap;
 use quorate_storage::{Error, Store};
 use quorate_transport::identity::Refusal;
+use tokio::sync::watch;
 
-use super::{Membership, Parts};
+use super::Parts;
 use crate::disk;
 
 const STORED_AS: &str = "map";
@@ -23,16 +24,31 @@ pub fn save_map(store: &Store, map: &ClusterMap) -> Result<(), Error> {
     store.set_local(STORED_AS, &map.encode())
 }
 
-impl Membership {
+/// Replaces this node's copy of the map with newer ones, and stores them.
+pub(super) struct MapCopy {
+    node: Arc<Parts>,
+    changed: watch::Sender<()>,
+}
+
+impl MapCopy {
+    pub fn new(node: Arc<Parts>) -> MapCopy {
+        MapCopy { node, changed: watch::Sender::default() }
+    }
+
+    /// A receiver that is told whenever a newer map has been adopted.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
+    }
+
     /// Keeps the map if it is newer. It is on disk before any replica is taken on its authority.
-    pub(super) async fn adopt(&self, map: ClusterMap) {
-        if map.version <= self.map().version {
+    pub async fn adopt(&self, map: ClusterMap) {
+        if map.version <= self.node.map().version {
             return;
         }
-        let Parts { directory, store, peers, workers, .. } = &self.node;
+        let Parts { directory, store, peers, workers, .. } = &*self.node;
         let (directory, store, peers, workers) =
             (directory.clone(), store.clone(), peers.clone(), workers.clone());
-        let (changed, me) = (self.map_changed.clone(), self.id);
+        let (changed, me) = (self.changed.clone(), self.node.id);
         disk::on_storing_thread(move || {
             let ours = directory.map();
             if map.version > ours.version && !map.can_follow(&ours) {
@@ -52,7 +68,8 @@ impl Membership {
         .await;
     }
 
-    pub(super) async fn adopt_encoded(&self, bytes: &[u8]) {
+    /// The same for a map that a peer has sent.
+    pub async fn adopt_encoded(&self, bytes: &[u8]) {
         match ClusterMap::decode(bytes, self.node.config.cluster.shards) {
             Ok(map) => self.adopt(map).await,
             Err(error) => tracing::warn!(error, "ignored a peer's map"),

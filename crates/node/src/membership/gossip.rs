@@ -21,8 +21,8 @@ use crate::Error;
 use crate::clock::Reading;
 use crate::peer_rpc::ControlRequest;
 
-const EVERY: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(5);
+const GOSSIP_EVERY: Duration = Duration::from_secs(1);
+const GOSSIP_TIMEOUT: Duration = Duration::from_secs(5);
 /// This many silent nodes in a row are an outage, which moving shards would only make worse.
 const OUTAGE: usize = 3;
 
@@ -46,7 +46,7 @@ impl Membership {
     }
 
     pub(super) async fn gossip(self: Arc<Self>) {
-        let mut changes = self.map_changed.subscribe();
+        let mut changes = self.copy.changes();
         let mut silence = Silence::new();
         let mut counted = Instant::now();
         loop {
@@ -58,7 +58,7 @@ impl Membership {
             let round_trips = join_all(neighbours.iter().map(|&peer| self.exchange_news(peer))).await;
 
             let (mut distances, mut silent) = ([None; REGIONS], Silence::new());
-            let second_passed = counted.elapsed() >= EVERY;
+            let second_passed = counted.elapsed() >= GOSSIP_EVERY;
             for (peer, round_trip) in neighbours.into_iter().zip(round_trips) {
                 match round_trip {
                     Some(_) => distances[peer.region.index()] = round_trip,
@@ -69,12 +69,12 @@ impl Membership {
             }
             silence = silent;
             self.node.reachability.set_round_trips(distances);
-            self.node.reachability.set_cut_off(!self.reaches_majority().await);
+            self.node.reachability.set_cut_off(!self.readiness.reaches_majority().await);
             if second_passed {
                 counted = Instant::now();
                 self.rebuild_the_silent(&watched, &silence).await;
             }
-            let pause = if self.node.clock.wall.is_settled() { EVERY } else { EVERY / 10 };
+            let pause = if self.node.clock.wall.is_settled() { GOSSIP_EVERY } else { GOSSIP_EVERY / 10 };
             let _ = tokio::time::timeout(pause, changes.changed()).await;
         }
     }
@@ -83,12 +83,12 @@ impl Membership {
     /// could otherwise stamp no write, not even for the shards whose majorities it can reach.
     pub(super) async fn seek_readings(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(EVERY).await;
+            tokio::time::sleep(GOSSIP_EVERY).await;
             if self.node.clock.wall.lacks_readings() {
                 let map = self.map();
-                for seat in self.id.region.others() {
+                for region in self.node.id.region.others() {
                     let (node, peer) =
-                        (self.clone(), active(&map, seat).into_iter().choose(&mut rand::rng()));
+                        (self.clone(), active(&map, region).into_iter().choose(&mut rand::rng()));
                     tokio::spawn(async move { node.exchange_news(peer?).await });
                 }
             }
@@ -99,19 +99,21 @@ impl Membership {
     pub(super) async fn exchange_news(&self, peer: NodeId) -> Option<Duration> {
         let (asked, was_connected) = (Instant::now(), self.client.round_trip(peer).is_some());
         let exchange_began = uptime();
-        let news: News = self.ask(peer, ControlRequest::News, asked + PATIENCE).await.ok()?;
+        let news: News = self.ask(peer, ControlRequest::News, asked + GOSSIP_TIMEOUT).await.ok()?;
         if was_connected {
             self.client.observe(peer, asked.elapsed());
         }
         let round_trip = self.client.round_trip(peer)?;
-        if peer.region != self.id.region {
+        if peer.region != self.node.id.region {
             self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=uptime());
         }
-        let (ours, deadline) = (self.map(), Instant::now() + PATIENCE);
+        let (ours, deadline) = (self.map(), Instant::now() + GOSSIP_TIMEOUT);
         if news.map_version < ours.version {
             let _ = self.ask::<()>(peer, ControlRequest::AdoptMap(ours.encode()), deadline).await;
         } else if news.map_version > ours.version {
-            self.adopt_encoded(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?).await;
+            self.copy
+                .adopt_encoded(&self.ask::<Bytes>(peer, ControlRequest::Map, deadline).await.ok()?)
+                .await;
         }
         (!news.halted).then_some(round_trip)
     }
@@ -119,28 +121,29 @@ impl Membership {
     async fn neighbours(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
         let linked = self.node.workers.on_all(|driver| driver.look(|host, _| host.peers())).await;
         let mut neighbours: BTreeSet<NodeId> = linked.into_iter().flatten().collect();
-        let home = active(map, self.id.region);
-        let rank = home.binary_search(&self.id).unwrap_or(usize::from(self.id.number) % home.len().max(1));
+        let home = active(map, self.node.id.region);
+        let rank =
+            home.binary_search(&self.node.id).unwrap_or(usize::from(self.node.id.number) % home.len().max(1));
         let tree = [rank, rank.saturating_sub(1) / 2, 2 * rank + 1, 2 * rank + 2];
         neighbours.extend(tree.iter().filter_map(|&rank| home.get(rank)));
-        for seat in self.id.region.others() {
-            if !neighbours.iter().any(|peer| peer.region == seat && !map.is_gone(*peer)) {
-                let abroad = active(map, seat);
+        for region in self.node.id.region.others() {
+            if !neighbours.iter().any(|peer| peer.region == region && !map.is_gone(*peer)) {
+                let abroad = active(map, region);
                 neighbours.extend(abroad.get(rank % abroad.len().max(1)));
             }
         }
-        neighbours.into_iter().filter(|&peer| peer != self.id && !map.is_gone(peer))
+        neighbours.into_iter().filter(|&peer| peer != self.node.id && !map.is_gone(peer))
     }
 
     /// The next nodes in the region's ring that have shards, up to the first that answered.
     fn watched(&self, map: &ClusterMap, silence: &Silence) -> Vec<NodeId> {
-        let places = map.shards().map(|shard| map.place(shard, self.id.region));
+        let places = map.shards().map(|shard| map.place(shard, self.node.id.region));
         let numbers: BTreeSet<u16> =
             places.flat_map(|place| [place.holder, place.rightful(), place.wanted]).collect();
-        let (before, after) = (numbers.range(..self.id.number), numbers.range(self.id.number..));
-        let ring = after.chain(before).map(|&number| NodeId { number, ..self.id });
+        let (before, after) = (numbers.range(..self.node.id.number), numbers.range(self.node.id.number..));
+        let ring = after.chain(before).map(|&number| NodeId { number, ..self.node.id });
         let mut watched = Vec::new();
-        for peer in ring.filter(|&peer| peer != self.id && !map.is_gone(peer)).take(OUTAGE) {
+        for peer in ring.filter(|&peer| peer != self.node.id && !map.is_gone(peer)).take(OUTAGE) {
             watched.push(peer);
             if !silence.contains_key(&peer) {
                 break;
@@ -150,7 +153,7 @@ impl Membership {
     }
 
     /// Has a node drained that has been silent for `rebuild_after_s`. That writes nothing off, so it needs no
-    /// look at the health of the shards: each seat waits for a majority in good standing before it changes hands.
+    /// look at the health of the shards: each replica waits for a majority in good standing before it changes hands.
     ///
     /// A node of another region gives the order, after it has tried the suspect itself, so that a
     /// fault on our side alone moves nothing.
@@ -168,13 +171,13 @@ impl Membership {
         let Some(judge) = self
             .neighbours(&map)
             .await
-            .find(|peer| peer.region != self.id.region && !silence.contains_key(peer))
+            .find(|peer| peer.region != self.node.id.region && !silence.contains_key(peer))
         else {
             return;
         };
         let node = self.node.directory.name(suspect);
         let order = ControlRequest::Manage(Command::Rebuild { node: node.clone() });
-        match self.ask::<Result<Progress, Error>>(judge, order, Instant::now() + PATIENCE).await {
+        match self.ask::<Result<Progress, Error>>(judge, order, Instant::now() + GOSSIP_TIMEOUT).await {
             Ok(Ok(_)) => {
                 tracing::warn!(node, "a node has been silent for too long, so its shards are being rebuilt")
             }
@@ -186,6 +189,6 @@ impl Membership {
     }
 }
 
-fn active(map: &ClusterMap, seat: RegionId) -> Vec<NodeId> {
-    map.region(seat).iter().filter(|member| member.role == Role::Active).map(|member| member.id).collect()
+fn active(map: &ClusterMap, region: RegionId) -> Vec<NodeId> {
+    map.region(region).iter().filter(|member| member.role == Role::Active).map(|member| member.id).collect()
 }

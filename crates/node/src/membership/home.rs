@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use quorate_protocol::Saved;
 use quorate_storage::{Error, Store};
 use quorate_transport::identity::Arrival;
 use serde::{Deserialize, Serialize};
 
-use super::Membership;
+use super::Parts;
+use super::readiness::Readiness;
 use crate::Config;
 
 const STORED_AS: &str = "home";
@@ -68,13 +70,13 @@ impl Home {
 
     /// Whether this folder is where it last served, and the other process of its name, at `rival`, is not.
     /// A copy that was given the original's very configuration finds the original at its own address.
-    pub fn may_be_original(&self, config: &Config, rival: &str) -> bool {
+    fn may_be_original(&self, config: &Config, rival: &str) -> bool {
         let here = Home::here(config, self.arrived);
         (&self.address, &self.machine) == (&here.address, &here.machine) && self.address != rival
     }
 
     /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
-    pub fn check_vouch(&self, config: &Config) -> Result<(), String> {
+    fn check_vouch(&self, config: &Config) -> Result<(), String> {
         let here = Home::here(config, self.arrived);
         let evidence = if self.is_old {
             "the freshness counter or the peers prove that this node has gone on without this disk".into()
@@ -92,9 +94,23 @@ impl Home {
     }
 }
 
-impl Membership {
-    /// An operator's word that this node's disk is intact. Returns how many replicas that concerned,
-    /// or the evidence that the operator is mistaken.
+/// Keeps a running node's [`Home`] up to date, and goes by it when the node's identity is in doubt.
+pub(super) struct HomeKeeper {
+    node: Arc<Parts>,
+    home: Mutex<Home>,
+}
+
+impl HomeKeeper {
+    pub fn new(node: Arc<Parts>, home: Home) -> HomeKeeper {
+        HomeKeeper { node, home: home.into() }
+    }
+
+    /// See [`Home::may_be_original`].
+    pub fn may_be_original(&self, rival: &str) -> bool {
+        self.home.lock().may_be_original(&self.node.config, rival)
+    }
+
+    /// See [`Membership::vouch`](super::Membership::vouch).
     pub async fn vouch(&self) -> Result<usize, String> {
         self.note_if_doubled().await;
         self.home.lock().check_vouch(&self.node.config)?;
@@ -122,8 +138,8 @@ impl Membership {
 
     /// Until this node is ready, watches the address at which its folder last served. If the node is
     /// still running there, this process is a copy. Once it is ready, the present place becomes its home.
-    pub(super) async fn settle_in(self: Arc<Self>) {
-        let Some(me) = self.node.directory.member(self.id) else { return };
+    pub async fn settle_in(self: Arc<Self>, readiness: Arc<Readiness>) {
+        let Some(me) = self.node.directory.member(self.node.id) else { return };
         let before = self.home.lock().clone();
         let original_answers = async {
             loop {
@@ -136,7 +152,7 @@ impl Membership {
             }
         };
         let ready = async {
-            while self.readiness().await.is_err() {
+            while readiness.check().await.is_err() {
                 self.note_if_doubled().await;
                 tokio::time::sleep(LOOK_EVERY).await;
             }

@@ -15,11 +15,11 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::Error;
 
-const PATIENCE: Duration = Duration::from_secs(12);
+const ENROL_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// The answer to a request to join.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Admission {
+pub(super) enum JoinAnswer {
     /// A map in which the caller is a member, and the members' latest addresses.
     Map(Bytes, Addresses),
     Refused(String),
@@ -27,29 +27,29 @@ pub(super) enum Admission {
 }
 
 impl Membership {
-    /// Answers a process that asks to join in the region `seat`.
+    /// Answers a process that asks to join in that region.
     pub(super) async fn welcome(
         self: Arc<Self>,
         mut connection: Connection,
         caller: Identity,
-        seat: RegionId,
+        region: RegionId,
     ) {
-        let admission = match self.enrol(&caller, seat).await {
+        let answer = match self.enrol(&caller, region).await {
             Ok(()) => {
                 let (map, addresses) = self.whereabouts();
-                Admission::Map(map, addresses)
+                JoinAnswer::Map(map, addresses)
             }
-            Err(Error::Invalid(why)) => Admission::Refused(why.to_string()),
-            Err(error) => Admission::Later(error.to_string()),
+            Err(Error::Invalid(why)) => JoinAnswer::Refused(why.to_string()),
+            Err(error) => JoinAnswer::Later(error.to_string()),
         };
-        let _ = connection.send(&admission).await;
+        let _ = connection.send(&answer).await;
     }
 
-    async fn enrol(&self, caller: &Identity, seat: RegionId) -> Result<(), Error> {
+    async fn enrol(&self, caller: &Identity, region: RegionId) -> Result<(), Error> {
         let address = caller.addresses.first().ok_or_else(|| Error::refusal("the node gave no address"))?;
-        let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, seat, address);
+        let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, region, address);
         if self.map().named(&caller.name).is_none() {
-            self.change_map(Instant::now() + PATIENCE, enrol).await?;
+            self.system.change_map(Instant::now() + ENROL_TIMEOUT, enrol).await?;
         }
         let mut map = ClusterMap::clone(&self.map());
         enrol(&mut map).map_err(Error::refusal)?;

@@ -49,10 +49,10 @@ impl Membership {
         }
     }
 
-    /// A node with no seat has not recovered anything: its shards may be waiting elsewhere for what it kept.
+    /// A node with no replica has not recovered anything: its shards may be waiting elsewhere for what it kept.
     async fn has_recovered(&self) -> bool {
         let (map, replicas) = (self.map(), self.node.workers.report().await.replicas);
-        let mut held = map.shards().filter(|&shard| map.holders(shard).contains(&self.id));
+        let mut held = map.shards().filter(|&shard| map.holders(shard).contains(&self.node.id));
         !replicas.is_empty()
             && replicas.iter().all(|replica| replica.status == ReplicaStatus::Good)
             && held.all(|shard| replicas.binary_search_by_key(&shard, |replica| replica.shard).is_ok())

@@ -30,8 +30,8 @@ pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use home::Home;
 pub use newcomer::await_membership;
-use parking_lot::Mutex;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
+use quorate_entity::Catalog;
 use quorate_protocol::{GroupId, NodeId, Shard};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose, Transport};
@@ -41,18 +41,22 @@ use quorate_transport::rpc::{Client, Responder};
 use quorate_worker::{AttemptError, PerWorker, Workers};
 use serde::de::DeserializeOwned;
 pub use standby::await_vacancy;
-use tokio::sync::watch;
 
+use self::directory::MapCopy;
+use self::home::HomeKeeper;
+use self::readiness::Readiness;
+use self::system::SystemGroup;
 use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, failure, success};
 use crate::reachability::Reachability;
-use crate::{Config, Refused, Router};
+use crate::{Config, Error, Refused, Router};
 
 /// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
 pub const RETIRED: &str = "retired";
 
 /// The other parts of the node that membership uses.
 pub struct Parts {
+    pub id: NodeId,
     pub config: Arc<Config>,
     pub store: Arc<Store>,
     pub clock: Arc<Clock>,
@@ -64,39 +68,77 @@ pub struct Parts {
     pub peers: Arc<Peers>,
 }
 
+impl Parts {
+    fn map(&self) -> Arc<ClusterMap> {
+        self.directory.map()
+    }
+}
+
 /// This node's part in the cluster. All of its work runs on the control plane's thread.
+///
+/// What changes is in four parts, each of which keeps its state to itself. The other files of this folder are
+/// procedures that use those parts, and keep nothing between calls.
 pub struct Membership {
-    id: NodeId,
-    node: Parts,
+    node: Arc<Parts>,
     client: Arc<Client>,
-    /// Where this disk was when the node was last ready.
-    home: Mutex<Home>,
-    /// Changes of the map from one node take turns, instead of aborting each other.
-    changing_map: tokio::sync::Mutex<()>,
-    map_changed: watch::Sender<()>,
-    /// What the replicas last said about their readiness, and when.
-    readiness: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
+    copy: Arc<MapCopy>,
+    system: SystemGroup,
+    readiness: Arc<Readiness>,
+    home: Arc<HomeKeeper>,
 }
 
 impl Membership {
     /// Starts its tasks.
     pub(crate) fn start(node: Parts, home: Home) -> Arc<Membership> {
-        let id = node.workers.options().me;
+        let (id, node) = (node.id, Arc::new(node));
         let client = Client::new(id, Purpose::Control, drop, node.transport.clone(), node.directory.clone());
-        let (home, (changing_map, map_changed, readiness)) = (home.into(), Default::default());
-        let membership =
-            Arc::new(Membership { id, node, client, home, changing_map, map_changed, readiness });
+        let copy = Arc::new(MapCopy::new(node.clone()));
+        let system = SystemGroup::new(node.clone(), copy.clone());
+        let readiness = Arc::new(Readiness::new(node.clone()));
+        let home = Arc::new(HomeKeeper::new(node.clone(), home));
+        tokio::spawn(home.clone().settle_in(readiness.clone()));
+
+        let membership = Arc::new(Membership { node, client, copy, system, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
         tokio::spawn(membership.clone().gossip());
         tokio::spawn(membership.clone().seek_readings());
         tokio::spawn(membership.clone().delete_kept_stores_when_recovered());
         tokio::spawn(membership.clone().keep_addresses());
-        tokio::spawn(membership.clone().settle_in());
         membership
     }
 
+    /// `Ok` when all this node's replicas are in good standing and a majority is in reach; otherwise why not.
+    /// Callers wait for each other, so a task that can be held up for long must not call it.
+    pub async fn readiness(&self) -> Result<(), String> {
+        self.readiness.check().await
+    }
+
+    /// Takes an operator's word that this node's disk is intact. Returns how many replicas that concerned, or the
+    /// evidence that the operator is mistaken.
+    pub async fn vouch(&self) -> Result<usize, String> {
+        self.home.vouch().await
+    }
+
+    /// The declared indexes, by a current read.
+    pub async fn catalog(&self, deadline: Instant) -> Result<Catalog, Error> {
+        Ok(self.system.current_map(deadline).await?.catalog)
+    }
+
+    /// Changes the declared indexes. Every node's store follows within seconds. `change` may be called more than once.
+    pub async fn change_catalog(
+        &self,
+        change: impl Fn(&mut Catalog),
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let change_map = |map: &mut ClusterMap| {
+            change(&mut map.catalog);
+            Ok(())
+        };
+        self.system.change_map(deadline, change_map).await
+    }
+
     pub(crate) fn map(&self) -> Arc<ClusterMap> {
-        self.node.directory.map()
+        self.node.map()
     }
 
     pub(crate) fn name_of(&self, node: NodeId) -> String {
@@ -127,7 +169,7 @@ impl Membership {
             ControlRequest::Map => responder.send(success(self.map().encode())),
             ControlRequest::Manage(command) => responder.send(success(self.manage(command, deadline).await)),
             ControlRequest::AdoptMap(map) => {
-                self.adopt_encoded(&map).await;
+                self.copy.adopt_encoded(&map).await;
                 responder.send(success(()));
             }
             ControlRequest::Salvage(shards) => {
@@ -143,7 +185,7 @@ impl Membership {
         match purpose {
             Purpose::Locate if from.membership.is_some() => _ = connection.send(&self.directions()).await,
             Purpose::Create(..) => _ = connection.send(&CreationAnswer::Member).await,
-            Purpose::Join { seat } => self.welcome(connection, from, seat).await,
+            Purpose::Join { region } => self.welcome(connection, from, region).await,
             Purpose::Return => self.describe_vacancy(connection, from).await,
             _ => {}
         }
@@ -159,7 +201,7 @@ impl Membership {
             tracing::warn!(%error, "cannot record this node's retirement on its disk");
         }
         let may_return = matches!(&refusal, Refusal::Duplicate { address, .. }
-            if self.home.lock().may_be_original(&self.node.config, address));
+            if self.home.may_be_original(address));
         Refused { why: refusal.to_string(), may_return }
     }
 }

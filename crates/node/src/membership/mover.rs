@@ -1,4 +1,4 @@
-//! The task that makes this node's seats match the map, by the rules in [`quorate_cluster`].
+//! The task that makes this node's replicas match the map, by the rules in [`quorate_cluster`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,8 +11,8 @@ use quorate_worker::Driver;
 use super::Membership;
 use crate::Error;
 
-const EVERY: Duration = Duration::from_millis(200);
-const PATIENCE: Duration = Duration::from_secs(10);
+const STEP_EVERY: Duration = Duration::from_millis(200);
+const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A successor that does not answer this quickly is asked again in the next round.
 const SUCCESSORS_ANSWER_WITHIN: Duration = Duration::from_millis(500);
 
@@ -25,16 +25,16 @@ impl Membership {
                 self.help_the_map_back().await;
             }
             let is_involved = |place: Place| {
-                [place.holder, place.rightful(), place.wanted].contains(&self.id.number)
-                    && !place.is_settled_at(self.id.number)
+                [place.holder, place.rightful(), place.wanted].contains(&self.node.id.number)
+                    && !place.is_settled_at(self.node.id.number)
             };
-            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.id.region)));
-            tokio::time::sleep(if is_moving { EVERY } else { 5 * EVERY }).await;
+            let is_moving = map.shards().any(|shard| is_involved(map.place(shard, self.node.id.region)));
+            tokio::time::sleep(if is_moving { STEP_EVERY } else { 5 * STEP_EVERY }).await;
         }
     }
 
     async fn follow(&self, map: &Arc<ClusterMap>) -> Result<(), Error> {
-        let (me, own_map) = (self.id, map.clone());
+        let (me, own_map) = (self.node.id, map.clone());
         let steps = self.node.workers.on_all(move |driver| take_easy_steps(driver, &own_map, me)).await;
         let (leaving, due): (Vec<_>, Vec<_>) =
             steps.into_iter().flatten().partition(|(_, step)| *step == Step::Leave);
@@ -43,12 +43,13 @@ impl Membership {
             return Ok(());
         }
 
-        self.change_map(Instant::now() + PATIENCE, |map| {
-            map.advance(me, &due);
-            Ok(())
-        })
-        .await?;
-        // Only a map that was current a moment ago may send us after another node's seat.
+        self.system
+            .change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |map| {
+                map.advance(me, &due);
+                Ok(())
+            })
+            .await?;
+        // Only a map that was current a moment ago may send us after another node's replica.
         let map = self.map();
         let take = move |driver: &Driver| {
             driver.act(|host, now| {
@@ -65,11 +66,11 @@ impl Membership {
 
     /// Deletes those of the shards whose holder says that it has taken them over, and is in good standing.
     async fn leave(&self, map: &ClusterMap, shards: Vec<Shard>) {
-        let holder = |shard: Shard| map.holders(shard)[self.id.region.index()];
+        let holder = |shard: Shard| map.holders(shard)[self.node.id.region.index()];
         let holders: BTreeSet<NodeId> = shards.iter().map(|&shard| holder(shard)).collect();
         let census = self.census(holders, SUCCESSORS_ANSWER_WITHIN).await;
         for shard in shards {
-            let Some(&successor) = census.seat(holder(shard), shard) else { continue };
+            let Some(&successor) = census.replica(holder(shard), shard) else { continue };
             let delete = move |driver: &Driver| {
                 if driver
                     .look(|host, _| host.replica(shard))
@@ -85,7 +86,7 @@ impl Membership {
     /// The map's own shard may be unable to recover until this node has a replica of it. So there, a copy of the
     /// map that may be stale is enough to displace a retired node, since no later map can bring that one back.
     async fn help_the_map_back(&self) {
-        let (map, shard, me) = (self.map(), self.shard_of(SYSTEM_GROUP), self.id);
+        let (map, shard, me) = (self.map(), self.shard_of(SYSTEM_GROUP), self.node.id);
         if map.heir(shard, me.region) != me {
             return;
         }

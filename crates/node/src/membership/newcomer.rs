@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::try_join_all;
-use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, Member, Ticket};
+use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, Member};
 use quorate_protocol::RegionId;
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
@@ -17,15 +17,15 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::bootstrap::Plan;
-use super::join::Admission;
+use super::join::JoinAnswer;
 use crate::{Config, Refused, StartError, Waiting};
 
 /// The pause after each node that could not say who this one is.
 const ASK_EVERY: Duration = Duration::from_millis(200);
 /// In the first pass over its contacts, a node gives each only this long to complete a handshake.
-const FIRST_PATIENCE: Duration = Duration::from_secs(1);
+const FIRST_DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a founder that has handed in its ticket waits for the first map, before it asks for one.
-const LONGEST_CREATION: Duration = Duration::from_secs(5);
+const CREATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Steps of a creation that may wait for their turn. Any more are dropped, and their callers ask again.
 const MAX_WAITING_STEPS: usize = 64;
 
@@ -33,20 +33,22 @@ const MAX_WAITING_STEPS: usize = 64;
 pub async fn await_membership(
     config: &Config,
     listener: &TcpListener,
-    ticket: Ticket,
+    ticket: FounderTicket,
     waiting: &Waiting,
 ) -> Result<(ClusterMap, Addresses), StartError> {
     if config.own_addresses().is_empty() {
         return Err("set `advertise` to the peer address at which other nodes can dial this one".into());
     }
-    let (seat, transport) =
-        (config.cluster.seat(&config.region)?, Arc::new(Transport::new(config.transport_options(), None)?));
-    let newcomer = Newcomer { config, region: seat, ticket, transport: transport.clone(), waiting };
+    let (region, transport) = (
+        config.cluster.region_id(&config.region)?,
+        Arc::new(Transport::new(config.transport_options(), None)?),
+    );
+    let newcomer = Newcomer { config, region, ticket, transport: transport.clone(), waiting };
     let (sender, steps) = mpsc::channel(MAX_WAITING_STEPS);
     let serve = move |Accepted { mut connection, from, purpose }| match purpose {
         Purpose::Create(step, digest) => _ = sender.try_send((connection, from.name, step, digest)),
         Purpose::Join { .. } => {
-            let answer = Admission::Later("it has an empty disk too".into());
+            let answer = JoinAnswer::Later("it has an empty disk too".into());
             tokio::spawn(async move { connection.send(&answer).await });
         }
         _ => {}
@@ -56,7 +58,7 @@ pub async fn await_membership(
         () = transport.listen(listener, serve) => unreachable!("listening never ends"),
     };
     let map = ClusterMap::decode(&map, config.cluster.shards)?;
-    if map.named(&config.name).is_none_or(|member| member.id.region != seat) {
+    if map.named(&config.name).is_none_or(|member| member.id.region != region) {
         return Err(format!("the cluster's map has no {} in {}", config.name, config.region).into());
     }
     Ok((map, addresses))
@@ -65,7 +67,7 @@ pub async fn await_membership(
 struct Newcomer<'a> {
     config: &'a Config,
     region: RegionId,
-    ticket: Ticket,
+    ticket: FounderTicket,
     transport: Arc<Transport>,
     waiting: &'a Waiting,
 }
@@ -137,16 +139,20 @@ impl Newcomer<'_> {
         for mut connection in connections {
             // A founder that this does not reach gets the map by asking, as any empty node does.
             let map = map.clone();
-            tokio::spawn(timeout(LONGEST_CREATION, async move { connection.send(&map).await }));
+            tokio::spawn(timeout(CREATION_TIMEOUT, async move { connection.send(&map).await }));
         }
         Ok(map)
     }
 
-    async fn enlist(&self, founder: &Member, plan: &Plan) -> Result<(Ticket, Connection), CreationAnswer> {
+    async fn enlist(
+        &self,
+        founder: &Member,
+        plan: &Plan,
+    ) -> Result<(FounderTicket, Connection), CreationAnswer> {
         let exchange = async {
             let purpose = Purpose::Create(CreationStep::Enlist, plan.digest);
             let mut connection = self.transport.dial(founder, purpose).await?.connection;
-            let answer = timeout(LONGEST_CREATION, connection.inbox.next()).await??;
+            let answer = timeout(CREATION_TIMEOUT, connection.inbox.next()).await??;
             std::io::Result::Ok((answer, connection))
         };
         match exchange.await {
@@ -160,7 +166,7 @@ impl Newcomer<'_> {
     }
 
     async fn await_first_map(&self, mut connection: Connection) -> Result<(Bytes, Addresses), StartError> {
-        match timeout(LONGEST_CREATION, connection.inbox.next()).await {
+        match timeout(CREATION_TIMEOUT, connection.inbox.next()).await {
             Ok(Ok(map)) => Ok((map, Addresses::new())),
             _ => self.join().await,
         }
@@ -171,13 +177,13 @@ impl Newcomer<'_> {
         let contacts = self.config.contacts();
         let mut complaints = vec![String::new(); contacts.len()];
         for (index, (address, region)) in contacts.iter().enumerate().cycle() {
-            let patience = if complaints[index].is_empty() { FIRST_PATIENCE } else { Duration::MAX };
-            let dial = self.transport.dial_address(address, *region, Purpose::Join { seat: self.region });
-            let answer = async { timeout(patience, dial).await??.answer().await }.await;
+            let limit = if complaints[index].is_empty() { FIRST_DIAL_TIMEOUT } else { Duration::MAX };
+            let dial = self.transport.dial_address(address, *region, Purpose::Join { region: self.region });
+            let answer = async { timeout(limit, dial).await??.answer().await }.await;
             let why = match answer {
-                Ok(Admission::Map(map, addresses)) => return Ok((map, addresses)),
-                Ok(Admission::Refused(why)) => return Err(Refused::for_good(why).into()),
-                Ok(Admission::Later(why)) => why,
+                Ok(JoinAnswer::Map(map, addresses)) => return Ok((map, addresses)),
+                Ok(JoinAnswer::Refused(why)) => return Err(Refused::for_good(why).into()),
+                Ok(JoinAnswer::Later(why)) => why,
                 Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
                 Err(error) => error.to_string(),
             };

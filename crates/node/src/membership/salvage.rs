@@ -1,7 +1,7 @@
 //! Bringing a shard back after a majority of its disks have been lost, on an operator's word.
 //!
-//! The seats of such a shard refuse to recover, because a write may have been on the lost disks alone.
-//! Salvage only lifts that refusal: the seats then recover in the usual way, from every copy that is
+//! The replicas of such a shard refuse to recover, because a write may have been on the lost disks alone.
+//! Salvage only lifts that refusal: the replicas then recover in the usual way, from every copy that is
 //! left. The consent goes straight to the nodes, since the map may be in the very shard that is lost, and it
 //! is kept only in their memory, for the loss that they see at that moment.
 
@@ -17,11 +17,11 @@ use super::census::SILENT_AFTER;
 use crate::Error;
 use crate::peer_rpc::ControlRequest;
 
-const PATIENCE: Duration = Duration::from_secs(10);
+const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 impl Membership {
-    /// Asks every node about its seats, and changes nothing.
+    /// Asks every node about its replicas, and changes nothing.
     pub async fn damage(&self) -> Damage {
         let map = self.map();
         map.damage(&self.full_census(&map).await, self.shard_of(SYSTEM_GROUP))
@@ -44,10 +44,10 @@ impl Membership {
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
         let deadline = Instant::now() + SILENT_AFTER;
         let tell = async |&node| {
-            if node == self.id {
+            if node == self.node.id {
                 return self.accept_loss(&shards).await;
             }
-            // A seat that this does not reach goes on refusing, and the operator sees that.
+            // A replica that this does not reach goes on refusing, and the operator sees that.
             let _ = self.ask::<()>(node, ControlRequest::Salvage(shards.clone()), deadline).await;
         };
         join_all(census.0.keys().map(tell)).await;
@@ -59,7 +59,7 @@ impl Membership {
 
     /// Stores this node's copy of the map as soon as its shard is back, if the salvaged one is older.
     async fn write_the_map_back(self: Arc<Self>) {
-        while self.change_map(Instant::now() + PATIENCE, |_| Ok(())).await.is_err() {
+        while self.system.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |_| Ok(())).await.is_err() {
             tokio::time::sleep(TRY_AGAIN_AFTER).await;
         }
     }
@@ -91,7 +91,7 @@ impl Membership {
     async fn spread_the_newest_map(&self, census: &Census) {
         // The first round collects the newest, and the second hands it to all.
         for _ in 0..2 {
-            let peers = census.0.keys().filter(|&&node| node != self.id);
+            let peers = census.0.keys().filter(|&&node| node != self.node.id);
             join_all(peers.map(|&peer| self.exchange_news(peer))).await;
         }
     }

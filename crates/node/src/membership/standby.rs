@@ -3,7 +3,7 @@
 //! A copy that starts while its original is restarting looks like a move, so the peers refuse the original.
 //! The original cannot tell that from being the forgotten old machine of a node that really has moved.
 //! It therefore returns by itself only if that would be harmless in both cases: the other process is gone,
-//! and either it never voted, or a majority of other seats has all its writes and it is not merely restarting.
+//! and either it never voted, or a majority of other replicas has all its writes and it is not merely restarting.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,7 +28,7 @@ const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
 /// and otherwise what is known about each shard that the map gives it.
 type Vacancy = Option<Vec<Testimony>>;
 
-/// What the other seats of one shard say about the seat of a displaced node.
+/// What the other replicas of one shard say about the replica of a displaced node.
 #[derive(Debug, Serialize, Deserialize)]
 struct Testimony {
     shard: Shard,
@@ -36,27 +36,29 @@ struct Testimony {
     good: usize,
     /// How many of them have kept their disks, and so remember which incarnations they have recorded.
     witnesses: usize,
-    /// The newest incarnation of the displaced node's seat that any of them has recorded.
+    /// The newest incarnation of the displaced node's replica that any of them has recorded.
     newest: Option<Holder>,
 }
 
 impl Testimony {
     fn gather(map: &ClusterMap, census: &Census, shard: Shard, displaced: NodeId) -> Testimony {
         let remembers = |node| {
-            census.seat(node, shard).is_some_and(|it| it.status != ReplicaStatus::Recovering { blank: true })
+            census
+                .replica(node, shard)
+                .is_some_and(|it| it.status != ReplicaStatus::Recovering { blank: true })
         };
         let others = || displaced.region.others();
         let tables = census.0.values().filter_map(|holdings| holdings.tables.get(&shard));
         Testimony {
             shard,
-            good: others().filter(|&seat| census.is_good(map, shard, seat)).count(),
-            witnesses: others().filter(|&seat| remembers(map.holders(shard)[seat.index()])).count(),
+            good: others().filter(|&region| census.is_good(map, shard, region)).count(),
+            witnesses: others().filter(|&region| remembers(map.holders(shard)[region.index()])).count(),
             newest: tables.filter_map(|table| table[displaced.region.index()]).max(),
         }
     }
 
     /// Whether the other process has never voted in the shard, given the incarnation on this node's own disk.
-    /// Before it could, it had to record a newer one at a majority of seats, and one of the witnesses is among those.
+    /// Before it could, it had to record a newer one at a majority of replicas, and one of the witnesses is among those.
     fn shows_no_votes(&self, own: Option<Holder>) -> bool {
         self.witnesses >= REGIONS - MAJORITY && self.newest <= own
     }
@@ -71,8 +73,9 @@ impl Membership {
         if self.node.transport.check_sole(member, &self.address_of(member), caller.process).await.is_ok() {
             let is_named = |&shard: &Shard| map.occupants(shard, member.id.region).any(|it| it == member.id);
             let shards: Vec<Shard> = map.shards().filter(is_named).collect();
-            let seats = shards.iter().flat_map(|&shard| member.id.region.others().map(move |it| (shard, it)));
-            let nodes = seats.flat_map(|(shard, seat)| map.occupants(shard, seat));
+            let replicas =
+                shards.iter().flat_map(|&shard| member.id.region.others().map(move |it| (shard, it)));
+            let nodes = replicas.flat_map(|(shard, region)| map.occupants(shard, region));
             let nodes: BTreeSet<NodeId> = nodes.filter(|&node| !map.is_retired(node)).collect();
             let census = self.census(nodes, SILENT_AFTER).await;
             let gather = |&shard| Testimony::gather(&map, &census, shard, member.id);
@@ -95,7 +98,7 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
     report(standing_by);
     let (store, saved) = disk::open(config).await?;
     let Some(map) = load_map(&store, config.cluster.shards)? else { return Ok(()) };
-    let (seat, (known, _)) = (config.cluster.seat(&config.region)?, load_addresses(&store)?);
+    let (own_region, (known, _)) = (config.cluster.region_id(&config.region)?, load_addresses(&store)?);
     let members = map.members().filter(|it| it.name != config.name && !map.is_retired(it.id));
     let mut contacts = config.contacts();
     contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))));
@@ -113,7 +116,7 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
             Ok(Some(mut shards)) => {
                 let gone_for = vacant_since.get_or_insert_with(Instant::now).elapsed();
                 let holds_shards = !shards.is_empty();
-                shards.retain(|it| !it.shows_no_votes(own_incarnation(&saved, it.shard, seat)));
+                shards.retain(|it| !it.shows_no_votes(own_incarnation(&saved, it.shard, own_region)));
                 let has_never_served = holds_shards && shards.is_empty();
                 // A majority in good standing has every write.
                 if let Some(risk) = shards.iter().find(|it| it.good < MAJORITY) {
@@ -138,6 +141,6 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
     std::future::pending().await
 }
 
-fn own_incarnation(saved: &[Saved], shard: Shard, seat: RegionId) -> Option<Holder> {
-    saved.iter().flat_map(|it| &it.replicas).find(|(it, _)| *it == shard)?.1.table[seat.index()]
+fn own_incarnation(saved: &[Saved], shard: Shard, region: RegionId) -> Option<Holder> {
+    saved.iter().flat_map(|it| &it.replicas).find(|(it, _)| *it == shard)?.1.table[region.index()]
 }

@@ -1,23 +1,25 @@
 //! The system group: reading and changing the map with the store's own transactions.
 
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use prost::Message;
 use quorate_cluster::{ClusterMap, SYSTEM_GROUP};
 use quorate_entity::pb::{self, key::path_element::IdType, mutation::Operation, value::ValueType};
-use quorate_entity::{Catalog, Commit, Invalid, Mutation, Outcome, Read, ReadSet, Scope};
+use quorate_entity::{Commit, Invalid, Mutation, Outcome, Read, ReadSet, Scope};
 use quorate_protocol::TxnId;
 use quorate_worker::{CommitRequest, Consistency, ReadRequest, SnapshotUse};
 
-use super::Membership;
+use super::Parts;
+use super::directory::MapCopy;
 use crate::{Error, Router};
 
 /// The worker whose router the map's reads and commits use. It owns the system group's partition.
 const ROUTING_WORKER: usize = 0;
 const PROPERTY: &str = "encoded";
-/// Rivals spread out over about as long as a few transactions take.
-const LONGEST_BACK_OFF: Duration = Duration::from_millis(600);
+/// After a conflict, a node waits for a random part of this time, which is about what a few transactions take.
+const MAX_BACKOFF: Duration = Duration::from_millis(600);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 fn scope() -> Result<Scope<'static>, Invalid> {
@@ -37,7 +39,8 @@ fn upsert(map: &ClusterMap) -> Result<Mutation, Invalid> {
     Mutation::new(scope()?, mutation, || unreachable!("the key is complete"))
 }
 
-/// The map shares its seats with clients, and an operator needs it most when those are overloaded.
+/// Repeats an attempt that is refused for overload. The map shares its replicas with clients, and an operator needs
+/// it most when those are overloaded.
 async fn insist<T, F>(deadline: Instant, attempt: impl Fn() -> F) -> Result<T, Error>
 where
     F: Future<Output = Result<T, Error>>,
@@ -51,34 +54,33 @@ where
     }
 }
 
-impl Membership {
-    /// The declared indexes, by a current read.
-    pub async fn catalog(&self, deadline: Instant) -> Result<Catalog, Error> {
-        Ok(self.read_map(deadline).await?.0.catalog)
+/// Reads and changes the map in the system group.
+pub(super) struct SystemGroup {
+    node: Arc<Parts>,
+    copy: Arc<MapCopy>,
+    /// This node's changes wait for each other, instead of aborting each other.
+    changing: tokio::sync::Mutex<()>,
+}
+
+impl SystemGroup {
+    pub fn new(node: Arc<Parts>, copy: Arc<MapCopy>) -> SystemGroup {
+        SystemGroup { node, copy, changing: tokio::sync::Mutex::default() }
     }
 
-    /// Every node's store follows within seconds. `change` may be called more than once.
-    pub async fn change_catalog(
-        &self,
-        change: impl Fn(&mut Catalog),
-        deadline: Instant,
-    ) -> Result<(), Error> {
-        self.change_map(deadline, |map| {
-            change(&mut map.catalog);
-            Ok(())
-        })
-        .await
+    /// The map, by a current read.
+    pub async fn current_map(&self, deadline: Instant) -> Result<ClusterMap, Error> {
+        Ok(self.read_map(deadline).await?.0)
     }
 
     /// Applies `change` to the current map, as a transaction. When this returns, the node's own
     /// copy is at least that new. After an error it may have been applied, so it must be idempotent.
-    pub(super) async fn change_map(
+    pub async fn change_map(
         &self,
         deadline: Instant,
         change: impl Fn(&mut ClusterMap) -> Result<(), String>,
     ) -> Result<(), Error> {
-        let turn = tokio::time::timeout_at(deadline.into(), self.changing_map.lock()).await;
-        let _turn = turn.map_err(|_| Error::Deadline { sent: false })?;
+        let lock = tokio::time::timeout_at(deadline.into(), self.changing.lock()).await;
+        let _lock = lock.map_err(|_| Error::Deadline { sent: false })?;
         loop {
             let (before, observed, is_stored) = self.read_map(deadline).await?;
             let mut after = before.clone();
@@ -96,11 +98,11 @@ impl Membership {
             };
             match self.node.routers.call(ROUTING_WORKER, commit).await? {
                 Outcome::Committed(_) => {
-                    self.adopt(after).await;
+                    self.copy.adopt(after).await;
                     return Ok(());
                 }
                 Outcome::Invalid(why) => return Err(why.into()),
-                _ => tokio::time::sleep(LONGEST_BACK_OFF.mul_f64(rand::random())).await,
+                _ => tokio::time::sleep(MAX_BACKOFF.mul_f64(rand::random())).await,
             }
         }
     }
@@ -108,7 +110,7 @@ impl Membership {
     /// The current map, and whether the store has it. After a salvage of the map's shard, the store may have
     /// lost changes that this node already knew of. The next change then writes them back.
     async fn read_map(&self, deadline: Instant) -> Result<(ClusterMap, ReadSet, bool), Error> {
-        let known = self.map();
+        let known = self.node.map();
         let (_, read) = Read::lookups(scope()?, vec![key()], None)?.remove(0);
         let (consistency, snapshot) = (Consistency::Current, SnapshotUse::None);
         let request = ReadRequest { group: SYSTEM_GROUP, consistency, snapshot, read: read.observing() };
@@ -123,12 +125,12 @@ impl Membership {
                 ClusterMap::decode(&bytes, self.node.config.cluster.shards).map_err(Error::refusal)?
             }
             // Nobody has changed it yet. If ours has become newer meanwhile, a commit will abort.
-            _ => ClusterMap::clone(&self.map()),
+            _ => ClusterMap::clone(&self.node.map()),
         };
         if map.version < known.version {
             return Ok((ClusterMap::clone(&known), reply.observed, false));
         }
-        self.adopt(map.clone()).await;
+        self.copy.adopt(map.clone()).await;
         Ok((map, reply.observed, true))
     }
 }

@@ -17,7 +17,7 @@ use crate::output::{print_json, print_table, remark};
 
 const PATH: &str = "/admin/cluster";
 const POLL_EVERY: Duration = Duration::from_millis(250);
-const LONGEST_JOIN: Duration = Duration::from_secs(120);
+const JOIN_TIMEOUT: Duration = Duration::from_secs(120);
 /// Without progress for this long, say what is being waited for.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 
@@ -126,7 +126,7 @@ fn start_demo_nodes(target: &Target, regions: &[Region]) -> Result<Vec<String>> 
     loop {
         let members = client.get::<Progress>(PATH)?.nodes;
         match names.iter().find(|&name| members.iter().all(|member| member.name != *name)) {
-            Some(late) => ensure!(began.elapsed() < LONGEST_JOIN, "{late} has not joined; its log says why"),
+            Some(late) => ensure!(began.elapsed() < JOIN_TIMEOUT, "{late} has not joined; its log says why"),
             None => return Ok(names),
         }
         std::thread::sleep(POLL_EVERY);
@@ -135,7 +135,7 @@ fn start_demo_nodes(target: &Target, regions: &[Region]) -> Result<Vec<String>> 
 
 fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
     let total = progress.moves_left;
-    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} seats moved, {eta} left")?;
+    let style = ProgressStyle::with_template("{bar:40} {pos}/{len} replicas moved, {eta} left")?;
     let bar = ProgressBar::new(total as u64).with_style(style);
     let (mut changed, mut version) = (Instant::now(), progress.version);
     while progress.moves_left > 0 {
@@ -145,7 +145,7 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
         if progress.version != version {
             (changed, version) = (Instant::now(), progress.version);
             if bar.is_hidden() {
-                remark!("{} of {total} seats moved", bar.position());
+                remark!("{} of {total} replicas moved", bar.position());
             }
         } else if changed.elapsed() > STUCK_AFTER {
             changed = Instant::now();
@@ -164,7 +164,7 @@ fn show(progress: &Progress, json: bool) -> Result<()> {
     }
     let heading = "NODE\tREGION\tPEER ADDRESS\tROLE\tSHARDS".to_owned();
     let moves =
-        (progress.moves_left > 0).then(|| format!("{} seats are still to move.", progress.moves_left));
+        (progress.moves_left > 0).then(|| format!("{} replicas are still to move.", progress.moves_left));
     print_table([heading].into_iter().chain(progress.nodes.iter().map(node_line)).chain(moves))
 }
 

@@ -102,7 +102,7 @@ fn describe(damage: &Damage) -> Result<()> {
     Ok(())
 }
 
-/// Waits until all seats of the shards are in good standing.
+/// Waits until all replicas of the shards are in good standing.
 fn watch(client: &Client, shards: &[u16]) -> Result<()> {
     loop {
         std::thread::sleep(POLL_EVERY);

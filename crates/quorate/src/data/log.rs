@@ -6,7 +6,7 @@ use quorate_api::admin::{GroupLog, GroupReplica, LoggedSlot};
 use super::Common;
 use crate::output::{print_json, print_table};
 
-/// Show a group's latest slots, its leader and readers, and how far each replica has got.
+/// Show a group's latest slots, its leader and lease regions, and how far each replica has got.
 #[derive(clap::Args)]
 pub struct Args {
     /// Any key of the group, such as User/ada, or the group's id of 32 hex digits
@@ -27,7 +27,7 @@ pub fn run(Args { group, limit, common }: Args) -> Result<()> {
     let mut lines = vec![
         format!("group\t{}, in shard {}", log.group, log.shard),
         format!("leader\t{}", log.leader.as_deref().unwrap_or("none")),
-        format!("readers\t{}", list(&log.readers)),
+        format!("lease regions\t{}", list(&log.lease_regions)),
         "\nREPLICA\tAPPLIED\tVOTED AFTER THAT\tPROMISED".into(),
     ];
     lines.extend(log.replicas.iter().map(replica_line));
@@ -42,14 +42,16 @@ fn replica_line(GroupReplica { node, log, error }: &GroupReplica) -> String {
     format!("{node}\t{}\t{}\t{promised}", log.applied, list(&log.voted))
 }
 
-fn slot_line(LoggedSlot { slot, transactions, bytes, new_readers }: &LoggedSlot) -> String {
+fn slot_line(LoggedSlot { slot, transactions, bytes, new_lease_regions }: &LoggedSlot) -> String {
     let transactions = match transactions.as_slice() {
         [] => None,
         [only] => Some(format!("transaction {only}")),
         several => Some(format!("{} transactions", several.len())),
     };
-    let readers = new_readers.as_ref().map(|readers| format!("readers become {}", list(readers)));
-    let parts: Vec<_> = transactions.into_iter().chain(readers).collect();
+    let lease_regions = new_lease_regions
+        .as_ref()
+        .map(|lease_regions| format!("lease regions become {}", list(lease_regions)));
+    let parts: Vec<_> = transactions.into_iter().chain(lease_regions).collect();
     format!("{slot}\t{bytes}\t{}", if parts.is_empty() { "no-op".into() } else { parts.join("; ") })
 }
 

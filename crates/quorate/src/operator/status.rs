@@ -9,7 +9,7 @@ use quorate_api::admin::{ClusterStatus, Link, Member, NodeStatus, RegionStatus};
 use crate::client::Target;
 use crate::output::{print_json, print_table};
 
-/// Show each region's and node's standing, leases, stale groups and catch-up.
+/// Show each region's and node's status, leases, stale groups and catch-up.
 ///
 /// One node asks all the others, so a region that it cannot reach shows as silent.
 #[derive(clap::Args)]
@@ -29,7 +29,7 @@ pub fn run(args: &Args) -> Result<()> {
     let mut lines = vec![
         format!("{} shards, as {} sees them", cluster.shards, cluster.via),
         String::new(),
-        "REGION, NODE\tSTANDING\tGOOD REGIONS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
+        "REGION, NODE\tSTATUS\tGOOD REGIONS\tLEASED\tSTALE GROUPS\tCATCH-UP\tDISK\tROUND TRIPS".into(),
     ];
     for region in &cluster.regions {
         lines.push(region_line(region, cluster.shards));
@@ -41,29 +41,29 @@ pub fn run(args: &Args) -> Result<()> {
 }
 
 fn region_line(region: &RegionStatus, shards: u16) -> String {
-    let RegionStatus { name, good_seats, leased_seats, stale_groups, nodes } = region;
-    let standing = match nodes.iter().filter(|node| node.status.is_some()).count() {
+    let RegionStatus { name, good_replicas, leased_replicas, stale_groups, nodes } = region;
+    let summary = match nodes.iter().filter(|node| node.status.is_some()).count() {
         0 => "silent",
-        _ if *good_seats >= usize::from(shards) => "good",
+        _ if *good_replicas >= usize::from(shards) => "good",
         _ => "degraded",
     };
-    format!("{name}\t{standing}\t{good_seats}/{shards}\t{leased_seats}\t{stale_groups}\t\t\t")
+    format!("{name}\t{summary}\t{good_replicas}/{shards}\t{leased_replicas}\t{stale_groups}\t\t\t")
 }
 
 fn node_line(Member { name, status, .. }: &Member) -> String {
     let Some(status) = status else { return format!("  {name}\tsilent\t-\t-\t-\t-\t-\t-") };
-    let seats = status.good_seats + status.recovering_seats + status.superseded_seats;
-    let standing = match status {
-        NodeStatus { recovering_seats: 1.., .. } => "recovering",
-        NodeStatus { superseded_seats: 1.., good_seats: 0, .. } => "superseded",
+    let replicas = status.good_replicas + status.recovering_replicas + status.superseded_replicas;
+    let summary = match status {
+        NodeStatus { recovering_replicas: 1.., .. } => "recovering",
+        NodeStatus { superseded_replicas: 1.., good_replicas: 0, .. } => "superseded",
         NodeStatus { not_ready: Some(_), .. } => "not ready",
-        NodeStatus { good_seats: 0, .. } => "no shards",
+        NodeStatus { good_replicas: 0, .. } => "no shards",
         _ => "good",
     };
     format!(
-        "  {name}\t{standing}\t{}/{seats}\t{}\t{}\t{}\t{}\t{}",
-        status.good_seats,
-        status.leased_seats,
+        "  {name}\t{summary}\t{}/{replicas}\t{}\t{}\t{}\t{}\t{}",
+        status.good_replicas,
+        status.leased_replicas,
         status.stale_groups,
         catch_up(status),
         DecimalBytes(status.disk_bytes),
@@ -111,7 +111,8 @@ fn damage_notes(NodeStatus { damage, .. }: &NodeStatus) -> impl Iterator<Item = 
 fn notes(Member { name, status, error }: &Member) -> Vec<String> {
     let mut notes: Vec<_> = error.iter().cloned().collect();
     if let Some(status) = status {
-        notes.extend(status.waiting_for.iter().map(|(what, seats)| format!("{seats} seats: {what}")));
+        notes
+            .extend(status.waiting_for.iter().map(|(what, replicas)| format!("{replicas} replicas: {what}")));
         notes.extend(status.not_ready.clone().filter(|_| status.waiting_for.is_empty()));
         let stopped = &status.stopped_groups;
         notes.extend(stopped.some.iter().map(|(group, why)| format!("group {group} is stopped: {why}")));

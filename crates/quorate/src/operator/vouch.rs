@@ -24,8 +24,8 @@ pub struct Args {
 pub fn run(Args { node, code, target }: Args) -> Result<()> {
     let query = code.map(|code| format!("?code={code}")).unwrap_or_default();
     match target.via(&node).connect()?.post(&format!("/admin/vouch{query}"), &node)? {
-        0_usize => say!("nothing changed: {node} has no recovering seat that its disk holds data for")?,
-        seats => say!("{node} is back in good standing in {seats} seats")?,
+        0_usize => say!("nothing changed: {node} has no recovering replica with data on its disk")?,
+        replicas => say!("{node} is back in good standing in {replicas} shards")?,
     }
     Ok(())
 }

@@ -77,7 +77,7 @@ async fn creation_may_be_run_everywhere_at_once_and_be_interrupted() {
 
 /// Fault 21. The two wiped founders and the one that is left would be a majority.
 #[tokio::test]
-async fn wiped_founders_never_found_their_seats_again() {
+async fn wiped_founders_never_found_their_replicas_again() {
     let mut nodes = cluster().await;
     for node in &mut nodes {
         node.kill().await;
@@ -163,7 +163,7 @@ async fn an_empty_node_takes_nothing_from_its_own_list_of_founders() {
     successor.becomes_ready().await;
     assert_eq!(shards_held(&successor, "us-east-2").await, SHARDS);
 
-    // With two other regions off, a read succeeds only if the successor really has its seats.
+    // With two other regions off, a read succeeds only if the successor really has its replicas.
     for node in &mut nodes[1..3] {
         node.kill().await;
     }

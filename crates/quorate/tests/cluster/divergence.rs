@@ -208,7 +208,7 @@ async fn a_large_busy_group_is_repaired_although_a_witness_loses_its_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_wrong_copy_is_kept_aside_although_its_seat_moves_during_the_repair() {
+async fn a_wrong_copy_is_kept_aside_although_its_replica_moves_during_the_repair() {
     let rig = Rig::with_two_nodes_a_region(&[]).await;
     rig.cluster("drain eu-west-2");
     repair_a_large_busy_group(mark_once(rig).await, async |rig| {

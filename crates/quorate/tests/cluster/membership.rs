@@ -37,9 +37,9 @@ impl Rig {
         String::from_utf8(output.stderr).unwrap()
     }
 
-    /// Waits until every move has ended, and every node that answers has only the seats it should.
+    /// Waits until every move has ended, and every node that answers has only the replicas it should.
     pub async fn settles(&self) -> Progress {
-        eventually("the seats match the map", async || {
+        eventually("the replicas match the map", async || {
             let progress = self.cluster("list");
             let held: BTreeMap<_, _> = progress.nodes.iter().map(|node| (&node.name, node.held)).collect();
             let Ok(status) =
@@ -50,8 +50,8 @@ impl Rig {
             let mut nodes = status.regions.iter().flat_map(|region| &region.nodes);
             progress.moves_left == 0
                 && nodes.all(|node| {
-                    node.status.as_ref().is_none_or(|seats| {
-                        (seats.good_seats, seats.recovering_seats + seats.superseded_seats)
+                    node.status.as_ref().is_none_or(|it| {
+                        (it.good_replicas, it.recovering_replicas + it.superseded_replicas)
                             == (held[&node.name], 0)
                     })
                 })
@@ -99,7 +99,7 @@ async fn a_silent_node_is_rebuilt_by_itself_and_does_no_harm_when_it_wakes() {
     eventually("it is drained", async || share(&rig.cluster("list"), "us-west-2") == (Role::Absent, 0)).await;
     load.progress_in(&Region::ALL).await;
 
-    // It wakes believing that it holds its seats and their leases, and is asked at once.
+    // It wakes believing that it holds its replicas and their leases, and is asked at once.
     let zombie = rig.nodes.iter().find(|node| node.name == "us-west-2").unwrap();
     let count = rig.client(UsEast).count(UsWest.index() as i64 + 1).await.unwrap();
     rig.inject(Fault::Resume { node: zombie.name.clone() }).await;
@@ -125,8 +125,8 @@ async fn a_region_whose_only_node_is_lost_gets_a_new_one() {
     load.finish(&rig).await;
 }
 
-/// The rebooted seats need the heirs in the map's shard, the heirs need each other, and the map needs all.
-async fn the_others_reboot_before_heirs_have_their_seats(bereaved: &[Region]) {
+/// The rebooted replicas need the heirs in the map's shard, the heirs need each other, and the map needs all.
+async fn the_others_reboot_before_heirs_have_their_replicas(bereaved: &[Region]) {
     let mut rig = Rig::with_two_nodes_a_region(&[]).await;
     // A retired node serves nobody, so the clients in those regions use the heirs from the start.
     bereaved.iter().for_each(|region| rig.nodes.swap(region.index(), region.index() + Region::ALL.len()));
@@ -152,13 +152,13 @@ async fn the_others_reboot_before_heirs_have_their_seats(bereaved: &[Region]) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn all_other_regions_reboot_before_an_heir_has_its_seats() {
-    the_others_reboot_before_heirs_have_their_seats(&[EuEast]).await;
+async fn all_other_regions_reboot_before_an_heir_has_its_replicas() {
+    the_others_reboot_before_heirs_have_their_replicas(&[EuEast]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn all_other_regions_reboot_before_two_heirs_have_their_seats() {
-    the_others_reboot_before_heirs_have_their_seats(&[EuWest, EuEast]).await;
+async fn all_other_regions_reboot_before_two_heirs_have_their_replicas() {
+    the_others_reboot_before_heirs_have_their_replicas(&[EuWest, EuEast]).await;
 }
 
 /// A node cannot join while its region is dark, although it listens.

@@ -10,9 +10,9 @@ use crate::rig::{Rig, eventually, metric};
 
 const ROOM: usize = 4;
 
-/// Three nodes each fill their room with commits to one group, so its seat is passed twice what it can take.
+/// Three nodes each fill their room with commits to one group, so its replica is passed twice what it can take.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn commits_that_their_seat_refuses_are_applied_once_by_way_of_another_region() {
+async fn commits_that_their_replica_refuses_are_applied_once_by_way_of_another_region() {
     let rig = Rig::start_with(|options| {
         options.nodes_per_region = Some(3);
         options.settings.push(format!("max_requests={ROOM}"));
@@ -42,7 +42,7 @@ async fn commits_that_their_seat_refuses_are_applied_once_by_way_of_another_regi
     assert_eq!(count, marks.len() as i64);
 }
 
-/// There is one shard, so in every region the map's seat is passed twice what it can take.
+/// There is one shard, so in every region the map's replica is passed twice what it can take.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_order_is_taken_while_clients_are_refused() {
     let rig = Rig::start_with(|options| {

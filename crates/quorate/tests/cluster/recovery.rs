@@ -75,7 +75,7 @@ async fn darken(rig: &Rig, regions: &[Region]) {
 /// Starts us-east, which must not take part in any write, and must say what it waits for.
 async fn comes_back_and_waits(rig: &Rig, load: &Load) {
     to_nodes(rig, &[UsEast], |node| Fault::Start { node }).await;
-    let waits = |status: NodeStatus| status.good_seats == 0 && !status.waiting_for.is_empty();
+    let waits = |status: NodeStatus| status.good_replicas == 0 && !status.waiting_for.is_empty();
     eventually("it says what it waits for", async || rig.status(UsEast).is_some_and(waits)).await;
     load.no_writes().await;
 }

@@ -68,7 +68,7 @@ async fn shards_come_back_from_the_copies_that_are_left_and_only_when_asked() {
     run("mv", "-T", &[lost_disk, data]);
     to_nodes(&rig, &[UsWest], |node| Fault::Start { node }).await;
     let stays_out = |status: NodeStatus| {
-        status.superseded_seats == usize::from(SHARDS)
+        status.superseded_replicas == usize::from(SHARDS)
             && status.not_ready.is_some_and(|why| why.contains("from before a salvage"))
     };
     eventually("it says why it stays out", async || rig.status(UsWest).is_some_and(stays_out)).await;

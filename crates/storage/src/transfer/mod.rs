@@ -9,7 +9,7 @@ use quorate_entity::{Corrupt, validate_row};
 use quorate_protocol::Page;
 
 /// Whether a page from a peer can be unpacked, and each of its rows read. Installing it does not look at them.
-pub fn vet_page(page: &Page) -> Result<(), Corrupt> {
+pub fn validate_page(page: &Page) -> Result<(), Corrupt> {
     let mut buffer = Vec::new();
     let content = Content::unpack(&page.rows, &mut buffer).ok_or(Corrupt("a page"))?;
     content.rows.iter().try_for_each(|(key, value)| validate_row(key, value))

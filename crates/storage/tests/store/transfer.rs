@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use quorate_protocol::{Disk, Page, Record};
-use quorate_storage::{Error, vet_page};
+use quorate_storage::{Error, validate_page};
 
 use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message};
 
@@ -103,7 +103,7 @@ fn a_bookmark_that_is_garbage_or_expired_gets_no_page() {
 #[test]
 fn only_a_whole_page_passes_vetting() {
     for page in pages(&holding(1..=4, 500_000)) {
-        assert_eq!(vet_page(&page), Ok(()));
-        assert!(vet_page(&Page { rows: page.rows.slice(..page.rows.len() - 1), ..page }).is_err());
+        assert_eq!(validate_page(&page), Ok(()));
+        assert!(validate_page(&Page { rows: page.rows.slice(..page.rows.len() - 1), ..page }).is_err());
     }
 }

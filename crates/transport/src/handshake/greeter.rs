@@ -10,9 +10,9 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Of one core.
+/// The part of one core that the thread may use.
 const SHARE: f64 = 0.5;
-/// Rest is saved up for this long, so that a short burst runs at full speed.
+/// The thread may be this far ahead of its share, so that a short burst of handshakes runs at full speed.
 const SAVED_UP: Duration = Duration::from_millis(400);
 
 static RUNTIME: LazyLock<Handle> = LazyLock::new(|| {

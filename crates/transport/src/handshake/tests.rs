@@ -188,14 +188,14 @@ async fn a_caller_that_has_left_is_noticed_behind_what_it_sent() {
             tokio::task::yield_now().await;
         }
     };
-    tokio::time::timeout(10 * PATIENCE, noticed).await.unwrap();
+    tokio::time::timeout(10 * HANDSHAKE_TIMEOUT, noticed).await.unwrap();
 }
 
 /// A member of the cluster that `map` describes, under whatever name and number it likes.
 fn member(map: &ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
     let mut transport = transport(CLUSTER, name, None);
     transport.me.membership =
-        Some(Membership { cluster: map.creation.cluster, id, arrival: Arrival::default() });
+        Some(MemberInfo { cluster: map.creation.cluster, id, arrival: Arrival::default() });
     transport.peers = Some(Peers::new(Directory::new(map.clone()), Default::default()));
     Arc::new(transport)
 }
@@ -203,7 +203,7 @@ fn member(map: &ClusterMap, name: &str, id: NodeId) -> Arc<Transport> {
 #[tokio::test]
 async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_open() {
     let map = quorate_cluster::testing::cluster(1, 1);
-    let [a, b, ..] = RegionId::ALL.map(|seat| map.region(seat)[0].clone());
+    let [a, b, ..] = RegionId::ALL.map(|region| map.region(region)[0].clone());
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let (server, (admit, mut admitted)) = (member(&map, &a.name, a.id), mpsc::unbounded_channel());
@@ -222,13 +222,13 @@ async fn only_members_may_call_and_a_retirement_ends_the_connections_that_are_op
     let reading = tokio::spawn(async move { accepted.connection.inbox.fill().await });
     tokio::task::yield_now().await;
     peers.enforce(&quorate_cluster::testing::with_retired(map, b.id));
-    assert!(tokio::time::timeout(10 * PATIENCE, reading).await.unwrap().unwrap().is_err());
+    assert!(tokio::time::timeout(10 * HANDSHAKE_TIMEOUT, reading).await.unwrap().unwrap().is_err());
 }
 
 #[tokio::test]
 async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says() {
     let stale = quorate_cluster::testing::cluster(1, 1);
-    let [a, b, ..] = RegionId::ALL.map(|seat| stale.region(seat)[0].clone());
+    let [a, b, ..] = RegionId::ALL.map(|region| stale.region(region)[0].clone());
     let server = member(&quorate_cluster::testing::with_retired(stale.clone(), b.id), &a.name, a.id);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -238,7 +238,7 @@ async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says()
         Purpose::Stream(Partition(0)),
         Purpose::Control,
         Purpose::Locate,
-        Purpose::Join { seat: b.id.region },
+        Purpose::Join { region: b.id.region },
     ] {
         for name in [b.name.clone(), b.name.to_uppercase()] {
             let dialed = member(&stale, &name, b.id).dial_address(&address, None, purpose.clone()).await;

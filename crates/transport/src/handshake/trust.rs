@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use quorate_protocol::RegionId;
 
-use super::{Dialed, Greeted, PATIENCE, Purpose, Transport};
+use super::{Dialed, Greeted, HANDSHAKE_TIMEOUT, Purpose, Transport};
 use crate::identity::{Arrival, Identity, Refusal};
 use crate::peers::Peers;
 use crate::tripwire::Tripwire;
@@ -16,7 +16,7 @@ impl Transport {
     /// there: a node must not introduce itself to a copy of a member, which might take it for one of its own.
     pub async fn locate(self: &Arc<Self>, address: &str, region: Option<RegionId>) -> io::Result<Dialed> {
         let probe = async { self.greet(self.connect(address, region).await?, None, Purpose::Probe).await };
-        let Greeted { peer, opened, .. } = tokio::time::timeout(PATIENCE, probe).await??;
+        let Greeted { peer, opened, .. } = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await??;
         self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire)
             .await
             .map_err(io::Error::other)?;
@@ -29,7 +29,7 @@ impl Transport {
             let socket = self.connect(address, Some(member.id.region)).await?;
             self.greet(socket, Some(member), Purpose::Probe).await
         };
-        match tokio::time::timeout(PATIENCE, probe).await {
+        match tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await {
             Ok(Ok(Greeted { peer, verdict: None, .. }))
                 if peer.membership.is_some() && peer.process != process =>
             {
@@ -42,7 +42,7 @@ impl Transport {
     /// Fails if the callee belongs to another creation of the cluster, or to a fork of this one.
     ///
     /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
-    /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in turn
+    /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in probing
     /// knows only an older copy of it. Each half happens alone without harm: a node returns after a clone has
     /// stood in for it, or a node moves. Both at once mean that the two have had different histories.
     pub(super) fn check_lineage(
@@ -136,10 +136,10 @@ impl Transport {
         member: &Member,
         peer: &Identity,
     ) -> Result<(), Refusal> {
-        let turn = peers.probing(member.id).lock_owned().await;
+        let probing = peers.probing(member.id).lock_owned().await;
         let (transport, peers, member, peer) = (self.clone(), peers.clone(), member.clone(), peer.clone());
         let probe = tokio::spawn(async move {
-            let _turn = turn;
+            let _probing = probing;
             if !peers.is_bound(member.id, peer.process) {
                 transport.check_sole(&member, &peers.address(&member), peer.process).await?;
                 peers.bind(&member, &peer, None);

@@ -27,10 +27,12 @@ use crate::frame::{Connection, Inbox, Outbox, decode};
 use crate::handshake::{Dialed, Purpose, Transport};
 use quorate_cluster::Directory;
 
+/// How often a silent peer is pinged while calls wait for it.
 const PING_EVERY: Duration = Duration::from_millis(100);
-/// Two round trips are added to this.
+/// A peer that is silent for this long, and for two round trips more, counts as unreachable.
 const TOLERATED_SILENCE: Duration = Duration::from_millis(400);
-/// After this and a round trip, a ping is overdue. That is reason to ask another node as well.
+/// A peer that is silent for this long, and for one round trip more, counts as quiet. That is a reason to ask another
+/// node as well.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(190);
 const REDIAL_EVERY: Duration = Duration::from_millis(200);
 /// A first connection to another region takes three round trips, of a length not yet known.
@@ -40,13 +42,16 @@ const IDLE: Duration = Duration::from_secs(30);
 /// Calls that are larger than this share a second connection, and delay only each other.
 const LARGE_CALL: usize = 64 << 10;
 /// Bytes that may wait to be sent, before calls are refused.
-const LARGEST_BACKLOG: usize = 64 << 20;
+const MAX_BACKLOG: usize = 64 << 20;
 
 /// Why a call got no answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Failure {
     /// The peer is down, paused or cut off. If the question was `sent`, the peer may have acted on it.
-    Unreachable { sent: bool },
+    Unreachable {
+        /// Whether the question may have reached the peer.
+        sent: bool,
+    },
     /// Too much waits to be sent to the peer already, so the question was not sent.
     Backlogged,
 }
@@ -98,7 +103,8 @@ impl Client {
         Arc::new(Client { purpose, on_connect, me, transport, directory, channels: RwLock::default() })
     }
 
-    /// `size` is about how many bytes the question has. The caller enforces the deadline.
+    /// Asks a peer a question of about `size` bytes, and waits for its answer. The peer is told the deadline, but the
+    /// caller must enforce it.
     pub async fn call<A: DeserializeOwned>(
         self: &Arc<Self>,
         peer: NodeId,
@@ -111,12 +117,12 @@ impl Client {
             .conversation()
             .await
             .ok_or(Failure::Unreachable { sent: false })?;
-        if conversation.outbox.backlog() > LARGEST_BACKLOG {
+        if conversation.outbox.backlog() > MAX_BACKLOG {
             return Err(Failure::Backlogged);
         }
         let (call, answer) = conversation.begin().ok_or(Failure::Unreachable { sent: false })?;
-        let patience = deadline.saturating_duration_since(Instant::now());
-        conversation.outbox.send(&(Header { id: call.id, patience }, question));
+        let time_left = deadline.saturating_duration_since(Instant::now());
+        conversation.outbox.send(&(Header { id: call.id, time_left }, question));
         let lost = Failure::Unreachable { sent: true };
         decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)
     }
@@ -126,7 +132,7 @@ impl Client {
         if let Some(conversation) = self.connected(peer) {
             conversation
                 .outbox
-                .send(&(Header { id: conversation.next_id(), patience: Duration::ZERO }, question));
+                .send(&(Header { id: conversation.next_id(), time_left: Duration::ZERO }, question));
         }
     }
 
@@ -201,7 +207,7 @@ impl Client {
 
     /// Attempts overlap, and the first to succeed wins.
     async fn connect(&self, peer: NodeId, channel: &Channel) -> Dialed {
-        let patience = if peer.region == self.me.region { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
+        let max_wait = if peer.region == self.me.region { TOLERATED_SILENCE } else { FIRST_DIAL_ABROAD };
         let (mut dials, attempts) = (JoinSet::new(), Arc::new(Attempts::default()));
         let mut waited = Duration::ZERO;
         loop {
@@ -222,7 +228,7 @@ impl Client {
                 return dialed;
             }
             waited += REDIAL_EVERY;
-            if waited >= patience {
+            if waited >= max_wait {
                 channel.hang_up();
             }
         }
@@ -266,7 +272,7 @@ struct Call<'a> {
 impl Drop for Call<'_> {
     fn drop(&mut self) {
         if self.conversation.take(self.id).is_some() {
-            self.conversation.outbox.send(&Header { id: self.id, patience: Duration::ZERO });
+            self.conversation.outbox.send(&Header { id: self.id, time_left: Duration::ZERO });
         }
     }
 }
@@ -351,7 +357,7 @@ impl Conversation {
                 if silence >= TOLERATED_SILENCE + 2 * self.round_trip() {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
-                self.outbox.send(&Header { id: PING, patience: Duration::ZERO });
+                self.outbox.send(&Header { id: PING, time_left: Duration::ZERO });
             }
         }
     }

@@ -15,7 +15,7 @@ use crate::frame::{Connection, Inbox, Outbox, decode};
 
 /// The id of no call. It is echoed at once.
 pub const PING: u64 = 0;
-const LONGEST_PATIENCE: Duration = Duration::from_secs(3600);
+const MAX_TIME_LEFT: Duration = Duration::from_secs(3600);
 
 /// A larger answer waits until the connection's backlog is short, so that small ones never wait behind many.
 const LARGE_ANSWER: usize = 64 << 10;
@@ -30,7 +30,7 @@ type Open = Mutex<FxHashMap<u64, oneshot::Sender<()>>>;
 pub struct Header {
     pub id: u64,
     /// What is left of the caller's deadline.
-    pub patience: Duration,
+    pub time_left: Duration,
 }
 
 /// The way back to one caller.
@@ -39,12 +39,14 @@ pub struct Responder {
     open: Weak<Open>,
     abandoned: oneshot::Receiver<()>,
     id: u64,
+    /// When the caller stops waiting.
     pub deadline: Instant,
     /// The bytes of the question.
     pub size: usize,
 }
 
 impl Responder {
+    /// Sends the answer at once.
     pub fn send<A: Serialize>(self, answer: A) {
         self.outbox.send(&(self.id, answer));
     }
@@ -96,7 +98,7 @@ async fn listen<Q: DeserializeOwned>(
         let (now, mut whole) = (Instant::now(), false);
         while let Some(frame) = inbox.pop()? {
             whole = true;
-            let (Header { id, patience }, question) =
+            let (Header { id, time_left }, question) =
                 postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
             if id == PING {
                 outbox.send(&PING);
@@ -106,7 +108,7 @@ async fn listen<Q: DeserializeOwned>(
                 open.lock().remove(&id);
                 continue;
             }
-            let (deadline, size) = (now + patience.min(LONGEST_PATIENCE), frame.len());
+            let (deadline, size) = (now + time_left.min(MAX_TIME_LEFT), frame.len());
             let (waiting, abandoned) = oneshot::channel();
             open.lock().insert(id, waiting);
             let (outbox, open) = (outbox.clone(), Arc::downgrade(&open));
@@ -140,7 +142,7 @@ mod tests {
                 stopped.send(question)
             });
         }));
-        let header = |id| Header { id, patience: LONGEST_PATIENCE };
+        let header = |id| Header { id, time_left: MAX_TIME_LEFT };
         caller.send(&(header(1), 11u8)).await.unwrap();
         caller.send(&(header(2), 22u8)).await.unwrap();
         caller.send(&header(2)).await.unwrap();

@@ -23,21 +23,21 @@ pub struct Evidence {
 }
 
 impl Evidence {
-    pub fn add(&mut self, seat: RegionId, checksum: Checksum) {
-        self.seen.push((seat, checksum));
-        self.damaged = self.damaged.without(seat);
+    pub fn add(&mut self, region: RegionId, checksum: Checksum) {
+        self.seen.push((region, checksum));
+        self.damaged = self.damaged.without(region);
     }
 
     /// The furthest that a replica was seen to have applied.
-    pub fn applied(&self, seat: RegionId) -> Slot {
-        self.seen.iter().filter(|(of, _)| *of == seat).map(|(_, sum)| sum.applied).max().unwrap_or_default()
+    pub fn applied(&self, region: RegionId) -> Slot {
+        self.seen.iter().filter(|(of, _)| *of == region).map(|(_, sum)| sum.applied).max().unwrap_or_default()
     }
 
     pub fn conclusion(&self, replicas: RegionSet) -> Conclusion {
         let mut slots = BTreeMap::<Slot, BTreeMap<(u64, u64), RegionSet>>::new();
-        for &(seat, Checksum { applied, log, rows }) in &self.seen {
+        for &(region, Checksum { applied, log, rows }) in &self.seen {
             let camp = slots.entry(applied).or_default().entry((log, rows)).or_default();
-            *camp = camp.with(seat);
+            *camp = camp.with(region);
         }
         let witnesses =
             |camps: &BTreeMap<_, RegionSet>| camps.values().map(|camp| camp.count()).sum::<usize>();
@@ -51,12 +51,12 @@ impl Evidence {
         let mut linked: RegionSet = replicas.iter().take(1).collect();
         for _ in replicas.iter() {
             for camp in slots.values().flat_map(BTreeMap::values) {
-                if camp.iter().any(|seat| linked.contains(seat)) {
+                if camp.iter().any(|region| linked.contains(region)) {
                     linked = linked.iter().chain(camp.iter()).collect();
                 }
             }
         }
-        if replicas.iter().all(|seat| linked.contains(seat) && !self.damaged.contains(seat)) {
+        if replicas.iter().all(|region| linked.contains(region) && !self.damaged.contains(region)) {
             Conclusion::Same
         } else {
             Conclusion::Open
@@ -68,16 +68,16 @@ impl Evidence {
 mod tests {
     use super::*;
 
-    /// Each sighting is a seat, a slot, and the hashes of its log and of its rows.
+    /// Each sighting is a region, a slot, and the hashes of its log and of its rows.
     fn conclude(sightings: &[(usize, u64, u64, u64)]) -> Conclusion {
         let mut evidence = Evidence::default();
-        for &(seat, slot, log, rows) in sightings {
-            evidence.add(RegionId::ALL[seat], Checksum { applied: Slot(slot), log, rows });
+        for &(region, slot, log, rows) in sightings {
+            evidence.add(RegionId::ALL[region], Checksum { applied: Slot(slot), log, rows });
         }
-        evidence.conclusion(seats(&[0, 1, 2]))
+        evidence.conclusion(regions(&[0, 1, 2]))
     }
 
-    fn seats(numbers: &[usize]) -> RegionSet {
+    fn regions(numbers: &[usize]) -> RegionSet {
         numbers.iter().map(|&number| RegionId::ALL[number]).collect()
     }
 
@@ -90,8 +90,11 @@ mod tests {
 
     #[test]
     fn a_difference_at_any_slot_names_the_odd_one_out() {
-        let differs =
-            |in_log| Conclusion::Differs { slot: Slot(9), in_log, camps: vec![seats(&[0, 2]), seats(&[1])] };
+        let differs = |in_log| Conclusion::Differs {
+            slot: Slot(9),
+            in_log,
+            camps: vec![regions(&[0, 2]), regions(&[1])],
+        };
         assert_eq!(conclude(&[(0, 9, 5, 5), (1, 9, 5, 4), (2, 9, 5, 5)]), differs(false));
         assert_eq!(conclude(&[(0, 9, 5, 5), (1, 9, 4, 5), (2, 9, 5, 5), (1, 8, 3, 3)]), differs(true));
     }

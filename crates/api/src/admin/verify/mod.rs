@@ -24,19 +24,21 @@ use evidence::{Conclusion, Evidence};
 use replica::Survey;
 pub use replica::{survey, watch};
 
-/// One group may hold gigabytes.
-const PATIENCE: Duration = Duration::from_secs(500);
+/// The time that a replica has for one question. It is long because one group may hold gigabytes.
+const QUESTION_TIMEOUT: Duration = Duration::from_secs(500);
 const WATCHES_MS: [u64; 7] = [0, 0, 400, 1000, 1000, 2000, 3000];
 /// Longer watches are for the few busy groups. Many open ones mean that a replica is far behind.
 const MAX_WATCHED: usize = 64;
 const MAX_FINDINGS: usize = 100;
 
+/// What a comparison of replicas has found.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Verdict {
-    /// Counts of groups.
+    /// How many groups are the same at all replicas.
     pub same: u64,
+    /// How many groups differ.
     pub different: u64,
-    /// A replica stayed behind the others, or stayed damaged, so they could not be compared.
+    /// How many groups could not be compared, because a replica stayed behind the others or stayed damaged.
     pub behind: u64,
     /// The copies that could not be read. Those that were repaired in time have been compared after all.
     pub damaged: u64,
@@ -46,16 +48,21 @@ pub struct Verdict {
     pub absent: BTreeMap<String, String>,
 }
 
+/// A group that is different, or that could not be compared.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Finding {
+    /// The group's id, in hexadecimal.
     pub group: String,
     /// The group's root key, if the node that was asked has a copy to read it from.
     pub key: Option<String>,
+    /// Whether its replicas differ. Otherwise they could not be compared.
     pub different: bool,
+    /// What each replica has, in words.
     pub detail: String,
 }
 
 impl Verdict {
+    /// Adds what was found in another shard.
     pub fn merge(&mut self, other: Verdict) {
         self.same += other.same;
         self.different += other.different;
@@ -103,13 +110,13 @@ impl Inquiry {
         let surveys = self.ask_all::<Survey>(&Question::Survey { first, last }).await;
         let through = surveys.iter().map(|(_, survey)| survey.through).min().unwrap_or(last);
         let mut open = BTreeMap::<GroupId, Evidence>::new();
-        for (seat, survey) in surveys {
+        for (region, survey) in surveys {
             for (group, checksum) in survey.groups.into_iter().filter(|(group, _)| *group <= through) {
-                open.entry(group).or_default().add(seat, checksum);
+                open.entry(group).or_default().add(region, checksum);
             }
             for group in survey.damaged.into_iter().filter(|group| *group <= through) {
                 let evidence = open.entry(group).or_default();
-                evidence.damaged = evidence.damaged.with(seat);
+                evidence.damaged = evidence.damaged.with(region);
                 self.verdict.damaged += 1;
             }
         }
@@ -120,18 +127,18 @@ impl Inquiry {
             }
             let most = if length.is_zero() { usize::MAX } else { MAX_WATCHED };
             let question = Question::Watch { groups: open.keys().copied().take(most).collect(), length };
-            for (seat, seen) in self.ask_all::<Vec<(GroupId, Checksum)>>(&question).await {
+            for (region, seen) in self.ask_all::<Vec<(GroupId, Checksum)>>(&question).await {
                 for (group, checksum) in seen {
-                    open.entry(group).and_modify(|evidence| evidence.add(seat, checksum));
+                    open.entry(group).and_modify(|evidence| evidence.add(region, checksum));
                 }
             }
         }
         self.settle(&mut open).await;
         self.verdict.behind += open.len() as u64;
         for (group, evidence) in open.into_iter().take(MAX_FINDINGS) {
-            let at = |seat| match evidence.damaged.contains(seat) {
-                true => format!("{} DAMAGED", self.name(seat)),
-                false => format!("{} at slot {}", self.name(seat), evidence.applied(seat).0),
+            let at = |region| match evidence.damaged.contains(region) {
+                true => format!("{} DAMAGED", self.name(region)),
+                false => format!("{} at slot {}", self.name(region), evidence.applied(region).0),
             };
             let detail = self.replicas.iter().map(at).collect::<Vec<_>>().join(", ");
             self.note(group, false, detail).await;
@@ -141,14 +148,16 @@ impl Inquiry {
 
     async fn ask_all<T: DeserializeOwned>(&mut self, question: &Question) -> Vec<(RegionId, T)> {
         let asked = self.replicas;
-        let asking = asked.iter().map(|seat| ask(&self.node, self.holders[seat.index()], question, PATIENCE));
+        let asking = asked
+            .iter()
+            .map(|region| ask(&self.node, self.holders[region.index()], question, QUESTION_TIMEOUT));
         let mut answers = Vec::new();
-        for (seat, answer) in asked.iter().zip(join_all(asking).await) {
+        for (region, answer) in asked.iter().zip(join_all(asking).await) {
             match answer {
-                Ok(answer) => answers.push((seat, answer)),
+                Ok(answer) => answers.push((region, answer)),
                 Err(why) => {
-                    self.replicas = self.replicas.without(seat);
-                    self.verdict.absent.insert(self.name(seat), why);
+                    self.replicas = self.replicas.without(region);
+                    self.verdict.absent.insert(self.name(region), why);
                 }
             }
         }
@@ -163,7 +172,7 @@ impl Inquiry {
                 Conclusion::Open => drop(open.insert(group, evidence)),
                 Conclusion::Differs { slot, in_log, camps } => {
                     let names = |camp: &RegionSet| {
-                        camp.iter().map(|seat| self.name(seat)).collect::<Vec<_>>().join(", ")
+                        camp.iter().map(|region| self.name(region)).collect::<Vec<_>>().join(", ")
                     };
                     let camps = camps.iter().map(names).collect::<Vec<_>>().join(" against ");
                     let what = if in_log { "logs" } else { "rows" };
@@ -184,7 +193,7 @@ impl Inquiry {
         self.verdict.note(Finding { group: group.to_string(), key, different, detail });
     }
 
-    fn name(&self, seat: RegionId) -> String {
-        name_of(&self.node, self.holders[seat.index()])
+    fn name(&self, region: RegionId) -> String {
+        name_of(&self.node, self.holders[region.index()])
     }
 }

@@ -12,7 +12,7 @@ const GROUPS_PER_SURVEY: usize = 10_000;
 /// No further checksum is begun after this long, unless it is a group's first.
 const EFFORT: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(3);
-const LONGEST_WATCH: Duration = Duration::from_secs(3);
+const MAX_WATCH_TIME: Duration = Duration::from_secs(3);
 const MOMENTS_PER_GROUP: usize = 16;
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +70,7 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
                 kept.truncate(MOMENTS_PER_GROUP);
             }
         }
-        if began.elapsed() >= length.min(LONGEST_WATCH) {
+        if began.elapsed() >= length.min(MAX_WATCH_TIME) {
             break;
         }
         std::thread::sleep(LOOK_EVERY);

@@ -18,7 +18,7 @@ use crate::client::{Channel, Method, Routes, pb};
 
 /// Several, so that no limit on one connection holds the neighbour back.
 const CONNECTIONS_PER_NODE: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// Long enough for a small request to arrive and be started.
 const HANG_UP_AFTER: Duration = Duration::from_millis(20);
 const PRELOADS_AT_ONCE: usize = 5;
@@ -51,7 +51,7 @@ impl Neighbour {
     /// Writes the entities that the loads work on.
     pub async fn preload(&self) -> Result<()> {
         let write = async |(caller, commit): (usize, Bytes)| {
-            let give_up = Instant::now() + 3 * PATIENCE;
+            let give_up = Instant::now() + 3 * CALL_TIMEOUT;
             loop {
                 match self.call(caller, Method::Commit, commit.clone()).await {
                     Err(status) if status.code() == Code::Unavailable && Instant::now() < give_up => {
@@ -99,7 +99,7 @@ impl Neighbour {
 
     async fn call(&self, caller: usize, method: Method, request: Bytes) -> Result<Bytes, Status> {
         let channel = &self.channels[caller % self.channels.len()];
-        let answer = channel.call_for(loads::PROJECT, method, request, Instant::now() + PATIENCE).await;
+        let answer = channel.call_for(loads::PROJECT, method, request, Instant::now() + CALL_TIMEOUT).await;
         let mut tally = self.tally.get();
         *match answer.as_ref().map_err(Status::code) {
             Ok(_) | Err(Code::Aborted) => &mut tally.answered,

@@ -57,7 +57,7 @@ impl Options {
         ensure!(!loads.is_empty(), "no load has any of {:?} in its name", self.only);
         let site = Site::open(&self.site).await?;
         self.as_neighbour(&site, async |neighbour| neighbour.preload().await).await??;
-        let mut mail = Mail::new(&self.mail, site.seed, site.crew.clone())?;
+        let mut mail = Mail::new(&self.mail, site.seed, site.generator.clone())?;
         mail.preload().await?;
 
         let (usual, turn) = (self.mail.load(), self.seconds + REST);
@@ -95,7 +95,7 @@ impl Options {
         work: impl AsyncFnOnce(&Neighbour) -> T + Send + 'static,
     ) -> Result<T> {
         let (routes, cores, (ended, has_ended)) =
-            (site.crew.routes.clone(), self.neighbour_cores.clone(), oneshot::channel::<()>());
+            (site.generator.routes.clone(), self.neighbour_cores.clone(), oneshot::channel::<()>());
         let thread = std::thread::spawn(move || {
             let _ended = ended;
             if !cores.is_empty() {

@@ -1,0 +1,34 @@
+//! An encoded reply, as `datastore` builds it and `server` sends it.
+
+/// The bytes that gRPC puts before each message. They say whether it is compressed, and how long it is.
+pub const HEADER: usize = 5;
+
+/// An encoded reply, with room in front for the frame header so that it need not be copied.
+pub struct Message(Vec<u8>);
+
+impl Message {
+    /// The reply that `write` appends, which should take about `capacity` bytes.
+    pub fn build(capacity: usize, write: impl FnOnce(&mut Vec<u8>)) -> Message {
+        let mut framed = Vec::with_capacity(HEADER + capacity);
+        framed.extend_from_slice(&[0; HEADER]);
+        write(&mut framed);
+        let length = (framed.len() - HEADER) as u32;
+        framed[1..HEADER].copy_from_slice(&length.to_be_bytes());
+        Message(framed)
+    }
+
+    /// Encodes a reply.
+    pub fn of(reply: &impl prost::Message) -> Message {
+        Message::build(reply.encoded_len(), |out| reply.encode_raw(out))
+    }
+
+    /// The reply without its header.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0[HEADER..]
+    }
+
+    /// The reply with its header, as gRPC sends it.
+    pub fn into_framed(self) -> Vec<u8> {
+        self.0
+    }
+}
