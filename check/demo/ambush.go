@@ -81,7 +81,7 @@ func (s *Storms) relapse(region string) {
 }
 
 // stutter pauses a move's old nodes again and again, each time for a little less than a lease.
-// So they wake with reads waiting and a lease in hand, and have not heard that a seat has gone.
+// So they wake with reads waiting and a lease in hand, and have not heard that a replica has moved.
 func (s *Storms) stutter(region string) {
 	sources, _ := s.moveShards(region)
 	s.fail(s.cluster("rebalance", "--no-wait", "--at-once", "16"))
