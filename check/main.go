@@ -29,6 +29,7 @@ type options struct {
 
 	binary, readers, faults string
 	nodesPerRegion, port    int
+	partitions              int
 	// demoFlags are whatever follows "--".
 	demoFlags []string
 
@@ -54,6 +55,7 @@ func parseFlags() options {
 	flag.StringVar(&o.faults, "faults", strings.Join(demo.FaultNames(), ","), "the kinds of fault to draw from")
 	flag.BoolVar(&o.secure, "secure", false, "run the demo with TLS and tokens, and revoke tokens during the run")
 	flag.IntVar(&o.nodesPerRegion, "nodes-per-region", 1, "the demo's size")
+	flag.IntVar(&o.partitions, "partitions", 4, "the demo's partitions; each start of a node draws between one worker and this many")
 	flag.IntVar(&o.port, "port", 0, "the demo's first port (default: free ones)")
 	flag.StringVar(&o.hostile, "hostile", strings.Join(hostile.Names(), ","), "the kinds of hostile client that run beside the ordinary load")
 	flag.DurationVar(&o.calm, "calm", 15*time.Second, "how long the demo is left without faults, before every sixth round; no ordinary request may fail then")
@@ -75,8 +77,8 @@ func main() {
 	switch {
 	case o.judge != "":
 		err = judgeFile(o.judge)
-	case o.rate <= 0 || o.storm <= 0:
-		err = errors.New("--rate and --storm must be above zero")
+	case o.rate <= 0 || o.storm <= 0 || o.partitions <= 0:
+		err = errors.New("--rate, --storm and --partitions must be above zero")
 	case o.endpoints != "":
 		err = inFolder(o, func(r run) error { return r.examineEndpoints(ctx) })
 	default:

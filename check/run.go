@@ -77,7 +77,7 @@ func (r run) examineDemo(ctx context.Context) error {
 	}
 	kinds := strings.FieldsFunc(r.faults, func(c rune) bool { return c == ',' })
 	flags := slices.Concat([]string{"--port", strconv.Itoa(r.port), "--readers", r.readers, "--indexes", indexes,
-		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion)}, demo.Flags(kinds), r.demoFlags)
+		"--nodes-per-region", strconv.Itoa(r.nodesPerRegion), "--partitions", strconv.Itoa(r.partitions)}, demo.Flags(kinds), r.demoFlags)
 	if r.secure {
 		flags = append(flags, "--secure")
 	}
@@ -109,19 +109,23 @@ func (r run) examineDemo(ctx context.Context) error {
 		client.Secure(trust, token)
 		defer func() { fmt.Printf("%d requests with revoked tokens were answered\n", storms.RevokedTokensShown()) }()
 	}
+	if err := storms.VaryWorkers(r.partitions); err != nil {
+		return err
+	}
 	clients, err := r.connect(storms.Nodes())
 	if err != nil {
 		return err
 	}
 	storms.NodesChanged = clients.use
 	if err = r.examine(ctx, clients, storms); err == nil {
-		err = storms.Verify()
+		err = errors.Join(storms.Verify(), storms.Effects.Check())
 	}
 	total := 0
 	for _, count := range storms.Faults {
 		total += count
 	}
 	fmt.Printf("%d faults: %s\n", total, strings.TrimPrefix(fmt.Sprint(storms.Faults), "map"))
+	fmt.Println(&storms.Effects)
 	return err
 }
 

@@ -79,7 +79,7 @@ func increment(op *history.Op, cell string, amount int64) *pb.Mutation {
 func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 	var sums history.Cells
 	answer := n.call(timeout, func(ctx context.Context) error {
-		reply, err := n.api.Commit(ctx, c.request)
+		reply, err := n.api().Commit(ctx, c.request)
 		if err != nil {
 			return err
 		}
@@ -103,7 +103,7 @@ func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 // Rollback asks that a transaction of the group's project never commit.
 func (n *Node) Rollback(group string, transaction []byte, timeout time.Duration) history.Answer {
 	answer := n.call(timeout, func(ctx context.Context) error {
-		_, err := n.api.Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction})
+		_, err := n.api().Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction})
 		return err
 	})
 	answer.Rollback = true

@@ -6,6 +6,7 @@ package client
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -20,22 +21,42 @@ import (
 	"quorate/check/history"
 )
 
-// Node is a connection to one node of the store.
+// connectionsToANode is how many connections a Node has. The store gives each connection to one of
+// its workers, so the calls of one transaction arrive on different workers.
+const connectionsToANode = 4
+
+// Node is a client of one node of the store. It sends each call on a connection that is chosen at random.
 type Node struct {
 	Name, Region string
-	connection   *grpc.ClientConn
-	api          pb.DatastoreClient
-	dials        *atomic.Int64
+	connections  []*connection
+}
+
+// connection is a gRPC channel, and the count of its attempts to connect.
+type connection struct {
+	*grpc.ClientConn
+	dials atomic.Int64
 }
 
 // Dial connects lazily, and reconnects eagerly: a node's first moments after a
 // restart are among those most worth examining.
 func Dial(name, region, endpoint string) (*Node, error) {
+	node := &Node{Name: name, Region: region}
+	for range connectionsToANode {
+		c, err := connect(endpoint)
+		if err != nil {
+			return nil, errors.Join(err, node.Close())
+		}
+		node.connections = append(node.connections, c)
+	}
+	return node, nil
+}
+
+func connect(endpoint string) (c *connection, err error) {
 	const window = 16 << 20
-	dials := new(atomic.Int64)
-	connection, err := grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
+	c = new(connection)
+	c.ClientConn, err = grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			dials.Add(1)
+			c.dials.Add(1)
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}),
 		grpc.WithNoProxy(),
@@ -46,17 +67,31 @@ func Dial(name, region, endpoint string) (*Node, error) {
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}))...)
-	if err != nil {
-		return nil, err
-	}
-	return &Node{name, region, connection, pb.NewDatastoreClient(connection), dials}, nil
+	return c, err
+}
+
+func (n *Node) anyConnection() *connection { return n.connections[rand.IntN(len(n.connections))] }
+
+func (n *Node) api() pb.DatastoreClient { return pb.NewDatastoreClient(n.anyConnection()) }
+
+// Line is a client of a node that uses only one connection, and so can tell whether the node has restarted.
+type Line struct{ *Node }
+
+// Line chooses one of the node's connections.
+func (n *Node) Line() Line {
+	return Line{&Node{Name: n.Name, Region: n.Region, connections: []*connection{n.anyConnection()}}}
 }
 
 // Dials counts the attempts to connect. If it is the same after two answers, the node did not restart between them.
-func (n *Node) Dials() int64 { return n.dials.Load() }
+func (l Line) Dials() int64 { return l.connections[0].dials.Load() }
 
-// Close ends the connection.
-func (n *Node) Close() error { return n.connection.Close() }
+// Close ends the connections.
+func (n *Node) Close() (err error) {
+	for _, c := range n.connections {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
 
 // call runs one request and says how it ended.
 func (n *Node) call(timeout time.Duration, request func(context.Context) error) history.Answer {

@@ -11,5 +11,5 @@ import (
 
 // Call sends a request that the caller builds itself, and says how it ended.
 func (n *Node) Call(timeout time.Duration, request func(context.Context, pb.DatastoreClient) error) history.Answer {
-	return n.call(timeout, func(ctx context.Context) error { return request(ctx, n.api) })
+	return n.call(timeout, func(ctx context.Context) error { return request(ctx, n.api()) })
 }

@@ -70,7 +70,7 @@ func (v *View) adopt(transaction []byte) error {
 func (v *View) Begin() history.Answer {
 	v.Op.How += ", begin"
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api.BeginTransaction(ctx, &pb.BeginTransactionRequest{
+		reply, err := v.Node.api().BeginTransaction(ctx, &pb.BeginTransactionRequest{
 			ProjectId: Project(v.Op.Group), TransactionOptions: transactionOptions(v.Mode)})
 		if err != nil {
 			return err
@@ -89,7 +89,7 @@ func (v *View) Lookup(cells []string) history.Answer {
 		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
 	}
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api.Lookup(ctx, request)
+		reply, err := v.Node.api().Lookup(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (v *View) Query(scan history.Scan) history.Answer {
 		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
 	}
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api.RunQuery(ctx, request)
+		reply, err := v.Node.api().RunQuery(ctx, request)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -71,13 +72,23 @@ func (s *Storms) freeAddress(beside string) string {
 	return listener.Addr().String()
 }
 
+// editingConfigs keeps two edits of one file from undoing each other.
+var editingConfigs sync.Mutex
+
 // editConfig writes an edited configuration file, such that a node which starts meanwhile reads a whole one.
 func editConfig(from, to string, edit func(string) string) error {
+	editingConfigs.Lock()
+	defer editingConfigs.Unlock()
 	text, err := os.ReadFile(from)
 	if err != nil {
 		return err
 	}
 	return errors.Join(os.WriteFile(to+".new", []byte(edit(string(text))), 0o644), os.Rename(to+".new", to))
+}
+
+// withSetting returns a configuration in which a top-level key has this value, which is in TOML.
+func withSetting(config, key, value string) string {
+	return key + " = " + value + "\n" + regexp.MustCompile(`(?m)^`+key+` = .*\n`).ReplaceAllString(config, "")
 }
 
 // visit has clients and token probes use a node that is no member, for a time or until the storm is calmed.

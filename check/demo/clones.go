@@ -4,7 +4,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"syscall"
@@ -51,7 +50,7 @@ func (s *Storms) copyMachine(original *member) Node {
 	}
 	s.fail(editConfig(original.Config, clone.Config, func(text string) string {
 		for key, value := range settings {
-			text = key + " = " + strconv.Quote(value) + "\n" + regexp.MustCompile(`(?m)^`+key+` = .*\n`).ReplaceAllString(text, "")
+			text = withSetting(text, key, strconv.Quote(value))
 		}
 		return text
 	}))

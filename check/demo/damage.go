@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -40,12 +41,12 @@ func (s *Storms) damage() bool {
 		}
 		s.inject("wipe", m.Name)
 		s.changedDisk(m)
-		s.inject("start", m.Name)
+		s.start(m)
 	})
 	return true
 }
 
-// checkNoStoreGivenUp fails if a node has called its store damaged, although the check has not
+// checkNoStoreGivenUp fails if a node has called its store or a part of it damaged, although the check has not
 // damaged it. The other regions would hide that until it happened at three nodes at once.
 func (s *Storms) checkNoStoreGivenUp() error {
 	for _, m := range s.members {
@@ -53,12 +54,15 @@ func (s *Storms) checkNoStoreGivenUp() error {
 		if len(reports) > m.damageReports && !m.damaged {
 			return fmt.Errorf("BROKEN: a crash, a full disk or a power cut is not damage\n%s logged: %s", m.Name, reports[m.damageReports])
 		}
+		if m.damaged {
+			s.Effects.damage.count(len(reports) > m.damageReports)
+		}
 		m.damageReports, m.damaged = len(reports), false
 	}
 	return nil
 }
 
-var damageReport = regexp.MustCompile(`ERROR.*store is damaged.*`)
+var damageReport = regexp.MustCompile(`ERROR.*store is damaged.*|copy of a group is damaged.*|the scrubber has found a bad.*|a part of a table cannot be read.*`)
 
 // damageFile cuts, flips, zeroes or deletes a file under folder, and says what it did.
 func damageFile(folder string, random *rand.Rand) (string, error) {
@@ -68,12 +72,18 @@ func damageFile(folder string, random *rand.Rand) (string, error) {
 		return "it has no file", err
 	}
 	victim := chooseFile(files, random)
-	at := random.IntN(int(victim.Size()))
+	// The vote log's files are filled with zeros beforehand, and harm to those would show nothing.
+	data, err := os.ReadFile(victim.path)
+	if err != nil {
+		return "read " + victim.path, err
+	}
+	used := max(1, len(bytes.TrimRight(data, "\x00")))
+	at := random.IntN(used)
 	switch random.IntN(4) {
 	case 0:
 		return "delete " + victim.path, os.Remove(victim.path)
 	case 1:
-		at = pick(random, []int{at, at, at / sector * sector, int(victim.Size()) - 1})
+		at = pick(random, []int{at, at, at / sector * sector, used - 1})
 		return fmt.Sprintf("cut %s from %d to %d bytes", victim.path, victim.Size(), at), os.Truncate(victim.path, int64(at))
 	case 2:
 		// Formats tend to put their headers at round offsets.
@@ -86,7 +96,7 @@ func damageFile(folder string, random *rand.Rand) (string, error) {
 	flips := pick(random, []int{1, 1 + random.IntN(20)})
 	return fmt.Sprintf("flip %d bits in %s", flips, victim.path), rewrite(victim.path, func(data []byte) []byte {
 		for range flips {
-			data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+			data[random.IntN(used)] ^= 1 << random.IntN(8)
 		}
 		return data
 	})

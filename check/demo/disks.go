@@ -129,7 +129,7 @@ func (s *Storms) trim() bool {
 	s.note("empty the logs of all but %s", away)
 	for _, m := range s.idle(in(s.regionsBut(away)...)) {
 		s.inject("kill", m.Name)
-		s.inject("start", m.Name)
+		s.start(m)
 		_ = m.awaitReady(time.Now().Add(2 * time.Second)) // Other faults may keep it from being ready.
 		s.fail(emptyLog(m.Data))
 	}

@@ -152,7 +152,7 @@ func (s *Storms) clearMemory(m *member) {
 
 func (s *Storms) startAfter(m *member, lasts time.Duration) {
 	sleep(lasts, s.calmed)
-	s.inject("start", m.Name)
+	s.start(m)
 }
 
 func (s *Storms) onNodes(most int, do harm) bool {

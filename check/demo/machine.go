@@ -32,6 +32,8 @@ const (
 	holdSyncsFrom
 	diskFull
 	bytesLeft
+	copyOnWrite
+	refusedWrites
 )
 
 // newMachines compiles the shim into the file library, which needs a C compiler.
@@ -64,6 +66,15 @@ func (m *machines) set(node Node, which control, value int64) error {
 	}
 	_, err = file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(value)), 8*int64(which))
 	return errors.Join(err, file.Close())
+}
+
+// get reads a control.
+func (m *machines) get(node Node, which control) (value int64, err error) {
+	controls, err := os.ReadFile(filepath.Join(m.dir, node.Name, "controls"))
+	if err == nil {
+		_, err = binary.Decode(controls[8*which:], binary.NativeEndian, &value)
+	}
+	return value, err
 }
 
 // settle counts everything that a stopped node has written as being on its disk.

@@ -97,6 +97,21 @@ func TestAFullDiskTakesPartOfAWriteAndThenNothing(t *testing.T) {
 	}
 }
 
+func TestAFullDiskRefusesOverwritesOnlyIfItCopiesOnWrite(t *testing.T) {
+	b := newBench(t)
+	b.python("os.write(f, b'a' * 100)")
+	b.must(b.set(b.node, diskFull, 1))
+	if said := b.python("os.write(f, b'b' * 100)"); said != "" {
+		t.Errorf("an overwrite in place failed: %s", said)
+	}
+	b.must(b.set(b.node, copyOnWrite, 1))
+	said := b.python("os.write(f, b'c' * 100)")
+	refused, err := b.get(b.node, refusedWrites)
+	if !strings.Contains(said, "No space left") || b.file()[0] != 'b' || refused != 1 {
+		t.Errorf("%d writes were refused (%v), and the program said %q", refused, err, said)
+	}
+}
+
 func TestAWrongClockShowsTheOffset(t *testing.T) {
 	b := newBench(t)
 	b.must(b.set(b.node, clockOffsetSeconds, -1e6))

@@ -30,6 +30,8 @@ type member struct {
 	cloned bool
 	// cloneEndpoint is where its clones take clients.
 	cloneEndpoint string
+	// workers is the number that its configuration names, which its next start will use.
+	workers int
 	// address is where its peers reach it now.
 	address string
 	// copied means that an older copy of its folder is at hand.

@@ -62,6 +62,10 @@ type Storms struct {
 	NodesChanged func([]Node) error
 	// Faults counts what was injected, by kind. Undoing one is not counted.
 	Faults map[string]int
+	// Effects counts how often the faults of disks reached the store.
+	Effects Effects
+	// partitions is the most workers that a node is given. It is zero if their number is left alone.
+	partitions int
 
 	// episodes are the faults on nodes that have yet to be undone. Closing
 	// calmed undoes them at once.

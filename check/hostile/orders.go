@@ -61,8 +61,8 @@ func callOrders(t *Trial) {
 type misuse struct {
 	*Trial
 	transaction []byte
-	// home began the transaction, and had been dialled so many times before that.
-	home  *client.Node
+	// home is the connection that began the transaction, and had been dialled so many times before that.
+	home  client.Line
 	dials int64
 	// key is the entity that the transaction reads and writes, and that its rival writes.
 	key     *pb.Key
@@ -81,7 +81,7 @@ type misuse struct {
 func (t *Trial) misuse(id int64, calls []call) {
 	mode := pick(t, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadOnly)
 	home := t.begin(t.anyNode(), mode).excused(history.Irregular)
-	m := &misuse{Trial: t, transaction: home.transaction, home: home.node, dials: home.dials, key: t.key(noteKind, id)}
+	m := &misuse{Trial: t, transaction: home.transaction, home: home.line, dials: home.dials, key: t.key(noteKind, id)}
 	how := string(mode) + " begun at " + home.node.Name + ": " + strings.Join(each(calls, func(c call) string { return string(c) }), ", ")
 	concurrent := t.chance(0.3)
 	if concurrent {
@@ -178,7 +178,7 @@ func (m *misuse) homeMayHaveRestarted() bool {
 	if m.calm() {
 		return false
 	}
-	op, _ := m.lookup(caller{node: m.home, eventual: true}, nil, m.key)
+	op, _ := m.lookup(caller{node: m.home.Node, eventual: true}, nil, m.key)
 	return !succeeded(op) || m.home.Dials() != m.dials
 }
 

@@ -35,6 +35,10 @@ static struct controls {
     // Unless this is zero, a sync hangs if its thread has written that many bytes since its last one.
     _Atomic int64_t hold_syncs_from;
     _Atomic int64_t disk_full, bytes_left;
+    // Unless this is zero, overwriting takes room too, as on a file system that copies on write.
+    _Atomic int64_t copy_on_write;
+    // The library counts the writes that it has refused for lack of room.
+    _Atomic int64_t refused_writes;
 } *controls;
 
 // One write that has not been synced. The bytes that it overwrote follow it.
@@ -114,8 +118,12 @@ static ssize_t admit(int descriptor, int64_t length, int64_t offset) {
     if (offset < 0) offset = lseek(descriptor, 0, SEEK_CUR);
     int64_t within = file.status.st_size > offset ? file.status.st_size - offset : 0;
     int64_t overwritten = within < length ? within : length;
-    length = overwritten + take_room(length - overwritten);
-    if (!length) return errno = ENOSPC, -1;
+    int64_t has_room = controls->copy_on_write ? 0 : overwritten, wanted = length;
+    length = has_room + take_room(length - has_room);
+    // The kernel takes a direct write only in whole sectors.
+    if (length < wanted && (flags & O_DIRECT)) length -= length % 512;
+    if (!length) return controls->refused_writes++, errno = ENOSPC, -1;
+    if (overwritten > length) overwritten = length;
     written_since_sync += length;
     if (flags & O_DSYNC) unlink(file.list);
     else note_unsynced(&file, (struct unsynced){offset, length, overwritten});

@@ -86,3 +86,25 @@ impl Budget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_limits_hold_for_all_projects_together_and_nothing_is_left_behind() {
+        let mut budget = Budget::new(Amount { requests: 2, bytes: 100 });
+        let mut admit = |tenant, bytes| {
+            let (tenant, amount) = (Tenant(tenant), budget.amount_of(bytes));
+            budget.check(tenant, Amount::default(), amount, HELD_PER_FREE)?;
+            budget.take(tenant, amount);
+            Ok((tenant, amount))
+        };
+        let first = admit(1, 60).unwrap();
+        assert_eq!(admit(2, 60), Err(Limit::Bytes));
+        let second = admit(2, 40).unwrap();
+        assert_eq!(admit(3, 0), Err(Limit::Requests));
+        [first, second].into_iter().for_each(|(tenant, amount)| budget.give_back(tenant, amount));
+        assert!(budget.held == Amount::default() && budget.by_tenant.is_empty());
+    }
+}

@@ -69,6 +69,13 @@ fn one_project_gets_all_the_requests_that_are_configured_and_another_still_gets_
 }
 
 #[test]
+fn one_project_cannot_fill_a_limit_on_requests() {
+    let mut rig = with_max_requests(75);
+    let held = [GREEDY, MODEST].map(|tenant| rig.fill(Request::new(Class::Call, tenant)));
+    assert_eq!(held.each_ref().map(Vec::len), [75, 19]);
+}
+
+#[test]
 fn one_project_cannot_fill_a_limit_on_bytes_and_a_refusal_names_it() {
     let mut rig = Rig::new(Settings { max_request_bytes: 1000, ..Settings::default() });
     let call = |tenant| Request::new(Class::Call, tenant).holding(50);
@@ -125,6 +132,75 @@ fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connectio
 }
 
 #[test]
+fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wait_to_be_read() {
+    let (mut rig, call) = (Rig::new(Settings::default()), Request::new(Class::Call, GREEDY).costing(1));
+    let in_next_turn = |rig: &mut Rig| {
+        rig.controller.next_turn(rig.now, millis(1));
+        rig.controller.take_decided().iter().filter(|(_, answer)| answer.is_ok()).count()
+    };
+    assert_eq!(rig.fill(call.with(Priority::Bulk)).len(), 128);
+    (0..1000).for_each(|_| _ = rig.admit(call.with(Priority::Bulk)));
+    assert_eq!(in_next_turn(&mut rig), 128);
+
+    // One connection is being read, and another waits for it.
+    let _reading = rig.fill(Request::new(Class::Connection, Tenant::default()));
+    assert_eq!(in_next_turn(&mut rig), 16);
+
+    rig.now += millis(1);
+    let arrived = rig.now;
+    (0..8).for_each(|_| _ = rig.admit(call));
+    rig.controller.next_turn(rig.now, millis(1));
+    let decided = rig.controller.take_decided();
+    let light = decided.iter().filter(|(since, answer)| *since == arrived && answer.is_ok());
+    assert_eq!(light.count(), 8, "a light connection waits for the backlog of another");
+}
+
+#[test]
+fn a_late_call_gives_way_to_a_new_one_and_the_oldest_is_refused_first() {
+    let (mut rig, call) = (with_max_requests(1000), Request::new(Class::Forwarded, GREEDY).costing(256));
+    let _started = rig.fill(call);
+    let oldest = rig.now;
+    rig.pass(millis(200), Load::default());
+    let (_, newest) = (rig.admit(call), rig.now);
+    rig.controller.next_turn(rig.now, millis(1));
+    assert!(matches!(rig.controller.take_decided()[..], [(since, Ok(_))] if since == newest));
+
+    _ = rig.admit(call);
+    rig.now += millis(300);
+    rig.controller.tick(rig.now);
+    assert!(matches!(rig.controller.take_decided()[..], [(since, Err(_))] if since == oldest));
+}
+
+#[test]
+fn what_a_prepaid_commit_costs_is_waited_for_by_those_that_follow() {
+    let (mut rig, commit) = (Rig::new(Settings::default()), Request::new(Class::Commit, GREEDY));
+    rig.pass(millis(200), Load { sync: millis(1000), ..Load::default() });
+    assert!(matches!(rig.admit(commit), Decision::Admitted(_)));
+    let prepaid = commit.costing(100 * MIB as u64).with(Priority::Prepaid);
+    assert!([(); 2].iter().all(|()| matches!(rig.admit(prepaid), Decision::Admitted(_))));
+    assert!(matches!(rig.admit(commit), Decision::Queued));
+    assert!(rig.pass(millis(40), Load::default()).is_empty());
+}
+
+#[test]
+fn endless_reads_fill_neither_the_threads_nor_the_queue_of_another_project() {
+    let (mut rig, read) = (Rig::new(Settings::default()), |tenant| Request::new(Class::LongRead, tenant));
+    let _endless = rig.fill(read(GREEDY));
+    (0..10_000).for_each(|_| _ = rig.admit(read(GREEDY)));
+    let refusals = rig.controller.take_decided();
+    assert!(!refusals.is_empty() && refusals.iter().all(|(_, answer)| answer.is_err()));
+
+    // The second of these has to wait, in a queue that is full, and it is the next to start.
+    rig.now += millis(1);
+    let first = rig.fill(read(MODEST));
+    assert_eq!(first.len(), 1);
+    first.into_iter().for_each(|grant| rig.controller.release(rig.now, grant));
+    let decided = rig.controller.take_decided();
+    assert!(decided.iter().all(|(since, answer)| answer.is_ok() == (*since == rig.now)), "{decided:?}");
+    assert!(decided.iter().any(|(_, answer)| answer.is_ok()));
+}
+
+#[test]
 fn only_a_project_that_took_too_much_of_a_shared_node_waits() {
     let (mut rig, hour) = (Rig::new(Settings::default()), 3_600_000_000);
     let debt = |rig: &Rig, tenant| rig.controller.debt(rig.now, Class::MediumRead, tenant);
@@ -165,13 +241,17 @@ fn requests_whose_callers_have_left_neither_pile_up_nor_are_charged() {
 fn a_project_with_a_backlog_of_long_applies_leaves_a_thread_to_the_others_and_is_behind_alone() {
     let mut rig = Rig::new(Settings::default());
     let apply = |tenant| Request::new(Class::LongApply, tenant);
-    let _running = rig.fill(apply(GREEDY));
+    let (mut running, first) = (rig.fill(apply(GREEDY)), rig.now);
+    rig.now += millis(1);
     (0..100).for_each(|_| _ = rig.admit(apply(GREEDY)));
     assert!(matches!(rig.admit(apply(MODEST)), Decision::Admitted(_)));
     let is_behind = |rig: &Rig, tenant| rig.controller.is_behind(rig.now, Class::LongApply, tenant);
     assert!(!is_behind(&rig, GREEDY));
     assert!(rig.pass(millis(600_000), Load::default()).is_empty(), "a chosen entry is never refused");
     assert!(is_behind(&rig, GREEDY) && !is_behind(&rig, MODEST));
+    rig.controller.release(rig.now, running.pop().unwrap());
+    rig.controller.release(rig.now, running.pop().unwrap());
+    assert!(matches!(rig.controller.take_decided()[..], [(since, Ok(_)), ..] if since == first));
 }
 
 #[test]

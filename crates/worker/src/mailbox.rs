@@ -246,6 +246,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_task_that_never_rests_leaves_time_for_mail_timers_and_other_tasks() {
+        let each = numbered(1);
+        let _restless = each.call(0, |_| {
+            std::future::poll_fn(|cx| {
+                cx.waker().wake_by_ref();
+                Poll::<()>::Pending
+            })
+        });
+        for _ in 0..3 {
+            each.call(0, |_| tokio::time::sleep(std::time::Duration::from_millis(1))).await;
+        }
+    }
+
+    #[tokio::test]
     async fn work_ends_when_its_caller_leaves() {
         let (is_running, mut has_ended) = unbounded_channel::<()>();
         drop(numbered(1).call(0, |_| async move {

@@ -80,6 +80,11 @@ impl Client {
         Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)
     }
 
+    pub async fn rollback(&self, transaction: prost::bytes::Bytes) -> Result<()> {
+        let request = pb::RollbackRequest { project_id: PROJECT.into(), transaction, ..Default::default() };
+        self.0.clone().rollback(request).await.map(drop)
+    }
+
     /// Without a transaction, in a single-use one.
     pub async fn commit(
         &self,

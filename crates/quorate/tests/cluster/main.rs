@@ -23,3 +23,4 @@ mod restoring;
 mod retiring;
 mod rig;
 mod salvage;
+mod workers;

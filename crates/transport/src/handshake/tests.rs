@@ -236,6 +236,8 @@ async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says()
 
     for purpose in [
         Purpose::Stream(Partition(0)),
+        Purpose::Bulk { partition: Partition(0), session: 1 },
+        Purpose::Requests(Partition(0)),
         Purpose::Control,
         Purpose::Locate,
         Purpose::Join { region: b.id.region },

@@ -1,0 +1,111 @@
+//! Nodes with unequal numbers of workers, which change at restarts.
+
+use std::fs;
+
+use pb::read_options::ConsistencyType;
+use quorate_lab::{Fault, NodeInfo, Region};
+use tonic::Code;
+
+use crate::client::{Client, key, pb, upsert};
+use crate::load::Load;
+use crate::recovery::{cut_power, ends_whole, kill};
+use crate::rig::{PARTITIONS, Rig, eventually, metric};
+
+/// Sets the number of workers for a node's next start.
+fn set_workers(rig: &Rig, region: Region, workers: u16) {
+    let path = &rig.node(region).config;
+    let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
+    config.insert("workers".into(), i64::from(workers).into());
+    fs::write(path, config.to_string()).unwrap();
+}
+
+/// Whether the node's replicas have ever had to regain their good standing.
+fn has_recovered(node: &NodeInfo) -> bool {
+    fs::read_to_string(&node.log).unwrap().contains("replicas changed their status")
+}
+
+/// Each of these clients has a connection of its own, so that together they reach all of the node's workers.
+async fn connections_to(rig: &Rig, region: Region) -> Vec<Client> {
+    let clients = Vec::from_iter((0..2 * PARTITIONS).map(|_| rig.client(region)));
+    for client in &clients {
+        eventually("a connection works", async || client.count(1).await.is_ok()).await;
+    }
+    clients
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_number_of_workers_changes_at_restarts_under_load_and_no_data_is_copied() {
+    let rig = Rig::with_few_shards().await;
+    let mut load = Load::start(&rig).await;
+    // Every node gets every number, and in each round some nodes differ from the others.
+    for round in 0..PARTITIONS {
+        for (region, index) in Region::ALL.into_iter().zip(0..) {
+            let workers = 1 + (round + index) % PARTITIONS;
+            set_workers(&rig, region, workers);
+            kill(&rig, region).await;
+            // In the middle round, all five are down at once.
+            if round != 1 {
+                rig.mend().await;
+                load.progress_in(&[region]).await;
+            }
+        }
+        rig.mend().await;
+        load.progress_in(&Region::ALL).await;
+        for (node, index) in rig.nodes.iter().zip(0..) {
+            assert_eq!(metric(node, "quorate_workers ").await, u64::from(1 + (round + index) % PARTITIONS));
+            assert!(!has_recovered(node), "{} has distrusted its disk", node.name);
+        }
+    }
+    // A rebooted node recovers from peers that divide the partitions otherwise, and it may ask for too many workers.
+    set_workers(&rig, Region::UsEast, PARTITIONS + 5);
+    cut_power(&rig, Region::UsEast).await;
+    rig.mend().await;
+    assert_eq!(metric(rig.node(Region::UsEast), "quorate_workers ").await, u64::from(PARTITIONS));
+    eventually("it logs its recovery", async || has_recovered(rig.node(Region::UsEast))).await;
+    ends_whole(&rig, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_has_one_outcome_on_every_connection_and_after_its_home_changes_its_workers() {
+    let (rig, home) = (Rig::with_few_shards().await, Region::UsEast);
+    let write = |number| vec![upsert(key(&[("Account", number)]))];
+    let (mut committed, mut rolled_back, mut open) = (Vec::new(), Vec::new(), Vec::new());
+    let clients = connections_to(&rig, home).await;
+    for (number, first) in (1..).zip(&clients) {
+        let [second, third] = [0, 1].map(|step| &clients[(number as usize + step) % clients.len()]);
+        let id = first.begin().await.unwrap();
+        let how = ConsistencyType::Transaction(id.clone());
+        assert_eq!(second.lookup(how, vec![key(&[("Account", number)])]).await.unwrap(), []);
+        let reply = third.commit(Some(id.clone()), write(number)).await.unwrap();
+        committed.push((number, id, reply.mutation_results));
+
+        let id = first.begin().await.unwrap();
+        second.rollback(id.clone()).await.unwrap();
+        assert_eq!(
+            third.commit(Some(id.clone()), write(-number)).await.unwrap_err().code(),
+            Code::InvalidArgument
+        );
+        rolled_back.push((-number, id));
+        open.push((-number, first.begin().await.unwrap()));
+    }
+
+    for workers in [PARTITIONS, 1] {
+        set_workers(&rig, home, workers);
+        rig.inject(Fault::Kill { node: rig.name(home) }).await;
+        rig.mend().await;
+        let clients = connections_to(&rig, home).await;
+        for ((number, id, results), client) in committed.iter().zip(&clients) {
+            assert_eq!(
+                client.commit(Some(id.clone()), write(*number)).await.unwrap().mutation_results,
+                *results
+            );
+            assert!(clients[0].rollback(id.clone()).await.is_err());
+        }
+        for ((number, id), client) in rolled_back.iter().chain(&open).zip(clients.iter().cycle()) {
+            assert_eq!(
+                client.commit(Some(id.clone()), write(*number)).await.unwrap_err().code(),
+                Code::Aborted
+            );
+        }
+    }
+}
