@@ -252,6 +252,26 @@ fn a_compaction_that_meets_a_bad_table_or_blob_stops_no_write_and_gets_rid_of_it
     }
 }
 
+/// RocksDB lets no checkpoint through while level 0 is full, and only a checkpoint lets compaction get past the block.
+#[test]
+fn a_store_whose_compaction_is_far_behind_a_bad_block_opens_and_gets_past_it() {
+    let mut table = PathBuf::new();
+    let pair = Pair::with_messages(8, SMALL).restart_after(|dir| {
+        table = flip_in_the_middle(tables_of(dir, "rows").pop());
+        let (state, mut options) = (dir.join("state"), rocksdb::Options::default());
+        options.set_disable_auto_compactions(true);
+        let families =
+            rocksdb::DB::list_cf(&options, &state).unwrap().into_iter().map(|name| (name, options.clone()));
+        let db = rocksdb::DB::open_cf_with_opts(&options, &state, families).unwrap();
+        let rows = db.cf_handle("rows").unwrap();
+        for _ in 0..60 {
+            [[0; 17], [0xff; 17]].iter().for_each(|key| db.delete_cf(rows, key).unwrap());
+            db.flush_cf(rows).unwrap();
+        }
+    });
+    pair.repair_until(|| !table.exists() && tables_of(pair.own.path(), "rows").len() < 10);
+}
+
 #[test]
 fn a_state_whose_staged_pages_were_in_a_bad_block_is_not_taken_for_a_repair() {
     let pair = Pair::new();
