@@ -88,3 +88,18 @@ entries without executing them. Everything else is the repair of an outvoted rep
 A cursor through the files does not survive compaction well, and a pass that skips newer files can take two periods to reach one. So each file gets a fixed moment in the
 week from a hash of its number, and a restart needs to remember only one time. It reads files and not rows, because reading rows never touches a filter, a footer,
 or a block that a range deletion covers, and compaction or the next start does.
+
+## Results
+
+All of this was measured on two cores of a busy machine, in single runs, and all damage was emulated.
+
+| | |
+|---|---|
+| The scrubber's CPU, in a store of 540 MB | 2.7 s for each GB read, which would be 2% of a core for 4 TB a week. With the default period it did not wake in 15 s |
+| One bit flipped in a table of 42 MB | 2 of 2,000 groups were marked, and the table was replaced 1.1 s after the scrubber had found it |
+| 42 bits flipped in the records, rows and blobs of three running regions, under `bench mail` at 100 writes a second | No wrong answer, no failed call, no store set aside. 133 copies were repaired, and `verify` then found all 2,000 groups the same |
+| The same with 66 bits, which went on flipping during the benchmark's audit | No wrong answer and no failed call under load, and 239 copies repaired. But one of the audit's read-only transactions met a bad block and got `ABORTED`, which the audit does not retry, so it did not finish |
+| The index of the table with all records, in three regions, found at a restart | All 2,000 groups were damaged in each. All were repaired 17 s later |
+
+We also broke five safeguards, one at a time: the marks before a skip, the check of old snapshots, the spoiling of staged pages, the deletion of a damaged group's rows, and the
+checkpoint that does not wait for compaction. A test failed or hung without each. The second showed a deleted message that had come back.

@@ -152,11 +152,12 @@ impl Healing<'_> {
             // Damage is planted without limit, so now and then it does take the last copy of a slot.
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
             if !holders.iter().any(|&node| is_readable(node) && can_catch_up(node)) {
-                // A replica that is moving has its copy on the old node.
+                // A replica that is moving has its copy on the old node. A readable copy there is of no use once
+                // that node has been superseded, but peers may still be waiting for a damaged one.
                 let occupants = self.world.last_holders().iter().filter(|&node| {
                     let status =
                         self.world.host(node).and_then(|host| host.status(self.world.shard_of(group)));
-                    status.is_some()
+                    status.is_some_and(|status| status == ReplicaStatus::Good || !is_readable(node))
                 });
                 let furthest =
                     occupants.chain(holders).max_by_key(|&node| self.world.disk(node).applied(group));
