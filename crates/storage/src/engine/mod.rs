@@ -29,6 +29,8 @@ pub struct Sizes {
     pub live: u64,
     /// All tables and blob files.
     pub tables: u64,
+    /// The part of the blob files that is known to have been overwritten or deleted.
+    pub garbage: u64,
     /// All segments of the vote log.
     pub log: u64,
     /// The cached blocks and group records.
@@ -221,6 +223,7 @@ impl Engine {
         Sizes {
             live: live(Family::Records) + live(Family::Rows).saturating_sub(garbage),
             tables: all("rocksdb.live-sst-files-size") + blobs,
+            garbage,
             write_buffers: all("rocksdb.size-all-mem-tables"),
             pending_compaction: all("rocksdb.estimate-pending-compaction-bytes"),
             ..Sizes::default()

@@ -119,6 +119,8 @@ impl Tuning {
                 filter(&mut options, &mut table);
             }
             Family::Records => {
+                // Each checkpoint has records from all over, so compacting even a few rewrites the whole next level.
+                options.set_level_zero_file_num_compaction_trigger(8);
                 options.set_write_buffer_size(self.buffer);
                 filter(&mut options, &mut table);
             }
@@ -194,11 +196,21 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     let shapes = shaped.map(|family| (family, "block_based_table_factory", shape.to_owned()));
     // A deleted body is seen to be garbage only when compaction brings the deletion to its
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
-    let upper = buffer(cache_bytes) / if space.is_churning() { 6 } else { 2 };
-    // Each compaction copies this share of the blob files, and needs the room for both copies.
-    let collected = if space.is_churning() { 0.15 } else { 0.25 };
+    // They may grow with the data, though, and are then rewritten less often.
+    let (buffer, live) = (buffer(cache_bytes) as u64, space.sizes.live);
+    let usual = (live / 64).next_power_of_two().clamp(buffer / 2, 4 * buffer);
+    let upper = if space.is_churning() { buffer / 6 } else { usual };
+    let first_level_files = if upper >= buffer { 4 } else { 2 };
+    // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
+    // It does so whether or not they hold garbage, so it is told to only when there is some.
+    let collected = match space.is_churning() {
+        true => 0.15,
+        false if space.sizes.garbage > live / 10 => 0.25,
+        false => 0.0,
+    };
     let rows = [
         (Family::Rows, "max_bytes_for_level_base", upper.to_string()),
+        (Family::Rows, "level0_file_num_compaction_trigger", first_level_files.to_string()),
         (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
     ];
     shapes.into_iter().chain(rows).collect()

@@ -13,8 +13,8 @@ use crate::engine::Engine;
 use crate::engine::tuning::Limits;
 use crate::maintenance::Alarm;
 
-/// While one checkpoint is being written, the changes for the next may grow to this many times their limit.
-const OVERDRAFT: u64 = 2;
+/// While one checkpoint is being written, the changes for the next may grow to this percentage of their limit.
+const OVERDRAFT_PERCENT: u64 = 150;
 
 /// Who makes a change. The two are counted apart, so that heavy work alone never makes ordinary writes wait.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,16 +61,16 @@ impl Usage {
     pub fn add(&self, class: Class, bytes: u64, work: Duration) {
         self.bytes[class as usize].fetch_add(bytes, SeqCst);
         self.work_micros[class as usize].fetch_add(work.as_micros() as u64, SeqCst);
-        if self.has_reached(1, &[Class::Ordinary, Class::Heavy]) {
+        if self.has_reached(100, &[Class::Ordinary, Class::Heavy]) {
             self.request_checkpoint();
         }
     }
 
-    fn has_reached(&self, times: u64, classes: &[Class]) -> bool {
+    fn has_reached(&self, percent: u64, classes: &[Class]) -> bool {
         let sum =
             |of: &[AtomicU64; 2]| classes.iter().map(|&class| of[class as usize].load(SeqCst)).sum::<u64>();
-        sum(&self.bytes) >= times * self.limits.changed_bytes
-            || sum(&self.work_micros) >= times * self.limits.work.as_micros() as u64
+        100 * sum(&self.bytes) >= percent * self.limits.changed_bytes
+            || 100 * sum(&self.work_micros) >= percent * self.limits.work.as_micros() as u64
     }
 
     /// Has a checkpoint taken soon. It never blocks.
@@ -88,8 +88,8 @@ impl Usage {
     /// Whether one more change may be made.
     pub fn has_room(&self, class: Class) -> bool {
         let counted = &[Class::Ordinary, Class::Heavy][..=class as usize];
-        !self.has_reached(OVERDRAFT, counted)
-            && self.pinned_bytes.load(SeqCst) < OVERDRAFT * self.limits.pinned_bytes
+        !self.has_reached(OVERDRAFT_PERCENT, counted)
+            && self.pinned_bytes.load(SeqCst) < 2 * self.limits.pinned_bytes
     }
 
     /// Waits until one more change may be made, or the store has failed.
