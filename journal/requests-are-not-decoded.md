@@ -85,6 +85,6 @@ is noticed only when it has to be checked.
 | Eight outcomes in the head instead of three | An apply wrote 4.66 rows instead of 4.84, but 2,286 bytes instead of 2,167. Not kept |
 | Writing a long integer through a buffer, byte by byte | It took more instructions than pushing each byte. Replaced |
 | Link-time optimization with one codegen unit | 7% fewer instructions in this benchmark. It is a setting of the whole workspace, so it must be measured on a node |
-| Fewer reads | An apply still reads 3.2 rows: the head and each entity that is named. A delete or an upsert could be blind only if answers changed, because they depend on whether the entity existed and on when it was created. `rows_to_read` names the rows beforehand, so that a store can fetch them together |
+| Fewer reads | An apply still reads 3.2 rows: the head and each entity that is named. A delete or an upsert could be blind only if answers changed, because they depend on whether the entity existed and on when it was created. The rows can be named beforehand, but [the store does not use that](a-vote-log-and-checkpoints.md#what-is-left) |
 | Several outcomes in one row | Not built. We estimate one row in six for a busy user. But recognizing a copy would need a scan instead of a get, and hot groups do that for most transactions |
 | Not compressing short transactions | Not built. Packaging is mostly LZ4, which is why it hardly gained. We estimate 2 µs a write, for a tenth more traffic between regions |

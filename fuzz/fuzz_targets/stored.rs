@@ -47,7 +47,6 @@ fn run((key, value, read, body): Input) {
     }
     let txn = Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, ReadSet::default(), Vec::new()) };
     let entries = [Entry { txns: [txn].into(), ..Entry::default() }];
-    quorate_entity::rows_to_read(&entries, &mut |_| {});
     if let Ok(applied) = quorate_entity::apply(
         &rows,
         &catalog,

@@ -12,8 +12,9 @@ use crate::cpu::thread_time;
 
 /// Small jobs that share one trip to a pool, and one write to the store. A client of any of them waits for all.
 const MAX_TOGETHER: usize = 16;
-/// Most applies are at replicas where nobody waits for them. They may wait this long for company.
-const MAX_DELAY: Duration = Duration::from_millis(4);
+/// Most applies are at replicas where nobody waits for them. They may wait this long for company, which is less
+/// than the round trip to a majority that a client's request at such a replica takes anyway.
+const MAX_DELAY: Duration = Duration::from_millis(16);
 
 /// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
 const MIN_SURCHARGE: f64 = 2.0;

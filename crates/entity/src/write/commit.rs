@@ -1,10 +1,10 @@
 //! A transaction as the log holds it: what it read and what it wants to write, not yet decided.
 
-use quorate_protocol::{Entry, Footprint, Tenant, Txn, TxnId};
+use quorate_protocol::{Footprint, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Mutation};
-use super::packing::{pack, unpack};
+use super::packing::pack;
 use crate::{ReadSet, codec, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
@@ -83,28 +83,11 @@ impl Commit {
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
     pub fn decode(unpacked: &'a [u8]) -> Option<Body<'a>> {
-        Body::decode_unchecked(unpacked).filter(|body| body.changes().iter().all(Change::is_well_formed))
-    }
-
-    fn decode_unchecked(unpacked: &'a [u8]) -> Option<Body<'a>> {
-        codec::decode(FORMAT, unpacked, "a transaction").ok()
+        let body: Body = codec::decode(FORMAT, unpacked, "a transaction").ok()?;
+        body.changes().iter().all(Change::is_well_formed).then_some(body)
     }
 
     fn changes(&self) -> &[Change<'a>] {
         self.proposal.as_ref().map_or(&[], |proposal| &proposal.changes)
-    }
-}
-
-/// Shows `visit` the key of each entity's row that the entries' mutations name, perhaps more than once.
-///
-/// [`apply`](crate::apply) reads these rows and the head, so a store can fetch them from its disk in one batch
-/// beforehand. It reads others only to check a transaction that has lost a race, to recognize a copy, or
-/// to forget old outcomes.
-pub fn rows_to_read(entries: &[Entry], visit: &mut dyn FnMut(&[u8])) {
-    for unpacked in entries.iter().flat_map(|entry| entry.txns.iter()).filter_map(|txn| unpack(&txn.body)) {
-        if let Some(body) = Body::decode_unchecked(&unpacked) {
-            let rows = body.changes().iter().map(|change| &change.row[..]);
-            rows.filter(|row| layout::is_entity(row)).for_each(&mut *visit);
-        }
     }
 }

@@ -16,7 +16,7 @@ mod window;
 
 pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
-pub use commit::{Commit, rows_to_read};
+pub use commit::Commit;
 pub use dedup::DedupTable;
 pub use editor::{Editor, decode_property};
 pub use mutation::Mutation;

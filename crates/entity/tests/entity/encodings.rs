@@ -8,13 +8,12 @@ use quorate_entity::pb::composite_filter::Operator as Junction;
 use quorate_entity::pb::mutation::Operation;
 use quorate_entity::pb::property_transform::TransformType;
 use quorate_entity::pb::value::ValueType;
-use quorate_entity::{Mutation, pb, rows_to_read};
-use quorate_protocol::Entry;
+use quorate_entity::{Mutation, pb};
 
 use crate::agreement::{check_key, check_mutation, check_query, check_stored_entity};
 use crate::build::*;
 use crate::generate;
-use crate::replica::{Replica, txn};
+use crate::replica::Replica;
 use crate::scramble::scramble;
 
 /// Tries `check` on valid messages and on scrambled ones, and demands that many are accepted and many refused.
@@ -144,19 +143,4 @@ fn the_first_repeat_that_is_not_allowed_is_the_one_that_is_named() {
     let paths = ["K/1/J/2", "K/1/J/1", "K/2/J/2", "K/1/J/2", "K/1/J/1"];
     let refusal = Mutation::of_commit(scope(), paths.map(|path| insert(path, &[])), true, |_| 7).unwrap_err();
     assert_eq!(refusal.to_string(), "Insert cannot follow Insert of K/1/J/2 in one commit");
-}
-
-#[test]
-fn the_rows_that_an_entry_will_read_are_known_beforehand() {
-    let mut replica = Replica::default();
-    replica.write([upsert("K/1/J/1", &[])]);
-    let mutations = vec![increment("K/1", "a"), delete("K/1/J/1"), insert("K/1/J/2", &[("a", filler(900))])];
-    let entries = [Entry { txns: [txn(5, Default::default(), mutations)].into(), ..Entry::default() }];
-    let mut named = Vec::new();
-    rows_to_read(&entries, &mut |row| named.push(row.to_vec()));
-    let before = replica.rows.clone();
-    replica.cost.take();
-    replica.apply(&entries[0].txns);
-    assert_eq!((named.len(), replica.cost.take().gets), (3, 4), "only the head is read besides");
-    assert!(named.iter().all(|row| before.0.get(row) != replica.rows.0.get(row)));
 }

@@ -39,6 +39,7 @@ struct Overflow {
 
 /// A group at one moment, whose record may have yet to be read.
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub(crate) enum Captured {
     Warm(View),
     /// The group has not changed since these tables were written.

@@ -112,7 +112,7 @@ impl Indexer {
             one.group
         });
         if let Some(group) = next {
-            revise(parts, group, |rows| quorate_entity::make_room(rows))?;
+            revise(parts, group, quorate_entity::make_room)?;
             self.want(parts, group, None);
         }
         Ok(next.is_some())
