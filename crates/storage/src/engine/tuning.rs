@@ -202,10 +202,10 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     let upper = if space.is_churning() { buffer / 6 } else { usual };
     let first_level_files = if upper >= buffer { 4 } else { 2 };
     // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
-    // It does so whether or not they hold garbage, so it is told to only when there is some.
+    // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
     let collected = match space.is_churning() {
         true => 0.15,
-        false if space.sizes.garbage > live / 10 => 0.25,
+        false if space.sizes.garbage > live / 10 || live < 2 * buffer => 0.25,
         false => 0.0,
     };
     let rows = [
