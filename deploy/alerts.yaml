@@ -98,6 +98,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Over 1% of calls in {{ $labels.region }} fail: no majority, or overload."
+      - alert: QuorateNodeRefusesCalls
+        expr: rate(quorate_refused_total[1m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing requests, by the limit {{ $labels.class }}/{{ $labels.limit }}. docs/overload.md explains each limit."
       - alert: QuorateNodeIsDown
         expr: up{job="quorate"} == 0 or quorate_ready == 0
         for: 5m

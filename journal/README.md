@@ -1,7 +1,8 @@
 # The journal
 
 One entry for each decision: the problem, the options, and the numbers that settled it. An entry describes
-the code as it was that day. [docs/](../docs) says how things stand now.
+the code as it was that day. [docs/](../docs) says how things stand now. Older entries say "seat" for a replica, "standing" for its status,
+and "readers" for lease regions.
 
 Start with [the baseline](baseline.md), [transactions are decided in the log](transactions-are-decided-in-the-log.md)
 and [the queue that nobody saw](the-queue-that-nobody-saw.md).
@@ -67,6 +68,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [lossy-links](lossy-links.md) | Sending copies instead of waiting for TCP |
 | [client-port](client-port.md) | gRPC straight on `h2`, and hostile connections |
 | [hostile-connections](hostile-connections.md) | Connections pay for their time with good calls |
+| [a-paused-task-holds-nothing-shared](a-paused-task-holds-nothing-shared.md) | Slowing a hostile connection also slowed whoever waited for what it held |
 | [tokens](tokens.md) | Revoking a token without a majority |
 | [tokens-need-a-lease](tokens-need-a-lease.md) | Three ways in which a revoked token lived on, and the one rule that ends them |
 | [a-stamp-needs-a-majority](a-stamp-needs-a-majority.md) | One fast clock closed a group for a year |

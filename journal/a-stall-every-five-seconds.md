@@ -22,7 +22,7 @@ data, so they do it together. The file system is mounted with `discard`, as many
 | Smaller buffers (`cache_mib = 128`), and so smaller files | No slow sync, and p99 16.5. But 7% more CPU and a fifth more written. One run |
 | Recycle the log's files | RocksDB then cannot tell damage from an old tail. Not tried |
 | RocksDB's own slow deletion | Not in its Rust bindings |
-| **Hold the newer files open, and shrink each by 2 MB every 25 ms once it is deleted** | `storage/shredder.rs`. It covers tables too |
+| **Hold the newer files open, and shrink each by 2 MB every 25 ms once it is deleted** | `storage/maintenance/deleter.rs`. It covers tables too |
 
 `quorate bench mail --users 120000 --seconds 20`, alternately on a quiet 32-core machine, p99 over the floor in ms:
 

@@ -12,7 +12,7 @@ awaits any node of a large region, since 199 others pass requests to it (reasoni
 
 **The choice.** Frequent attempts are needed only while TCP cannot connect. Once it has, the path is open, and more attempts cannot help.
 
-- A handshake under way is left alone for a second (`net/attempts.rs`).
+- A handshake under way is left alone for a second (now `transport/attempts.rs`).
 - A connection that its caller has already closed is dropped before any work is done for it.
 - A founder whose witness was slow to fail stays away for up to three times as long, at random.
 

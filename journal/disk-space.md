@@ -41,7 +41,7 @@ That levelled off at 1.8 times, and `mail`'s text at 1.0.
 
 Those figures were taken every 15 s. Ten looks a second showed peaks of 2.37: a compaction copies a quarter of the blob files
 before it frees any, just when the estimate of the live data, and so the log's allowance, is at its highest. The estimate
-falls afterwards, and that fall is the one sign of hidden garbage that we have. So `storage/space.rs` takes twice the deepest
+falls afterwards, and that fall is the one sign of hidden garbage that we have. So `storage/maintenance/space.rs` takes twice the deepest
 recent fall off the estimate, and while that fall is over a tenth, it spends CPU on space. With `--users 50000`, 0.76 GB, once level:
 
 | | peak |

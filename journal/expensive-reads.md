@@ -30,7 +30,7 @@ The differential test goes behind the first to test the second. Taking either ou
 the rest deferred, would be simpler. But a thousand entities of 10 kB would then come one to a reply, and the Python client gives up after 128 replies.
 
 **Projects share by three simple rules.** A limit gives a project three quarters of what the others leave. Waiting lines take projects in
-turn. And while two projects use a node, each has a token bucket for each kind of expensive work (`node/debts.rs`).
+turn. And while two projects use a node, each has a token bucket for each kind of expensive work (now `admission/quota.rs`).
 
 **Deferred keys still come from a later state.** A deferred key is an ordinary key, with no place for a snapshot, so the documents say
 when a read-only transaction is needed.

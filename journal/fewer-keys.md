@@ -8,18 +8,18 @@ nearly 3 for each put, whatever their size, and then compaction, which also goes
 
 ## What we built
 
-**A front for each group** (`storage/front.rs`). One value holds the group's state, its head row and its root entity,
+**A front for each group** (now `storage/group/record.rs`). One value holds the group's state, its head row and its root entity,
 and while they come to under 3 KB, all its other small rows. It also bounds the keys of the rows that are elsewhere.
 A small group is then one get and one put, a query of it needs no iterator, and a read of it no snapshot. A large group
 saves two gets and a put. The head is still copied beside the pledge, so that a scan of all groups reads little.
 
-**A tape for the log** (`storage/log/`). The second database cost a put, a flush and a compression for each entry, for
+**A tape for the log** (since replaced by [the vote log](../docs/storage.md#the-vote-log)). The second database cost a put, a flush and a compression for each entry, for
 an index that is hardly ever used. Now entries are appended to plain files, and the index is a chain of places that
 starts in the front, with strides of 1, 16, 256 and 4,096 slots. It needs no recovery: a checksum covers the group and the
 slot, so a chain that leads astray finds nothing. A crash loses the last tenth of a second, and for the groups written
 then, the way to their older entries. Peers fetch those groups whole.
 
-**A cache of fronts** (`storage/cache.rs`), which takes up to half of `cache_mib` from the blocks. Unlike a cached block,
+**A cache of fronts** (now `storage/memory/mod.rs`), which takes up to half of `cache_mib` from the blocks. Unlike a cached block,
 a front survives compaction.
 
 `cargo run --release -p quorate-storage --example replica -- DIR --users 300000 --reads 8000`, in rotating pairs, on a

@@ -20,7 +20,7 @@ One run each, of 8 s with `--users 10000` (the first two of 12 s with 20,000), o
 | **The same, from 8 MB/s** | **0** | **3** | 57% |
 
 **The queues never seemed to stand.** The throttles go by the shortest wait in each 50 ms. We logged it: it was mostly 0 to 3 ms while
-reads took half a second. Megabytes come in lumps, with empty queues between them. So `node/uploads.rs` watches the cores as well,
+reads took half a second. Megabytes come in lumps, with empty queues between them. So the limit on uploads watches the cores as well,
 but only while somebody reads, so that a bulk load may still fill them.
 
 **A flood must not start quickly.** At 50 MB/s a node took in seconds of work before anything showed. It now starts at 8, and grows sevenfold in a second while

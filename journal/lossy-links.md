@@ -13,7 +13,7 @@ need that order: a lease is only as good as the gapless stream before it.
   By reasoning only.
 - **UDP with error correction** would be the best at this. It needs a second port, and its own keys, fragments and congestion
   control. By reasoning only.
-- **Copies**, which we built (`node/net/copies.rs`). Both ends count the stream's messages. Every 10 ms, the latest also go
+- **Copies**, which we built (now `transport/redundancy.rs`). Both ends count the stream's messages. Every 10 ms, the latest also go
   over the next of the link's three bulk connections, which are authenticated already and mostly idle. The receiver delivers
   each message once and in order, from wherever it came first. A copy can be dropped at any point, since the original will come.
 

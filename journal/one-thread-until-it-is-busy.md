@@ -28,12 +28,12 @@ job threads, while the runtime's threads, which wake most, went on as before.
 One thread is cheapest, and is too little for a large machine. Tokio cannot use fewer threads than it has: an idle one
 takes the next event at once. A runtime for each thread had the same fault. So:
 
-- The runtime has one thread. Clients' tasks are in a queue of ours (`node/crew.rs`, on `async-task`), which that thread
+- The runtime has one thread. Clients' tasks are in a queue of ours (on `async-task`, and since replaced by [workers](../docs/architecture.md#a-node)), which that thread
   also serves. A helper is called only when a task is 0.4 ms late. While one is awake the runtime's thread keeps to the links,
-  so pings and votes no longer queue behind clients. A task that wakes itself wakes no thread, so `settle.rs` is gone.
+  so pings and votes no longer queue behind clients. A task that wakes itself wakes no thread, so the code that prevented that is gone.
 - The job threads work the same way (`pool.rs`). Four of five applies are at replicas where nobody waits; those wake no
   thread, and may wait 4 ms. We did not move applies to the runtime's thread: it gained 1%, and they may block.
-- When the machine is over 55% busy, every thread works to a beat (`beat.rs`), which grows to `longest_beat_us` at 85%.
+- When the machine is over 55% busy, every thread works to a beat (now the batch window, `worker/batch_window.rs`), which grows to `longest_beat_us` at 85%.
 
 On the same seven cores, two alternating runs each: 344 and 327 before; 275 and 269 with no beat; 198 and 223 with a
 fixed beat of 2 ms, at which a read's median rose from 0.6 to 1.8 ms.

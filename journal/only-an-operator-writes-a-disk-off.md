@@ -50,7 +50,7 @@ enough. Random runs with the new fault disagreed twice, each time with a shard t
 | 2 of 400,000 | Two nodes named each other as predecessors, and we asked only one of them for votes. | We ask every node of the cycle. |
 
 Five more of those 400,000 came from the simulator's stand-in for the map. It allowed a second rebuild beside a seat that was moving back,
-and it deleted a copy that the real rule keeps. Both now follow the real rules, which an exhaustive model runs as they are (`node/src/cluster/model/`).
+and it deleted a copy that the real rule keeps. Both now follow the real rules, which an exhaustive model runs as they are (now `cluster/model/`).
 
 ## Salvage
 

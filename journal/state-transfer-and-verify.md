@@ -47,7 +47,7 @@ every start. Each replica now decodes the entities too, since one that could not
 
 Rows that came in a state transfer were at first not looked into, so garbage there stopped the node that took it until its disk was
 wiped. The install is too late to refuse them: the group has taken the page's head by then. So a node decodes every row as the page
-arrives (`node/net/vet.rs`), and hands a bad page to the protocol as "nothing to send", which makes it ask another peer. A checksum
+arrives (now `worker/validate.rs`), and hands a bad page to the protocol as "nothing to send", which makes it ask another peer. A checksum
 would have been cheaper, but would pass what is already garbage on the sender's disk (reasoning only).
 
 | A wipe, with 100,000 `mail` users; five nodes on 4 cores, data in memory, 4 runs each | Until ready | The node's CPU |

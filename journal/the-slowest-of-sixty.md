@@ -23,7 +23,7 @@ It saves CPU, and fewer failed, but they failed in more regions, and everybody p
 
 ## Asking the nearest region: kept
 
-A request that its shard's node refuses is now put, once, to the nearest other region (`node/spill.rs`). What the node that the client called refuses
+A request that its shard's node refuses is now put, once, to the nearest other region (now `node/router/search.rs`). What the node that the client called refuses
 before routing it is not. Three things keep an overload from spreading.
 That node refuses at once if any of its own clients is waiting. After such a refusal nothing is passed on for half a second. And a hot group or a flood of large
 commits is never passed on, since it would be the same anywhere.

@@ -19,7 +19,7 @@ A profile of `mail` on eight cores, as shares of the five nodes' CPU. No line of
 
 ## Kept
 
-**One write for a connection's answers** (`api/port/gather.rs`). We believed that answers which were ready together left together,
+**One write for a connection's answers** (now `api/server/gather.rs`). We believed that answers which were ready together left together,
 and said so in a comment. Counting system calls showed otherwise: h2 writes and flushes after every data frame of 256 bytes or more,
 so an answer was one packet and its trailer another. Now h2's writes are kept, up to 64 KiB, until it has no more. One run each:
 
@@ -32,7 +32,7 @@ so an answer was one packet and its trailer another. Now h2's writes are kept, u
 On loopback that hardly shows, since the second packet found its receiver awake. It is meant for
 [machines where a packet is dear](what-virtual-machines-charge-for.md), and we have no pair of runs from those.
 
-**One thread for short cold reads** (`node/porters.rs`). With more data than cache, which is the real case and not the benchmark's,
+**One thread for short cold reads** (now `worker/pool.rs`). With more data than cache, which is the real case and not the benchmark's,
 handing reads to tokio's blocking threads took 8% of all CPU, more than the 7% that the reads themselves took. Most find their blocks in the
 kernel's cache. Now one thread does them in a row, and calls others when it is 0.4 ms behind. The price is that a cold read can wait for
 the one before it, and sixteen more idle threads. `--writes 6000 --users 80000 --set cache_mib=64` on a quiet 32-core machine, two runs each:
