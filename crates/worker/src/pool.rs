@@ -18,9 +18,33 @@ use tokio::sync::oneshot;
 /// other thread reuse that memory while it lives. See `journal/coming-back.md`.
 const RETIRE_AFTER: Duration = Duration::from_secs(2);
 
-type Work = Box<dyn FnOnce() + Send>;
+/// A queue is searched for abandoned work when it has grown to this length, and to twice what the last search left.
+const MIN_LENGTH_TO_SEARCH: usize = 1024;
 
-/// A queue of work, and the threads that do it in order. Its users bound the queue.
+/// One item of a pool's queue.
+trait Work: Send {
+    fn run(self: Box<Self>);
+
+    /// Whether it was wanted only for its result, and nobody waits for that any more.
+    fn is_abandoned(&self) -> bool;
+}
+
+/// Some work, and where its result goes if it is wanted only for that.
+impl<T: Send, W: FnOnce() -> T + Send> Work for (W, Option<oneshot::Sender<T>>) {
+    fn run(self: Box<Self>) {
+        if !self.is_abandoned() {
+            let (work, sender) = *self;
+            let result = work();
+            _ = sender.map(|sender| sender.send(result));
+        }
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.1.as_ref().is_some_and(oneshot::Sender::is_closed)
+    }
+}
+
+/// A queue of work, and the threads that do it in order. Its users bound the work that they wait for.
 pub struct Pool(Arc<Inner>);
 
 struct Inner {
@@ -34,7 +58,9 @@ struct Inner {
 }
 
 struct State {
-    queue: VecDeque<(Instant, Work)>,
+    queue: VecDeque<(Instant, Box<dyn Work>)>,
+    /// The length at which the queue is next searched for abandoned work.
+    search_at: usize,
     /// The threads that are working, or have been called to.
     awake: usize,
     /// The last to have worked is called first, since its caches are the warmest.
@@ -47,7 +73,13 @@ impl Pool {
     /// A pool that has no threads until they are needed. It calls another whenever work has waited for `max_wait`.
     /// `niceness` lowers their priority.
     pub fn new(name: &'static str, max_threads: usize, max_wait: Duration, niceness: i32) -> Pool {
-        let state = State { queue: VecDeque::new(), awake: 0, idle: Vec::new(), called: Instant::now() };
+        let state = State {
+            queue: VecDeque::new(),
+            search_at: MIN_LENGTH_TO_SEARCH,
+            awake: 0,
+            idle: Vec::new(),
+            called: Instant::now(),
+        };
         Pool(Arc::new(Inner {
             name,
             max_threads,
@@ -60,9 +92,20 @@ impl Pool {
 
     /// Queues some work, which is done whether or not anybody waits for it.
     pub fn spawn(&self, work: impl FnOnce() + Send + 'static) {
+        self.push(Box::new((work, None)));
+    }
+
+    fn push(&self, work: Box<dyn Work>) {
         let mut state = self.0.state.lock();
-        state.queue.push_back((Instant::now(), Box::new(work)));
+        state.queue.push_back((Instant::now(), work));
+        // While the disk hangs, callers give up and others come, and no thread takes anything from the queue.
+        let mut abandoned = VecDeque::new();
+        if state.queue.len() >= state.search_at {
+            (abandoned, state.queue) = state.queue.drain(..).partition(|(_, work)| work.is_abandoned());
+            state.search_at = MIN_LENGTH_TO_SEARCH.max(2 * state.queue.len());
+        }
         self.0.call_if_needed(state);
+        drop(abandoned);
     }
 
     /// Queues some work, and returns its result. Work that has not begun is dropped with the returned future.
@@ -72,11 +115,7 @@ impl Pool {
         T: Send + 'static,
     {
         let (sender, result) = oneshot::channel();
-        self.spawn(move || {
-            if !sender.is_closed() {
-                _ = sender.send(work());
-            }
-        });
+        self.push(Box::new((work, Some(sender))));
         async { result.await.expect("a pool does all its work") }
     }
 
@@ -120,7 +159,7 @@ impl Inner {
             let mut state = self.state.lock();
             if let Some((_, work)) = state.queue.pop_front() {
                 self.call_if_needed(state);
-                work();
+                work.run();
             } else if !self.is_called_in_time(state) {
                 return;
             }
@@ -157,6 +196,18 @@ mod tests {
         }
         release.send(7).unwrap();
         assert_eq!(hung.await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn abandoned_work_does_not_pile_up_while_all_threads_hang() {
+        let (pool, (release, hang)) = (Pool::new("test", 1, Duration::ZERO, 0), channel());
+        let (hung, wanted, memory) = (pool.run(move || hang.recv()), pool.run(|| 8), Arc::new(()));
+        for memory in std::iter::repeat_n(memory.clone(), 100_000) {
+            drop(pool.run(move || drop(memory)));
+        }
+        assert!(Arc::strong_count(&memory) <= MIN_LENGTH_TO_SEARCH);
+        release.send(7).unwrap();
+        assert_eq!((hung.await, wanted.await), (Ok(7), 8));
     }
 
     #[test]

@@ -20,6 +20,37 @@ async fn transactions_tell_the_truth_at_any_node() {
     the_log_decides_once_the_home_is_gone(&running, home, other).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn transactions_tell_the_truth_at_any_worker() {
+    let running = Running::start(|options| {
+        (options.partitions, options.settings) = (Some(4), vec!["workers=3".into()]);
+    })
+    .await;
+    // Connections that are open together go to different workers.
+    let [home, neighbour, third] = &[(); 3].map(|()| Client::plain(&running.nodes[0]));
+    let abroad = &[(); 3].map(|()| Client::plain(&running.nodes[1]));
+    for client in [home, neighbour, third].into_iter().chain(abroad) {
+        client.get(None, "first").await.unwrap();
+    }
+    tokio::join!(
+        resends_change_nothing(home, neighbour),
+        a_rolled_back_transaction_never_commits(neighbour, third),
+        reads_see_one_state(third, home),
+        racing_ends_agree(neighbour, home),
+    );
+    for (home, other) in
+        [home, neighbour, third].into_iter().flat_map(|home| abroad.iter().map(move |it| (home, it)))
+    {
+        // A commit that reached a worker without the transaction's reads would pass unchecked.
+        let transaction = &home.begin().await.unwrap();
+        let before = other.get(Some(transaction), "contended").await.unwrap();
+        home.commit(None, &[add("contended", 1)]).await.unwrap();
+        assert_eq!(third.get(Some(transaction), "contended").await.unwrap(), before);
+        assert_eq!(code(neighbour.commit(Some(transaction), &[add("contended", 100)]).await), Code::Aborted);
+    }
+    assert_eq!(home.get(None, "contended").await.unwrap(), 9);
+}
+
 async fn resends_change_nothing(home: &Client, other: &Client) {
     let (transaction, mutations) = (&home.begin().await.unwrap(), [add("resent", 1), add("resent/?", 1)]);
     let first = other.commit(Some(transaction), &mutations).await.unwrap();
