@@ -33,6 +33,7 @@ mod adaptive;
 mod budget;
 mod class;
 mod controller;
+mod limit;
 mod load;
 mod queue;
 mod quota;
@@ -40,6 +41,7 @@ mod request;
 
 pub use class::{Class, Rules, Scope, Settings};
 pub use controller::{CatchUpWindows, Controller};
+pub use limit::Limit;
 pub use load::{Load, StandingDelay};
 pub use quota::project_mark;
-pub use request::{Decision, Grant, Limit, Priority, Rejected, Request};
+pub use request::{Decision, Grant, Priority, Rejected, Request};

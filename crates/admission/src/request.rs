@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use quorate_protocol::Tenant;
 use serde::{Deserialize, Serialize};
 
-use crate::Class;
 use crate::budget::Amount;
+use crate::{Class, Limit};
 
 /// A piece of work that asks to start.
 #[derive(Clone, Copy, Debug)]
@@ -87,37 +87,6 @@ pub struct Grant {
     pub(crate) class: Class,
     pub(crate) tenant: Tenant,
     pub(crate) amount: Amount,
-}
-
-/// Which of a class's limits has refused a request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Limit {
-    /// The number of requests in progress, or the project's part of that.
-    Requests,
-    /// The bytes that those hold, or the project's part of that.
-    Bytes,
-    /// The worker was too busy to give it a turn in time.
-    Turn,
-    /// The project has used up its quota.
-    Quota,
-    /// The queue was full.
-    Queue,
-    /// Too many transactions wait for one entity group. The protocol enforces this one.
-    GroupQueue,
-}
-
-impl Limit {
-    /// The limit's name in metrics and in error messages.
-    pub fn name(self) -> &'static str {
-        match self {
-            Limit::Requests => "requests",
-            Limit::Bytes => "bytes",
-            Limit::Turn => "turn",
-            Limit::Quota => "quota",
-            Limit::Queue => "queue",
-            Limit::GroupQueue => "group_queue",
-        }
-    }
 }
 
 /// A refusal. It is displayed as the end of a sentence that begins "the node refused this call because".

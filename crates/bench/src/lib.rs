@@ -15,6 +15,7 @@ mod meter;
 mod options;
 mod report;
 mod scenario;
+mod share;
 mod site;
 
 pub use report::Report;

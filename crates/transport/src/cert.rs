@@ -13,19 +13,11 @@ use rcgen::{
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use super::tls::{check_issuer, check_owner};
+use super::tls::{check_issuer, check_owner, cluster_subject, node_subject};
 use crate::TlsFiles;
 use crate::check_name;
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-
-pub(super) fn cluster_subject(cluster: &str) -> String {
-    format!("{cluster}.quorate")
-}
-
-pub(super) fn node_subject(cluster: &str, node: &str) -> String {
-    format!("{node}.{cluster}.quorate")
-}
 
 /// Writes `NODE.pem` and `NODE.key` into `dir`, replacing earlier ones. They are signed by the
 /// authority in `ca.pem` and `ca.key` there. `hosts` are what clients dial.

@@ -11,7 +11,6 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::cert::{cluster_subject, node_subject};
 use crate::TlsFiles;
 use crate::socket::MovableSocket;
 
@@ -71,6 +70,16 @@ impl Tls {
         }
         loaded.clone()
     }
+}
+
+/// The name in every certificate of a cluster, which a node expects of whichever peer it dials.
+pub(super) fn cluster_subject(cluster: &str) -> String {
+    format!("{cluster}.quorate")
+}
+
+/// The name that only one node's certificate has.
+pub(super) fn node_subject(cluster: &str, node: &str) -> String {
+    format!("{node}.{cluster}.quorate")
 }
 
 /// Whether the certificate was issued to that node of that cluster.

@@ -37,7 +37,8 @@ pub fn count_refusal(rejected: Rejected) -> Rejected {
 
 type Waiter = oneshot::Sender<Result<Permit, Rejected>>;
 
-/// One controller: a worker's own, whose lock no other thread takes, or the node's.
+/// A [`Controller`] behind a lock, with the means of waking whoever looks after it. Each worker has one, whose lock
+/// no other thread takes, and the node has one that all share.
 pub(crate) struct ControllerCell {
     controller: Mutex<Controller<Waiter>>,
     /// Notified when the controller needs a new turn, or has a request waiting.
@@ -56,6 +57,7 @@ impl ControllerCell {
         })
     }
 
+    /// Looks at the controller.
     pub fn look<R>(&self, look: impl FnOnce(&Controller<Waiter>) -> R) -> R {
         look(&self.controller.lock())
     }

@@ -15,9 +15,11 @@ use crate::{AttemptError, CommitRequest, Worker, count_refusal};
 pub(crate) const FIXED_COST: u64 = 8 << 10;
 /// What a commit holds in the protocol beside its body.
 const FIXED_BYTES: usize = 2 << 10;
-/// Clients that lose together and retry at once stay in step, and then only every other round has a winner.
+/// An aborted commit is answered after a random part of this time. Clients that lose together and retry at once would
+/// stay in step, and then only every other round would have a winner.
 const ABORT_JITTER: Duration = Duration::from_millis(40);
-/// An instant refusal would only bring the commit of a project that is over its share back sooner.
+/// The commit of a project that is over its share is refused after this time. An instant refusal would only bring it
+/// back sooner.
 const REFUSE_AFTER: Duration = Duration::from_millis(150);
 
 /// What all replicas together spend on one byte of a large commit: sending, logging, flushing and compacting it.

@@ -55,6 +55,13 @@ pub(crate) struct Pending {
     pub deadline: Instant,
 }
 
+/// The small jobs of one partition that nobody waits for, and the time by which they must be sent.
+#[derive(Default)]
+pub(crate) struct Deferred {
+    pub jobs: Vec<Job>,
+    pub due: Option<Instant>,
+}
+
 impl Driver {
     pub(crate) fn new(
         partition: Partition,

@@ -23,13 +23,13 @@ use quorate_storage::{Error, Reach, Store, View};
 
 use crate::{AttemptError, Permit, ReadRequest, Worker};
 
-/// The most work on a thread that others are waiting for, in about nanoseconds.
+/// The most work that a read may do on a thread that others are waiting for, in about nanoseconds.
 const SHORT: u64 = 256 << 10;
 /// Up to this much work is free of charge. A project that is in debt gets no more than this on such a thread.
 const ORDINARY: u64 = 96 << 10;
 /// A read may have fetched one large entity before it finds that it is too long.
 const MAX_OVERRUN: u64 = 1 << 20;
-/// Enough for a full reply.
+/// The work that a medium read may do. It is enough for a full reply.
 const MEDIUM: u64 = 8 << 20;
 /// A long query returns a partial batch after this time, if it can, so that no other region is asked as well.
 const HURRY_AFTER: Duration = Duration::from_millis(500);
@@ -37,7 +37,8 @@ const HURRY_AFTER: Duration = Duration::from_millis(500);
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// What sending one byte of a reply costs the workers, in nanoseconds.
 const NANOS_PER_REPLY_BYTE: u64 = 2;
-/// The memory of smaller replies is bounded by the number of requests in progress.
+/// A larger reply is counted by its bytes. The memory of smaller ones is bounded by the number of requests in
+/// progress.
 pub(crate) const LARGE_REPLY: usize = 16 << 10;
 
 /// One try at a read, which can be sent to another thread.
@@ -59,11 +60,14 @@ impl Attempt {
     }
 }
 
+/// The rest of a read that could not be finished on the spot. It yields the reply, and the view that it came from.
+type PendingRead<'a> = Pin<Box<dyn Future<Output = Result<(Reply, View), AttemptError>> + 'a>>;
+
 /// How far a read has got on the worker. The rest is boxed, so that the future of an ordinary read stays small.
 #[allow(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub enum Evaluation<'a> {
     Done(Reply, View),
-    Pending(Pin<Box<dyn Future<Output = Result<(Reply, View), AttemptError>> + 'a>>),
+    Pending(PendingRead<'a>),
 }
 
 impl Worker {

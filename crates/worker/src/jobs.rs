@@ -9,6 +9,7 @@ use tokio::task::spawn_local;
 
 use crate::Worker;
 use crate::cpu::thread_time;
+use crate::driver::Deferred;
 
 /// Small jobs that share one trip to a pool, and one write to the store. A client of any of them waits for all.
 const MAX_TOGETHER: usize = 16;
@@ -22,13 +23,6 @@ const MIN_SURCHARGE: f64 = 2.0;
 /// charged once more for each so much time that it takes, up to the most.
 const SURCHARGE_STEP: Duration = Duration::from_millis(25);
 const MAX_SURCHARGE: f64 = 8.0;
-
-/// The small jobs of one partition that nobody waits for, and the time by which they must be sent.
-#[derive(Default)]
-pub struct Deferred {
-    jobs: Vec<Job>,
-    pub due: Option<quorate_protocol::Instant>,
-}
 
 impl Worker {
     /// Sends a partition's new jobs on their way, and its deferred ones if they are due.

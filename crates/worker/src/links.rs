@@ -25,10 +25,13 @@ use crate::Driver;
 use crate::shared::Shared;
 use crate::validate::{validate, validate_in_background};
 
-/// Silence is counted in inspections, not in time, so that our own pause is not held against a peer.
+/// How often the links are inspected. Silence is counted in inspections and not in time, so that this node's own
+/// pause is not held against a peer.
 const INSPECT_EVERY: Duration = Duration::from_millis(200);
-/// TCP backs off while a path is dark, so after a second a new connection would be back sooner.
+/// After so many silent inspections, a new connection may replace a link. TCP backs off while a path is dark, so a
+/// new connection would be back sooner.
 const REPLACEABLE_AFTER: u32 = 5;
+/// After so many, the link is closed.
 const DEAD_AFTER: u32 = 15;
 
 /// The links of one partition.
@@ -47,7 +50,7 @@ struct Link {
     bulk_attached: usize,
     silent_for: u32,
     told_wanted: bool,
-    /// The stream's.
+    /// The stream's socket, whose losses decide whether copies are sent.
     socket: Option<OwnedFd>,
     losses: Losses,
 }
@@ -174,8 +177,8 @@ impl Links {
         Ok(())
     }
 
-    /// It may have overtaken the start of its session. If that never comes, the connection is
-    /// closed, which ends the session at the peer.
+    /// Adds a bulk connection to a session. It may arrive before its session has begun. If that never happens, the
+    /// connection is closed, which ends the session at the peer.
     pub async fn attach_bulk(self: Rc<Self>, peer: NodeId, session: u64, connection: Connection) {
         for _ in 0..20 * REPLACEABLE_AFTER {
             if let Some(link) = self.live.borrow_mut().get_mut(&peer)
@@ -261,7 +264,7 @@ impl Link {
     }
 }
 
-/// All that one read brings goes to the protocol at once.
+/// Reads one connection of a link until it fails. All the messages that one read brings go to the protocol together.
 async fn listen(
     links: Rc<Links>,
     session: Arc<Session>,

@@ -55,6 +55,7 @@ impl Options {
     }
 }
 
+/// The parts of a node that all its workers use.
 pub struct Shared {
     pub options: Options,
     pub store: Arc<Store>,
@@ -88,6 +89,7 @@ pub struct Pools {
 }
 
 impl Pools {
+    /// The pools of a node that has so many workers.
     pub fn new(workers: usize) -> Pools {
         Pools {
             reads: Pool::new("quorate-read", (4 * workers).max(16), MAX_QUICK_WAIT, 0),

@@ -12,6 +12,7 @@ pub struct Signal {
 }
 
 impl Signal {
+    /// Wakes the task that waits, unless the signal is raised already.
     pub fn raise(&self) {
         if !self.is_raised.replace(true)
             && let Some(waiter) = self.waiter.take()
@@ -32,6 +33,7 @@ impl Signal {
         .await
     }
 
+    /// Makes [`Signal::raised`] wait again.
     pub fn lower(&self) {
         self.is_raised.set(false);
     }

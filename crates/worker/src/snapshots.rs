@@ -36,12 +36,14 @@ impl Snapshots {
         number
     }
 
+    /// The view with that number, if it is still kept and shows that group. This counts as a use of it.
     pub fn view(&mut self, number: u64, group: GroupId) -> Option<View> {
         let snapshot = self.0.get_mut(&number).filter(|snapshot| snapshot.view.group() == group)?;
         snapshot.used = Instant::now();
         Some(snapshot.view.clone())
     }
 
+    /// Drops a snapshot, if it is still kept.
     pub fn remove(&mut self, number: u64) {
         self.0.remove(&number);
     }

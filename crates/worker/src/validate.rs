@@ -7,7 +7,8 @@ use quorate_protocol::{Fetched, Message, NodeId};
 
 use crate::Pool;
 
-/// For the stream, whose pages are small.
+/// Replaces each bad page in a message with "nothing to send". A worker may do this itself for the stream, whose
+/// pages are small.
 pub fn validate(peer: NodeId, mut message: Message) -> Message {
     let Message::FetchReply { fetched, .. } = &mut message else { return message };
     let mut refused = None;

@@ -14,12 +14,15 @@ use tonic::Status;
 
 use super::{Access, Keeper, Pass, unauthenticated};
 
+/// How a connection's requests are checked.
 #[derive(Clone)]
 pub enum Guard {
+    /// Every request must show a token, which this keeper judges.
     Tokens(Arc<Keeper>),
     /// A connection without TLS to a node that takes tokens. It may only ask about health.
     Unencrypted,
-    /// No tokens, so only the name that it uses gives a web page away. These names are ours.
+    /// The node takes no tokens, so only the host name that a request uses gives a foreign web page away. These names
+    /// are the node's own.
     Open(Arc<[String]>),
 }
 
@@ -29,6 +32,7 @@ impl Guard {
         if matches!(self, Guard::Tokens(_)) { &Guard::Unencrypted } else { self }
     }
 
+    /// The keeper of the tokens, if this connection may show any.
     pub fn keeper(&self) -> Option<Arc<Keeper>> {
         if let Guard::Tokens(keeper) = self { Some(keeper.clone()) } else { None }
     }

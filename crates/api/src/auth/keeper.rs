@@ -92,7 +92,7 @@ pub struct Configured {
     pub recovery: Option<Hash>,
 }
 
-/// One node's copy of the book, and what the node knows about how current it is.
+/// One node's copy of the [`Book`] of tokens, and what the node knows about how current it is.
 pub struct Keeper {
     pub node: Arc<Node>,
     configured: Option<Configured>,

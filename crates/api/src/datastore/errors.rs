@@ -7,6 +7,7 @@ use quorate_entity::{Committed, Invalid, Outcome};
 use quorate_node::Error;
 use tonic::{Code, Status};
 
+/// The error of a request that could never succeed.
 pub fn invalid(invalid: Invalid) -> Status {
     match invalid {
         Invalid::Argument(why) => Status::invalid_argument(why),
@@ -14,14 +15,17 @@ pub fn invalid(invalid: Invalid) -> Status {
     }
 }
 
+/// The error of a transaction that certainly never commits.
 pub fn aborted(why: impl std::fmt::Display) -> Status {
     Status::aborted(format!("{why}. Nothing was written. Run the transaction again."))
 }
 
+/// The error of a transaction that this node no longer has.
 pub fn not_open() -> Status {
     aborted("the transaction has expired, or the node that held it was lost")
 }
 
+/// The error of a call in a transaction that its client has ended.
 pub fn ended(how: &str) -> Status {
     Status::invalid_argument(format!("the transaction has already been {how}. Begin a new one."))
 }
@@ -58,6 +62,7 @@ pub fn failed(error: Error, advice: &str) -> Status {
     Status::new(code, format!("{error}. {advice}"))
 }
 
+/// The error of a call that has had no effect.
 pub fn failed_harmlessly(error: Error) -> Status {
     let advice = match &error {
         Error::Overloaded { rejected, .. } => {
@@ -68,7 +73,7 @@ pub fn failed_harmlessly(error: Error) -> Status {
     failed(error, &format!("This call did nothing. {advice}"))
 }
 
-/// What the log decided.
+/// What the log has decided, as a result or as the error that a client expects.
 pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
     Err(match outcome {
         Outcome::Committed(committed) => return Ok(committed),

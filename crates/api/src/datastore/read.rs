@@ -105,6 +105,8 @@ impl Call<'_> {
     }
 }
 
+/// The message that holds an encoded response, and the id of the transaction that the read has begun, if it has begun
+/// one.
 fn splice(body: &[u8], begun: Option<&Bytes>) -> Message {
     Message::build(body.len() + begun.map_or(0, |name| name.len() + 2), |out| {
         out.extend_from_slice(body);

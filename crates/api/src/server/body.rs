@@ -16,7 +16,8 @@ use crate::datastore::failed_harmlessly;
 
 /// Datastore's limit, and room for gRPC's frame header.
 pub const MAX_BYTES: usize = (10 << 20) + crate::message::HEADER;
-/// A larger request is read only when the node can take it. It is also as much as gRPC sends unasked.
+/// A larger request is read only when admission control allows it. It is also as much as a gRPC client may send
+/// before the node has read any.
 pub const LARGE: usize = 256 << 10;
 /// The longest pause within a body.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -72,7 +73,8 @@ pub async fn collect(
     Ok(whole.freeze())
 }
 
-/// Flow control holds the rest back meanwhile, and lets the connection's other calls by.
+/// Waits until the rest of a large request may be read. Flow control holds it back meanwhile, and lets the
+/// connection's other calls by.
 async fn await_admission(
     tenant: Tenant,
     bytes: usize,

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use quorate_admission::Class;
 
-/// More than a handshake takes, or a busy connection's round.
+/// The time that a connection may take without a good call. It is more than a handshake takes, or a busy connection's
+/// round.
 const MAX_DEBT: Duration = Duration::from_millis(4);
 /// One part in so many of a connection's life is free, which pays for health checks and keep-alives.
 const FREE: u32 = 1000;
@@ -49,13 +50,14 @@ impl Credit {
         }
     }
 
+    /// Takes note of a call that has succeeded.
     pub fn note_success(&self) {
         for flag in [&self.is_client, &self.is_trusted, &self.has_just_paid] {
             flag.set(true);
         }
     }
 
-    /// A call that could never have succeeded, or whose answer will not be read.
+    /// Takes note of a call that could never have succeeded, or whose answer will not be read.
     pub fn note_bad_call(&self) {
         self.is_trusted.set(false);
     }
@@ -64,7 +66,7 @@ impl Credit {
         self.debt.get() > MAX_DEBT
     }
 
-    /// A round that began `since_last` after the one before it `took` so long.
+    /// Counts a round that `took` so long, and began `since_last` after the one before it.
     pub fn end_round(&self, since_last: Duration, took: Duration) {
         self.debt.set(match self.has_just_paid.take() {
             true => Duration::ZERO,

@@ -69,6 +69,7 @@ impl Dispatcher {
         if self.is_encrypted.get() { &self.services.guard } else { self.services.guard.in_the_clear() }
     }
 
+    /// Answers one gRPC call, with a message that is ready to be sent.
     pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
@@ -125,6 +126,7 @@ impl Dispatcher {
         answer
     }
 
+    /// Answers one request over HTTP/1.1.
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
             return rest::respond(self.over_rest(request).await);
@@ -200,8 +202,8 @@ impl Dispatcher {
     }
 }
 
-/// Whose turn a large request waits for. Its body names the project only at its end, so this goes by what
-/// its head claims, if its token allows that, and otherwise by its token.
+/// The project whose quota a large request uses. Its body names the project only at its end, so this goes by what its
+/// head claims, if its token allows that, and otherwise by its token.
 fn uploader(claimed: Option<&str>, grant: Option<&Grant>) -> Tenant {
     let claimed = claimed.filter(|_| grant.is_none_or(|grant| grant.check(Access::Read, claimed).is_ok()));
     let granted = || grant?.projects.as_ref()?.first().map(String::as_str);

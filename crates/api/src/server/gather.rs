@@ -16,7 +16,7 @@ const ENOUGH: usize = 64 << 10;
 /// A buffer that has grown past this is given back.
 const KEPT_BUFFER: usize = 16 << 10;
 
-/// A reference to it is the socket that h2 gets. Only one task uses it.
+/// A socket with a buffer that is sent only on request. h2 is given a reference to it, and only one task uses it.
 pub struct Gather<S>(Mutex<Inner<S>>);
 
 struct Inner<S> {

@@ -26,7 +26,7 @@ pub use http2::Method;
 pub use session::{Reading, Session};
 pub use wire::{Listing, Path};
 
-use crate::load::{Clock, Share};
+use crate::share::{Clock, Share, dice};
 
 /// Where each region's clients connect.
 #[derive(Clone, Default)]
@@ -103,7 +103,7 @@ impl Client {
             return origin;
         }
         let others: Vec<_> = Region::ALL.into_iter().filter(|&r| !moved(r) && self.reaches(r)).collect();
-        let pick = crate::load::dice(user).usize(..) % others.len().max(1);
+        let pick = dice(user).usize(..) % others.len().max(1);
         others.get(pick).copied().unwrap_or(origin)
     }
 

@@ -2,14 +2,10 @@
 //! machines need agree on nothing but when it starts.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
 use quorate_lab::{Fault, Region};
 use serde::{Deserialize, Serialize};
-
-/// Time for the workers to start and connect.
-const LEAD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Phase {
@@ -86,31 +82,6 @@ pub struct Due {
     pub at: Instant,
     pub phase: usize,
     pub since_start: Duration,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct Clock {
-    pub start: Instant,
-    pub unix_start: Duration,
-}
-
-impl Clock {
-    /// Starts at the given Unix time, or else as soon as the workers can.
-    pub fn starting(at: Option<u64>) -> Result<Clock> {
-        let now = SystemTime::UNIX_EPOCH.elapsed().context("this machine's clock is before 1970")?;
-        let unix_start = at.map_or(now + LEAD, Duration::from_secs);
-        let wait = unix_start.checked_sub(now).context("--start-at has passed; no load was sent")?;
-        let start = Instant::now().checked_add(wait).context("--start-at is not a Unix time in seconds")?;
-        Ok(Clock { start, unix_start })
-    }
-
-    pub fn second(&self) -> u32 {
-        self.start.elapsed().as_secs() as u32
-    }
-
-    pub fn at(&self, second: u32) -> Instant {
-        self.start + Duration::from_secs(second.into())
-    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

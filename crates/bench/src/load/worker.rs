@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,60 +9,16 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use quorate_lab::Region;
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
 use tokio::task::{LocalSet, spawn_local};
 
 use super::pacer::Pacer;
-use super::{Clock, Count, Due, Measure, Phase, Record, Schedule};
+use super::{Clock, Count, Due, Measure, Phase, Record, Schedule, Share, Slice};
 use crate::client::{Client, Routes, Session};
 
 /// An operation that has not succeeded this long after it was due has failed.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond this many in one worker, operations fail unsent, so that overload cannot exhaust memory.
 const MAX_IN_FLIGHT: u32 = 200_000;
-
-/// Every `count`th of something, starting with number `index`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Slice {
-    pub index: u32,
-    pub count: u32,
-}
-
-impl Slice {
-    pub const WHOLE: Slice = Slice { index: 0, count: 1 };
-}
-
-impl FromStr for Slice {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Slice> {
-        let (index, count) = text.split_once('/').context("expected I/N, such as 0/4")?;
-        let (index, count): (u16, u16) = (index.parse()?, count.parse()?);
-        ensure!(index < count, "in I/N, I runs from 0 to N-1");
-        Ok(Slice { index: index.into(), count: count.into() })
-    }
-}
-
-/// A thread's part of a process's part of the load.
-#[derive(Clone, Copy, Debug)]
-pub struct Share {
-    pub process: Slice,
-    pub thread: Slice,
-}
-
-impl Share {
-    /// A process's users are the same however many threads it has.
-    pub fn slice(&self) -> Slice {
-        let index = self.process.index + self.process.count * self.thread.index;
-        Slice { index, count: self.process.count * self.thread.count }
-    }
-
-    /// Maps 0..1 to this share's stretch of `items`, so that all shares together cover them evenly.
-    pub fn place(&self, position: f64, items: usize) -> usize {
-        let in_process = (f64::from(self.thread.index) + position) / f64::from(self.thread.count);
-        ((f64::from(self.process.index) + in_process) / f64::from(self.process.count) * items as f64) as usize
-    }
-}
 
 /// How this process generates load: its routes, its part of the whole, and its threads.
 #[derive(Clone)]

@@ -127,7 +127,7 @@ async fn tls_without_a_certificate_is_refused() {
         .with_root_certificates(roots)
         .with_no_client_auth();
     let socket = TcpStream::connect(&server.member.address).await.unwrap();
-    let name = crate::cert::cluster_subject(CLUSTER).try_into().unwrap();
+    let name = crate::tls::cluster_subject(CLUSTER).try_into().unwrap();
     let mut stream =
         tokio_rustls::TlsConnector::from(Arc::new(anonymous)).connect(name, socket).await.unwrap();
     assert!(stream.read_u8().await.unwrap_err().to_string().contains("CertificateRequired"));
