@@ -55,6 +55,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [storage-engine](storage-engine.md) | Why RocksDB, and how little its settings are worth |
 | [a-gap-is-not-a-crash](a-gap-is-not-a-crash.md) | Telling damage from a torn write, with a write-ahead log of our own |
 | [a-bad-block-costs-what-it-held](a-bad-block-costs-what-it-held.md) | Getting a bad block out of RocksDB without bringing back deleted rows, and the scrubber |
+| [a-vote-log-and-checkpoints](a-vote-log-and-checkpoints.md) | One log for votes, restarts and catch-up, and rows that wait in memory |
 | [fewer-keys](fewer-keys.md) | Cost goes by the key, so a small group is one value |
 | [disk-space](disk-space.md) | Staying under twice the live data |
 | [a-stall-every-five-seconds](a-stall-every-five-seconds.md) | Where a commit's p99 came from |

@@ -2,6 +2,8 @@
 
 *2027-01-01*
 
+The log that this entry describes has since been replaced by [a vote log](a-vote-log-and-checkpoints.md), which keeps its rules.
+
 ## The problem
 
 The outside audit reproduced five faults in how a node judged its own store. They pull in opposite directions.
