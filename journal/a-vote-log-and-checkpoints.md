@@ -63,7 +63,7 @@ Apart from the last table, these were decided by reasoning, and by a small exhau
 | One batch for a checkpoint, or many? | Many would save a copy. But RocksDB also flushes by itself, for a manual compaction and after a full disk, and would then save half a checkpoint | **One** |
 | Fetching a bulk apply's rows together? | Our build of RocksDB has no `io_uring`, so it reads them one after the other anyway, and naming the rows costs a second unpacking | **Only records and acceptor states** are fetched together |
 
-Once a write no longer touched RocksDB, compaction was the largest part of storage. These trials ran on a machine with two to five times more runnable threads than
+Once a write no longer touched RocksDB, compaction was the largest part of storage. These trials ran on a machine with about two to six times as many runnable threads as
 cores, once each. Four runs of the *same* settings ranged from 190 to 206 µs, and from 5.7 to 6.2 in amplification, so only the bytes say much.
 
 | Change | Workload | Before | After | Kept? |
@@ -87,7 +87,7 @@ cores, once each. Four runs of the *same* settings ranged from 190 to 206 µs, a
 ## What is left
 
 - **With cold data this store is not much cheaper than the old one.** Every replica must still read the entities that an entry replaces, on another thread, and compaction is as it was.
-  In a profile with full mailboxes, the threads for cold applies and reads took 21 to 23% of the nodes' CPU, compaction and flushes 8 to 15%, and RocksDB's reads on the workers 5 to 6%.
+  In a profile with full mailboxes, the threads for cold applies and reads took 19 to 23% of the nodes' CPU, compaction and flushes 8 to 15%, and RocksDB's reads on the workers 5 to 6%.
 - A frame is padded to 4 KiB, and a growing log is written twice, first as zeros. At low rates that is most of what the log writes.
 - The bound on a restart counts the time that applies took when they first ran. After a reboot, on a disk with few operations a second, a replay can take longer.
 - A listing is dropped by any change to an entity of its kind. Patching it in place was not built.

@@ -12,7 +12,7 @@ use crate::fixture::{Fixture, OPTIONS, delivery, files, group, tables_of};
 
 const USERS: i64 = 40;
 
-/// Half of the users are in tables and blob files, and half only in the write-ahead log.
+/// Half of the users are in tables and blob files, and half only in the vote log.
 fn filled() -> (TempDir, Vec<Checksum>) {
     filled_with_syncs(true)
 }

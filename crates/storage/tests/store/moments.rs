@@ -1,4 +1,4 @@
-//! Readers beside a writer, with the cache of fronts between them.
+//! Readers beside a writer, with the cache of records between them.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::thread;
