@@ -44,14 +44,14 @@ export function groupLog(log, name, regions) {
   return [
     heading,
     table(["", ...slots.map(label), "Applied"], log.replicas.map(row)),
-    el("p", { class: "legend" }, key("applied", "applied, with its number of transactions (R: new lease regions)"), key("voted", "voted for"), key("missing", "not here yet")),
+    el("p", { class: "legend" }, key("applied", "applied, with its number of transactions (L: new lease regions)"), key("voted", "voted for"), key("missing", "not here yet")),
   ];
 }
 
 function cell(slot, replica, entry) {
   const state = slot <= replica.applied ? "applied" : replica.voted.includes(slot) ? "voted" : "missing";
   const known = state === "applied" && entry;
-  const lease_regions = entry?.new_lease_regions ? `, lease regions become ${entry.new_lease_regions.join(", ") || "none"}` : "";
-  const title = `Slot ${slot}: ${state}` + (known ? `, ${entry.transactions.length} transactions, ${entry.bytes} bytes${lease_regions}` : "");
-  return el("td", {}, el("span", { class: `slot ${state}`, title }, known && (entry.new_lease_regions ? "R" : entry.transactions.length)));
+  const change = entry?.new_lease_regions ? `, lease regions become ${entry.new_lease_regions.join(", ") || "none"}` : "";
+  const title = `Slot ${slot}: ${state}` + (known ? `, ${entry.transactions.length} transactions, ${entry.bytes} bytes${change}` : "");
+  return el("td", {}, el("span", { class: `slot ${state}`, title }, known && (entry.new_lease_regions ? "L" : entry.transactions.length)));
 }
