@@ -35,8 +35,9 @@ pub fn load(parts: &Parts, group: GroupId, reach: Reach) -> Result<Stored> {
         let tables = memory.tables.clone();
         drop(memory);
         let reader = tables.within(reach);
-        let acceptor_state = acceptor_state.map_or_else(|| reader.acceptor_state(group), Ok)?;
+        // The record is the less likely to be cached, so a worker that must give up finds that out first.
         let record = head.is_none().then(|| reader.record_or_head(group)).transpose()?;
+        let acceptor_state = acceptor_state.map_or_else(|| reader.acceptor_state(group), Ok)?;
         let head = head.or(record.as_ref().map(|record| record.state.head)).unwrap_or_default();
         // What stands in for an unreadable record must not be cached as if it were the group's own.
         let record = record.filter(|record| !record.state.is_damaged);
