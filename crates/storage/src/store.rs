@@ -57,6 +57,11 @@ impl Store {
         self.parts.sync().map(|()| stamps)
     }
 
+    /// Fails once the store takes no more writes, whichever thread has met the failure. It never waits for the disk.
+    pub fn check_writable(&self) -> Result<()> {
+        self.parts.engine.check_writable()
+    }
+
     /// Takes a checkpoint now, and waits until it is durable. The store does that by itself when it needs to.
     pub fn checkpoint(&self) -> Result<()> {
         checkpoint::take(&self.parts)

@@ -179,7 +179,8 @@ impl Workers {
     }
 }
 
-/// Does for the admission classes of the whole node what each worker does for its own, and measures the cores.
+/// Does for the admission classes of the whole node what each worker does for its own. It also measures the cores,
+/// and notices if the store has failed.
 async fn tend_shared_classes(shared: Arc<Shared>) {
     let (cell, mut meter) = (&shared.admission, CpuMeter::new());
     let [mut adjusted, mut measured] = [Instant::now(); 2];
@@ -193,6 +194,8 @@ async fn tend_shared_classes(shared: Arc<Shared>) {
         if now >= measured + MEASURE_CPU_EVERY {
             measured = now;
             shared.cpu_percent.store((100.0 * meter.pressure()) as u32, Relaxed);
+            // Other threads write to the store too, and a node that holds no shard has no sync that would tell it.
+            shared.store.check_writable().unwrap_or_else(|error| shared.failure.report(error));
         }
         cell.act(|controller, now| controller.tick(now));
         if now >= adjusted + ADJUST_EVERY {

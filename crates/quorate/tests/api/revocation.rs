@@ -345,6 +345,24 @@ async fn a_provisional_revocation_at_a_node_without_shards_reaches_the_others() 
     until(|| secure.status("GET", "/admin/cluster", Some(leaked), None) == 401).await;
 }
 
+/// A limit on the size of its files stands in for a full disk.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_without_shards_restarts_itself_if_its_disk_was_too_full_for_a_token() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let secure = &mut Secure::start().await;
+    let spare = secure.running.demo.add_node(secure.running.nodes[4].region).await.unwrap();
+    let pid = Pid::from_raw(spare.pid.unwrap() as i32);
+    secure.running.nodes.push(spare);
+    heal(secure).await;
+    let limit = |current| prlimit(pid, Resource::Fsize, Rlimit { current, maximum: None }).unwrap();
+    limit(Some(0));
+    let token = &secure.token(ADMIN);
+    assert_ne!(try_post(secure, 5, token, "/admin/tokens", NEW_ADMIN), Some(200));
+    limit(None);
+    until(|| try_post(secure, 5, token, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn every_token_that_was_handed_out_is_listed_although_its_node_was_cut_off_meanwhile() {
     let secure = &Secure::start().await;
