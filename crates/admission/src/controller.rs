@@ -13,13 +13,16 @@ use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Ru
 
 /// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
 /// overload would build up in the sockets, where every call would be late and none could be refused.
-const CALLS_WHILE_READING: i64 = 8;
-/// Held calls start only after a turn that was this short, and only this part of the usual number of them.
-const SHORT_TURN: Duration = Duration::from_millis(3);
-const HELD_CALLS: i64 = 4;
+const CALLS_WHILE_READING: i64 = 2;
+/// Calls that are held beyond their class's usual wait start at no more than this rate. Most of their cost comes
+/// later and on other nodes, so an empty queue does not show that there is room for them.
+const HELD_RATE: Adaptive =
+    Adaptive { min: 500.0, calm: 2000.0, max: 50_000.0, gives_way_at: STRAINED, cut: 3.0 };
 /// A class that holds requests refuses this many in a second, and one more for so many that it admits.
 const REFUSALS_PER_SECOND: f64 = 500.0;
 const ADMITTED_PER_REFUSAL: f64 = 32.0;
+/// A longer time between ticks earns no more starts, so that they do not come in a burst.
+const MAX_TICK: Duration = Duration::from_millis(20);
 /// A project is behind in a class while this many of its requests wait, and the first has waited this long.
 const BEHIND_REQUESTS: usize = 16;
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
@@ -34,6 +37,7 @@ pub struct Controller<W> {
     decided: Vec<(W, Result<Grant, Rejected>)>,
     catch_up: Level,
     demand: Level,
+    held_rate: Level,
     ticked: Instant,
     adjusted: Instant,
 }
@@ -53,11 +57,12 @@ struct ClassState<W> {
     budget: Budget,
     accounts: Option<Accounts>,
     queue: Queue<W>,
-    /// What may still start in this turn, and how many of the requests that are held.
+    /// What may still start in this turn.
     left_in_turn: i64,
-    held_left_in_turn: i64,
     /// How many of the requests that are held may be refused now.
     refusals_left: f64,
+    /// How many of them may start before the next tick.
+    held_starts_left: f64,
 }
 
 impl<W> Controller<W> {
@@ -73,6 +78,7 @@ impl<W> Controller<W> {
             decided: Vec::new(),
             catch_up: window(256, 256, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
+            held_rate: Level::new(HELD_RATE),
             ticked: now,
             adjusted: now,
         }
@@ -184,14 +190,13 @@ impl<W> Controller<W> {
         state.rules.per_turn.is_some_and(|full| state.left_in_turn < full as i64 / 2 || state.queue.len() > 0)
     }
 
-    /// Begins a turn. The one before it `took` so long.
-    pub fn next_turn(&mut self, now: Instant, took: Duration) {
+    /// Begins a turn.
+    pub fn next_turn(&mut self, now: Instant) {
         let is_reading = self.waiting(Class::Connection) > 0;
         for state in &mut self.classes {
             let Some(full) = state.rules.per_turn.map(|full| full as i64) else { continue };
             let must_give_way = is_reading && state.class == Class::Call;
             state.left_in_turn = if must_give_way { full / CALLS_WHILE_READING } else { full };
-            state.held_left_in_turn = if took <= SHORT_TURN && !is_reading { full / HELD_CALLS } else { 0 };
             state.serve(now, &self.neighbours, &mut self.decided);
         }
     }
@@ -201,6 +206,7 @@ impl<W> Controller<W> {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.ticked, now));
         for state in self.classes.iter_mut().filter(|state| state.queue.len() > 0) {
             state.refusals_left += REFUSALS_PER_SECOND * elapsed.as_secs_f64();
+            state.held_starts_left = self.held_rate.value() * elapsed.min(MAX_TICK).as_secs_f64();
             state.queue.age(now, state.rules.late_after);
             state.serve(now, &self.neighbours, &mut self.decided);
             state.expire(now, &self.neighbours, &mut self.decided);
@@ -221,6 +227,8 @@ impl<W> Controller<W> {
         for ClassState { accounts, queue, .. } in &mut self.classes {
             accounts.iter_mut().for_each(|accounts| accounts.adjust(now, pressure, queue.len() > 0, elapsed));
         }
+        let holds_calls = self.classes[Class::Call as usize].queue.has_late();
+        self.held_rate.adjust(pressure, self.held_rate.value(), holds_calls, elapsed);
         let may_widen = load.is_catching_up && !self.is_overloaded();
         self.catch_up.adjust(pressure, self.catch_up.value(), may_widen, elapsed);
         self.demand.adjust(pressure, self.demand.value(), false, elapsed);
@@ -265,8 +273,8 @@ impl<W> ClassState<W> {
             accounts: rules.quota.map(Accounts::new),
             queue: Queue::new(),
             left_in_turn: rules.per_turn.map_or(i64::MAX, |full| full as i64),
-            held_left_in_turn: 0,
             refusals_left: 0.0,
+            held_starts_left: 0.0,
             rules,
         }
     }
@@ -309,9 +317,10 @@ impl<W> ClassState<W> {
         decided: &mut Vec<(W, Result<Grant, Rejected>)>,
     ) {
         for part in [Part::Timely, Part::Late] {
-            let is_held = part == Part::Late && self.rules.max_hold.is_some();
-            while self.queue.len() > 0 && (!is_held || self.held_left_in_turn > 0) {
-                let ClassState { budget, accounts, left_in_turn, rules, .. } = self;
+            while self.queue.len() > 0 {
+                let ClassState { budget, accounts, left_in_turn, held_starts_left, rules, .. } = self;
+                let held_after = rules.max_hold.filter(|_| part == Part::Late).map(|_| rules.max_wait);
+                let is_held = |since: Instant| held_after.is_some_and(|wait| now >= since + wait);
                 let may_go = |waiter: &Waiter<W>| match check(
                     budget,
                     accounts.as_ref(),
@@ -320,11 +329,13 @@ impl<W> ClassState<W> {
                     &waiter.request,
                     neighbours,
                 ) {
-                    Ok(()) => true,
+                    Ok(()) => *held_starts_left > 0.0 || !is_held(waiter.since),
                     Err(limit) => !rules.waits_for_room && matches!(limit, Limit::Requests | Limit::Bytes),
                 };
-                let Some(Waiter { request, until, token, .. }) = self.queue.pop(part, may_go) else { break };
-                self.held_left_in_turn -= i64::from(is_held);
+                let Some(Waiter { request, since, until, token }) = self.queue.pop(part, may_go) else {
+                    break;
+                };
+                self.held_starts_left -= f64::from(is_held(since));
                 let answer = match self.check(now, &request, neighbours) {
                     Ok(()) if now < until => Ok(self.start(now, &request, neighbours)),
                     verdict => {

@@ -124,7 +124,7 @@ fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connectio
         (0..50).for_each(|_| _ = rig.admit(modest));
         rig.now += millis(1);
         (0..30_000).for_each(|_| _ = rig.admit(flood));
-        rig.controller.next_turn(rig.now, millis(1));
+        rig.controller.next_turn(rig.now);
         let decided = rig.controller.take_decided();
         assert_eq!(decided.iter().filter(|(since, answer)| *since == arrived && answer.is_ok()).count(), 50);
         assert!(rig.controller.waiting(Class::Call) <= 24_000);
@@ -135,7 +135,7 @@ fn a_flood_neither_pushes_out_nor_overtakes_another_project_or_a_light_connectio
 fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wait_to_be_read() {
     let (mut rig, call) = (Rig::new(Settings::default()), Request::new(Class::Call, GREEDY).costing(1));
     let in_next_turn = |rig: &mut Rig| {
-        rig.controller.next_turn(rig.now, millis(1));
+        rig.controller.next_turn(rig.now);
         rig.controller.take_decided().iter().filter(|(_, answer)| answer.is_ok()).count()
     };
     assert_eq!(rig.fill(call.with(Priority::Bulk)).len(), 128);
@@ -144,12 +144,12 @@ fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wa
 
     // One connection is being read, and another waits for it.
     let _reading = rig.fill(Request::new(Class::Connection, Tenant::default()));
-    assert_eq!(in_next_turn(&mut rig), 16);
+    assert_eq!(in_next_turn(&mut rig), 64);
 
     rig.now += millis(1);
     let arrived = rig.now;
     (0..8).for_each(|_| _ = rig.admit(call));
-    rig.controller.next_turn(rig.now, millis(1));
+    rig.controller.next_turn(rig.now);
     let decided = rig.controller.take_decided();
     let light = decided.iter().filter(|(since, answer)| *since == arrived && answer.is_ok());
     assert_eq!(light.count(), 8, "a light connection waits for the backlog of another");
@@ -162,7 +162,7 @@ fn a_late_call_gives_way_to_a_new_one_and_the_oldest_is_refused_first() {
     let oldest = rig.now;
     rig.pass(millis(200), Load::default());
     let (_, newest) = (rig.admit(call), rig.now);
-    rig.controller.next_turn(rig.now, millis(1));
+    rig.controller.next_turn(rig.now);
     assert!(matches!(rig.controller.take_decided()[..], [(since, Ok(_))] if since == newest));
 
     _ = rig.admit(call);
@@ -339,7 +339,7 @@ fn at_twice_saturation_goodput_holds_and_new_calls_are_quick_as_soon_as_it_ends(
         while rig.now < end {
             let took = rig.now - std::mem::replace(&mut last, rig.now);
             due += per_second * took.as_secs_f64();
-            rig.controller.next_turn(rig.now, took);
+            rig.controller.next_turn(rig.now);
             if rig.now >= ticked + millis(10) {
                 ticked = rig.now;
                 rig.controller.tick(rig.now);

@@ -238,7 +238,7 @@ impl Worker {
                 let began = Instant::now();
                 yield_now().await;
                 self.meters.borrow_mut().turns.observe(began.elapsed());
-                cell.act(|controller, now| controller.next_turn(now, now - began));
+                cell.act(|controller, now| controller.next_turn(now));
             } else if cell.look(|controller| controller.has_waiters()) {
                 _ = timeout(TICK, cell.needs_attention.notified()).await;
             } else {
