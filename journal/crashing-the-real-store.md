@@ -34,7 +34,8 @@ reason. So half of the images keep each folder's changes in order, and the other
 
 **Cost.** An image takes about 50 ms, nearly all of it RocksDB starting and ending threads. We first ran trials as threads of one process,
 where they shared RocksDB's background threads and one address space. A process for each trial, pinned to one core, opened 370 images in
-20 s of processor time. Unpinned, 753 took 70 s.
+20 s of processor time. Unpinned, 753 took 70 s. One round of all tests opens about 20,000 images, and took 39 minutes of
+processor time on three cores that other work shared.
 
 ## What the tests found
 
