@@ -182,6 +182,12 @@ pub fn collecting_blobs(is_on: bool) -> Settings {
     vec![(Family::Rows, "enable_blob_garbage_collection", is_on.to_string())]
 }
 
+/// Whether a store has few values left, and more garbage than values, as after its shards have moved away. A share
+/// of its few blob files would round down to none, and copying all that is live costs little.
+pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
+    space.sizes.garbage > space.sizes.live && space.sizes.live < 2 * buffer(cache_bytes) as u64
+}
+
 /// The settings that follow the data.
 pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
@@ -204,6 +210,7 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     // Each compaction copies what it meets of this share of the blob files, and needs the room for both copies.
     // It does so whether or not they hold garbage, so all but a tiny store do it only when there is some.
     let collected = match space.is_churning() {
+        _ if is_mostly_garbage(space, cache_bytes) => 1.0,
         true => 0.15,
         false if space.sizes.garbage > live / 10 || live < 2 * buffer => 0.25,
         false => 0.0,

@@ -244,6 +244,10 @@ impl Maintenance {
             if self.settings != wanted {
                 parts.engine.want_settings(wanted.clone());
                 self.settings = wanted;
+                // Settings take effect with a checkpoint, and an idle store would take none.
+                if tuning::is_mostly_garbage(&self.space, self.cache_bytes) {
+                    parts.usage.request_checkpoint();
+                }
             }
         }
         self.rounds += 1;

@@ -135,13 +135,25 @@ fn a_read_from_memory_is_right_or_says_that_it_would_block() {
 
 #[test]
 fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
+    forget_a_shard(false, 10);
+}
+
+#[test]
+fn forgetting_a_shard_frees_its_space_in_files_that_it_shares_with_other_shards() {
+    forget_a_shard(true, 3);
+}
+
+/// The store must shrink by at least that factor.
+fn forget_a_shard(shares_files: bool, factor: u64) {
     let disk = Fixture::new();
     let shard = group(1).shard(OPTIONS.shards);
     let (inside, outside): (Vec<_>, Vec<_>) =
         (1..=200).partition(|&user| group(user).shard(OPTIONS.shards) == shard);
     inside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 200_000)));
-    // A file of large values is freed as a whole, so the other shards' values must not share one with these.
-    disk.store.checkpoint().unwrap();
+    // A file of large values is freed as a whole. One that the other shards use too waits for garbage collection.
+    if !shares_files {
+        disk.store.checkpoint().unwrap();
+    }
     outside.iter().for_each(|&user| disk.apply(user, delivery(user, 1, 2000)));
     disk.write(1, vec![Record::AcceptorState(group(1), pledge(2)), Record::Vote(group(1), vote(2))]);
     let disk = disk.reopen();
@@ -150,7 +162,7 @@ fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
     disk.write(2, vec![Record::Forget(shard)]);
     assert_eq!(scan(&disk.store, shard.bounds(OPTIONS.shards), usize::MAX), []);
     disk.apply(1, delivery(1, 2, 10));
-    eventually("the space is free", || disk.store.sizes().tables < before / 10);
+    eventually("the space is free", || disk.store.sizes().tables < before / factor);
 
     let disk = disk.reopen();
     assert_eq!(disk.saved.unsettled, []);
