@@ -75,3 +75,30 @@ reads' median was higher in all three pairs. We do not know why, and the series 
 
 A flood of valid calls still delays others by a turn.
 A flood of valid *commits* is overload like any other: there are no quotas. During a flood of handshakes, a new honest connection waits in the same queue.
+
+## 2027-01-02: the port on the workers
+
+The port now runs on the workers, where its old threads no longer hide a long round. On a quiet machine,
+`bench hostile --partitions 2 --writes 500 --users 10000 --seconds 4`, with the attackers on cores of their own, gave these p99s of home reads, in ms:
+
+| Attack | `ccf67b4` | Workers, at first | Cause |
+|---|---|---|---|
+| Bodies that never end | 1.4 | 9.5 | 1 |
+| Calls whose answers are never read | 1.4 | 34 | 1 |
+| Pings; settings | 1.3; 1.6 | 8.1; 8.8 | 1 |
+| Nonsense after a good call | 2.3 | 60 | 1 |
+| Good calls, never read; without a pause | 7.5; 14.6 | 130; 124 | 2 and 3 |
+
+1. The slow classes had quotas, but no limit for a turn. Their rounds ran back to back, up to 31 of them before the worker looked at its sockets.
+   Now each has 0.1 ms in a turn, and a connection's ration is halved until its rounds are that short.
+2. Light and heavy connections alternated in one class, and one heavy round used up the turn. So each light connection waited for a heavy round for
+   every light one ahead of it. Heavy connections now have a class of their own.
+3. A flood of good calls is read faster than it is served, so up to 65,536 calls pile up on its connection. When that closed, all were
+   dropped in one round, which took 66 to 171 ms on a crowded machine. Now 256 end in each round.
+
+The first two were found by reading the code, and the third by logging long rounds. Our guess that the first two explained everything was wrong: the log was
+taken with both fixed. The tests had checked each class's share of a second, and none how long the worker could go without looking at its sockets.
+
+The p99s after these changes are not in this table, because the machine was then too crowded to tell: both builds had over 100 ms with no attack. The log
+still showed rounds of 25 to 40 ms where h2 resets 50,000 streams or more, and of 12 to 21 ms where its tables double at 32,768. A lower limit on streams
+would shorten both, but it would move an honest overload's backlog into the clients, so it was not tried.

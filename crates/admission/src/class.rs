@@ -81,6 +81,9 @@ classes! {
     Debtor: "debtor", "costly connections";
     /// A client's call, from before it is decoded until it is answered. Each costs 1.
     Call: "call", "clients' calls";
+    /// A round on a good client's connection that has many calls in progress, or whose last round was long. It comes
+    /// after `Call`, so that a turn begins with the light connections whose calls it has admitted.
+    HeavyConnection: "heavy_connection", "busy connections";
     /// A read that another worker of this node has admitted, at the worker that owns its group. Each costs 1.
     Handoff: "handoff", "reads from its other workers";
     /// A read or a commit that another node has passed on. Each costs 1.
@@ -185,6 +188,7 @@ impl Class {
         let connection = Rules { max_in_progress: requests(1), ..open.clone() };
         let slow_connection = |share: f64| Rules {
             quota: Some(Quota::fixed(share * MICROS_PER_SECOND, millis(200))),
+            per_turn: Some(100),
             ..connection.clone()
         };
         let call = Rules {
@@ -210,7 +214,7 @@ impl Class {
         let at_once = |max_in_progress| Rules { max_in_progress, max_wait: Duration::ZERO, ..open.clone() };
 
         match self {
-            Class::Connection => Rules { per_turn: Some(2000), ..connection },
+            Class::Connection | Class::HeavyConnection => Rules { per_turn: Some(2000), ..connection },
             Class::NewConnection => slow_connection(0.3),
             Class::Stranger => slow_connection(0.05),
             Class::Debtor => slow_connection(0.2),

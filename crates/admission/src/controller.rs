@@ -14,6 +14,9 @@ use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Ru
 /// While connections wait to be read, only this part of the usual number of calls starts in a turn. Otherwise an
 /// overload would build up in the sockets, where every call would be late and none could be refused.
 const CALLS_WHILE_READING: i64 = 2;
+/// A busy worker's turns are long, so the slow classes of connections get this many times their usual part of each.
+/// Otherwise new clients could hardly connect to it.
+const SLOW_WHILE_BUSY: i64 = 5;
 /// Calls that are held beyond their class's usual wait start at no more than this rate. Most of their cost comes
 /// later and on other nodes, so an empty queue does not show that there is room for them.
 const HELD_RATE: Adaptive =
@@ -187,16 +190,22 @@ impl<W> Controller<W> {
     /// Whether that class needs the worker to look at its sockets, and then to call [`Controller::next_turn`].
     pub fn wants_turn(&self, class: Class) -> bool {
         let state = &self.classes[class as usize];
-        state.rules.per_turn.is_some_and(|full| state.left_in_turn < full as i64 / 2 || state.queue.len() > 0)
+        // What waits for a quota is served by `tick`. Asking for turns meanwhile would keep the worker spinning.
+        let has_waiters = state.queue.len() > 0 && state.accounts.is_none();
+        state.rules.per_turn.is_some_and(|full| state.left_in_turn < full as i64 / 2 || has_waiters)
     }
 
     /// Begins a turn.
     pub fn next_turn(&mut self, now: Instant) {
-        let is_reading = self.waiting(Class::Connection) > 0;
+        let is_reading = self.waiting(Class::Connection) + self.waiting(Class::HeavyConnection) > 0;
+        let is_busy = is_reading || self.waiting(Class::Call) > 0;
         for state in &mut self.classes {
             let Some(full) = state.rules.per_turn.map(|full| full as i64) else { continue };
             let must_give_way = is_reading && state.class == Class::Call;
             state.left_in_turn = if must_give_way { full / CALLS_WHILE_READING } else { full };
+            if is_busy && state.accounts.is_some() {
+                state.left_in_turn *= SLOW_WHILE_BUSY;
+            }
             state.serve(now, &self.neighbours, &mut self.decided);
         }
     }

@@ -156,6 +156,28 @@ fn a_flood_of_calls_starts_a_turn_at_a_time_and_more_slowly_while_connections_wa
 }
 
 #[test]
+fn costly_connections_get_one_round_in_a_turn_and_leave_light_ones_theirs() {
+    for class in [Class::HeavyConnection, Class::NewConnection, Class::Stranger, Class::Debtor] {
+        let (mut rig, round) = (Rig::new(Settings::default()), Request::new(class, Tenant::default()));
+        let first = rig.fill(round.costing(2000)).pop().unwrap();
+        rig.controller.release(rig.now, first);
+        assert!(rig.controller.take_decided().is_empty(), "{class:?} has had two rounds in a turn");
+        assert_eq!(rig.fill(Request::new(Class::Connection, Tenant::default())).len(), 1);
+        rig.controller.next_turn(rig.now);
+        assert_eq!(rig.controller.take_decided().len(), 1);
+    }
+}
+
+#[test]
+fn a_connection_that_waits_for_its_quota_does_not_keep_the_worker_turning() {
+    let mut rig = Rig::new(Settings::default());
+    rig.controller.charge(rig.now, Class::Stranger, Tenant::default(), 1_000_000);
+    assert!(matches!(rig.admit(Request::new(Class::Stranger, Tenant::default())), Decision::Queued));
+    rig.controller.next_turn(rig.now);
+    assert!(!rig.controller.wants_turn(Class::Stranger));
+}
+
+#[test]
 fn a_late_call_gives_way_to_a_new_one_and_the_oldest_is_refused_first() {
     let (mut rig, call) = (with_max_requests(1000), Request::new(Class::Forwarded, GREEDY).costing(256));
     let _started = rig.fill(call);

@@ -8,6 +8,7 @@ use std::pin::Pin;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
@@ -16,6 +17,10 @@ const RATION: usize = 8 << 10;
 /// A connection that cannot catch up reads one ration more in each round, up to this many. Otherwise its
 /// backlog would stay in the socket, where it grows to seconds while the node sees no queue.
 const MAX_RATIONS: usize = 8;
+/// A connection that is not trusted has its ration halved, up to so many times, while its rounds take longer than
+/// `SHORT_ROUND`. A ration of tiny frames costs a hundred times what a ration of one large request does.
+const MAX_HALVINGS: usize = 4;
+const SHORT_ROUND: Duration = Duration::from_micros(100);
 
 /// What a connection has read in this round. Its task starts each round afresh.
 #[derive(Default)]
@@ -23,6 +28,7 @@ pub struct Ration {
     read: AtomicUsize,
     /// How many rounds in a row have ended with more to read.
     behind: AtomicUsize,
+    halvings: AtomicUsize,
 }
 
 impl Ration {
@@ -32,9 +38,26 @@ impl Ration {
         self.read.store(0, Relaxed);
     }
 
+    /// Sizes the ration of a connection by what its last round `took`. It is called before [`Ration::begin`].
+    pub fn fit(&self, is_trusted: bool, took: Duration) {
+        let halvings = self.halvings.load(Relaxed);
+        let halvings = match self.is_over() {
+            _ if is_trusted => 0,
+            true if took > SHORT_ROUND => halvings + 1,
+            true if took < SHORT_ROUND / 2 => halvings.saturating_sub(1),
+            _ => halvings,
+        };
+        self.halvings.store(halvings.min(MAX_HALVINGS), Relaxed);
+    }
+
+    /// The bytes that may be read in this round.
+    pub fn size(&self) -> usize {
+        (RATION * (1 + self.behind.load(Relaxed))) >> self.halvings.load(Relaxed)
+    }
+
     /// The ration is used up, so more requests are probably waiting.
     pub fn is_over(&self) -> bool {
-        self.read.load(Relaxed) >= RATION * (1 + self.behind.load(Relaxed))
+        self.read.load(Relaxed) >= self.size()
     }
 }
 
@@ -65,7 +88,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
             return Poll::Pending;
         }
         let before = into.filled().len();
-        let read = Pin::new(&mut self.socket).poll_read(cx, into);
+        let size = self.ration.size();
+        let read = if size < RATION.min(into.remaining()) {
+            let mut part = ReadBuf::new(into.initialize_unfilled_to(size));
+            let read = Pin::new(&mut self.socket).poll_read(cx, &mut part);
+            let filled = part.filled().len();
+            into.advance(filled);
+            read
+        } else {
+            Pin::new(&mut self.socket).poll_read(cx, into)
+        };
         self.ration.read.fetch_add(into.filled().len() - before, Relaxed);
         read
     }
@@ -119,6 +151,22 @@ mod tests {
         client.read_u8().await.unwrap();
         ours.write_u8(2).await.unwrap();
         assert_eq!(ours.read_u8().await.unwrap(), 7);
+    }
+
+    #[tokio::test]
+    async fn a_stranger_whose_rounds_are_long_is_read_in_smaller_rations_until_they_are_short() {
+        let ration = Ration::default();
+        let mut flood = Backpressure::new(tokio::io::repeat(0), &ration);
+        let mut round = async |is_trusted, took| {
+            ration.fit(is_trusted, took);
+            ration.begin(false);
+            flood.read(&mut [0; RATION]).await.unwrap()
+        };
+        for expected in [8192, 4096, 2048, 1024, 512, 512] {
+            assert_eq!(round(false, 2 * SHORT_ROUND).await, expected);
+        }
+        assert_eq!(round(false, Duration::ZERO).await, 1024);
+        assert_eq!(round(true, 2 * SHORT_ROUND).await, RATION);
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ pub struct Credit {
     /// Its last call was a good one, so its next are taken to be.
     is_trusted: Cell<bool>,
     has_just_paid: Cell<bool>,
+    last_round: Cell<Duration>,
 }
 
 impl Credit {
@@ -62,12 +63,18 @@ impl Credit {
         self.is_trusted.set(false);
     }
 
+    /// The time that its last round took.
+    pub fn last_round(&self) -> Duration {
+        self.last_round.get()
+    }
+
     fn is_in_debt(&self) -> bool {
         self.debt.get() > MAX_DEBT
     }
 
     /// Counts a round that `took` so long, and began `since_last` after the one before it.
     pub fn end_round(&self, since_last: Duration, took: Duration) {
+        self.last_round.set(took);
         self.debt.set(match self.has_just_paid.take() {
             true => Duration::ZERO,
             false => self.debt.get().saturating_sub(since_last / FREE) + took,

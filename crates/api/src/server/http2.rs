@@ -14,6 +14,7 @@ use h2::{Reason, RecvStream};
 use http::Request;
 use http_body::{Body, Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::task::yield_now;
 use tokio::time::timeout;
 
 use super::backpressure::{Backpressure, Ration};
@@ -23,8 +24,13 @@ use super::{HANDSHAKE, MAX_HEADER_BYTES, body, grpc};
 
 /// Never the limit that binds: a connection's memory is, and that refusal tells the client why.
 const MAX_STREAMS: u32 = 1 << 16;
-/// A full round that brings fewer is reading a large request, and not a backlog.
+/// A full round that brings fewer is reading a large request, and not a backlog. Of a ration that has been cut, one
+/// call is expected for each `SMALL_CALL_BYTES`.
 const MANY_CALLS: usize = 16;
+const SMALL_CALL_BYTES: usize = 512;
+/// A round ends at most so many more calls than it has begun. When a connection breaks, tens of thousands may be
+/// ready to end, which would stop the worker for a tenth of a second.
+const CALLS_ENDED_IN_A_ROUND: usize = 256;
 /// More than a connection may hold, so that large requests which wait unread never use it up.
 const CONNECTION_WINDOW: u32 = 512 << 20;
 
@@ -42,7 +48,8 @@ pub async fn converse(
         .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
-    poll_fn(|cx| {
+    let ended = poll_fn(|cx| {
+        ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
         let before = calls.len();
         // This also writes out the answers so far. Each new answer wakes us to do that.
@@ -55,8 +62,15 @@ pub async fn converse(
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
             return Poll::Ready(Ok(()));
         }
-        let is_behind = ration.is_over() && calls.len() - before >= MANY_CALLS;
-        while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {}
+        let is_behind =
+            ration.is_over() && calls.len() - before >= MANY_CALLS.min(ration.size() / SMALL_CALL_BYTES);
+        let fewest_left = before.saturating_sub(CALLS_ENDED_IN_A_ROUND);
+        while let Poll::Ready(Some(())) = calls.poll_next_unpin(cx) {
+            if calls.len() < fewest_left {
+                cx.waker().wake_by_ref();
+                break;
+            }
+        }
         if is_behind && dispatcher.connection.has_only_failed() {
             return Poll::Ready(Ok(()));
         }
@@ -65,7 +79,22 @@ pub async fn converse(
         }
         Poll::Pending
     })
-    .await
+    .await;
+    // This resets every call, so that each ends when it is next polled.
+    drop(connection);
+    drop(socket);
+    wind_up(calls).await;
+    ended
+}
+
+/// Ends the calls of a closed connection, a few in each round.
+async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
+    while calls.len() > CALLS_ENDED_IN_A_ROUND {
+        for _ in 0..CALLS_ENDED_IN_A_ROUND {
+            calls.next().await;
+        }
+        yield_now().await;
+    }
 }
 
 async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
@@ -114,5 +143,25 @@ impl Body for Incoming {
 
     fn is_end_stream(&self) -> bool {
         self.stream.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::pin::pin;
+
+    use futures_util::poll;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_calls_of_a_closed_connection_end_a_few_in_each_round() {
+        let ended = Cell::new(0);
+        let calls = (0..10 * CALLS_ENDED_IN_A_ROUND).map(|_| async { ended.set(ended.get() + 1) });
+        let mut winding_up = pin!(wind_up(calls.collect()));
+        assert!(poll!(&mut winding_up).is_pending());
+        assert_eq!(ended.get(), CALLS_ENDED_IN_A_ROUND);
+        winding_up.await;
     }
 }

@@ -3,15 +3,18 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::task::Poll;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use quorate_admission::{Class, Priority, Request};
+use quorate_admission::{Class, Request};
 use quorate_protocol::Tenant;
 use quorate_worker::Admission;
 use tokio::task::{unconstrained, yield_now};
 
 use super::dispatch::Dispatcher;
 use crate::metrics;
+
+/// A connection whose last round took longer is heavy, however few calls it has in progress.
+const LIGHT_ROUND: Duration = Duration::from_micros(500);
 
 /// Each time that `conversation` has something to do, this waits until admission control gives the connection's
 /// class some of the worker's time, and then charges the time that was taken. `first_round` is dropped when
@@ -22,13 +25,17 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
     let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
     let mut last_began = Instant::now();
     loop {
-        let class = credit.class();
-        if class != Class::Connection {
-            // Whatever has arrived for good clients and for the protocol goes first.
-            yield_now().await;
-        }
-        let priority = if dispatcher.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let permit = admission.admit(Request::new(class, Tenant::default()).with(priority)).await;
+        let is_light = dispatcher.connection.is_light() && credit.last_round() <= LIGHT_ROUND;
+        let class = match credit.class() {
+            Class::Connection if is_light => Class::Connection,
+            Class::Connection => Class::HeavyConnection,
+            slow => {
+                // Whatever has arrived for good clients and for the protocol goes first.
+                yield_now().await;
+                slow
+            }
+        };
+        let permit = admission.admit(Request::new(class, Tenant::default())).await;
         first_round.take();
         let began = Instant::now();
         if poll_fn(|cx| Poll::Ready(conversation.as_mut().poll(cx))).await.is_ready() {
