@@ -112,4 +112,5 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
+| [the-new-node-on-virtual-machines](the-new-node-on-virtual-machines.md) | Why workers and the vote log saved no CPU there, and why catching up is slow |
 | [a-cheaper-load-generator](a-cheaper-load-generator.md) | Why the load generator has an HTTP/2 client of its own, and what that saves |

@@ -17,7 +17,7 @@ compared with what must have been written, and the server's `h2` ends a connecti
 | Option | |
 |---|---|
 | Keep `h2`, and tune the rest | Tried before. Reads gained up to a seventh, and `mail` gained nothing |
-| **Our own frames, streams and flow control, with a library to decode headers** | Chosen: about 800 lines |
+| **Our own frames, streams and flow control, with a library to decode headers** | Chosen: about 900 lines |
 | Our own decoder of headers too | Not built. The library takes about 1% of the generator's time |
 | Answers as slices of the read buffer, without a copy | Not built. A transaction's id would keep a whole buffer alive for the length of its commit |
 
