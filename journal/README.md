@@ -104,6 +104,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [independent-check](independent-check.md) | Judging millions of operations from clients' records alone |
 | [faults-that-the-check-lacked](faults-that-the-check-lacked.md) | How our checks missed thirty faults of disks, identity, clocks and tokens |
 | [hostile-clients](hostile-clients.md) | How our checks missed fourteen faults that need only a request, and what they send now |
+| [checking-the-rebuilt-node](checking-the-rebuilt-node.md) | The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess |
 | [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
 | [crashing-the-real-store](crashing-the-real-store.md) | Images of a power cut before every sync, forty planted bugs, and four real ones |
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |
