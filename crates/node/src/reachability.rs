@@ -30,6 +30,11 @@ impl Reachability {
         self.is_cut_off.send_replace(is_cut_off);
     }
 
+    /// Whether no majority of the regions is in reach.
+    pub fn is_cut_off(&self) -> bool {
+        *self.is_cut_off.borrow()
+    }
+
     /// Ends while no majority of the regions is in reach.
     pub async fn cut_off(&self) {
         _ = self.is_cut_off.subscribe().wait_for(|&is_cut_off| is_cut_off).await;

@@ -135,8 +135,16 @@ impl Router {
                 .ask(&self.client, node, deadline)
                 .await
         };
-        let outcome: Bytes =
-            self.route(tenant, self.shard_of(request.group), is_large, deadline, attempt).await?;
+        let routed = self.route(tenant, self.shard_of(request.group), is_large, deadline, attempt).await;
+        let outcome: Bytes = routed.map_err(|error| match error {
+            // Commits that cannot be decided have taken the replica's room, so trying again soon would not help.
+            Error::Overloaded { rejected, sent, .. }
+                if rejected.class == Class::LargeCommit && self.reachability.is_cut_off() =>
+            {
+                Error::Unavailable { why: NO_MAJORITY.into(), sent }
+            }
+            error => error,
+        })?;
         Outcome::decode(&outcome).map_err(|error| Error::Unavailable { why: error.to_string(), sent: true })
     }
 

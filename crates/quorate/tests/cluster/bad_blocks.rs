@@ -150,7 +150,7 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
     let verdict: Verdict = serde_json::from_slice(&output.stdout).unwrap();
     assert!(!output.status.success() && verdict.damaged == 5 && verdict.different == 0, "{verdict:#?}");
     let [finding] = &verdict.findings[..] else { panic!("{verdict:#?}") };
-    assert_eq!(finding.detail.matches("DAMAGED").count(), 5);
+    assert_eq!(finding.detail.matches("DAMAGED").count(), 5, "{verdict:#?}");
     let refusal = rig.try_command(&format!("diverged keep {} --region {UsEast}", finding.group)).stderr;
     assert!(
         String::from_utf8_lossy(&refusal).contains("is damaged"),
