@@ -10,13 +10,14 @@ mod transactions;
 
 use std::process::{Command, Output};
 
-use quorate_lab::{Demo, DemoOptions, NodeInfo};
+use quorate_lab::{ChildDemo, DemoOptions, NodeInfo};
 use tempfile::TempDir;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
 
 struct Running {
-    demo: Demo,
+    /// It has a process of its own, because the emulators of all tests together would run out of file descriptors.
+    demo: ChildDemo,
     nodes: Vec<NodeInfo>,
     dir: TempDir,
 }
@@ -24,10 +25,9 @@ struct Running {
 impl Running {
     async fn start(adjust: impl FnOnce(&mut DemoOptions)) -> Running {
         let dir = tempfile::tempdir().unwrap();
-        let mut options =
-            DemoOptions { binary: Some(BINARY.into()), shards: Some(8), ..DemoOptions::new(dir.path()) };
+        let mut options = DemoOptions { shards: Some(8), ..DemoOptions::new(dir.path()) };
         adjust(&mut options);
-        let demo = Demo::start(options).await.unwrap();
+        let demo = ChildDemo::start(BINARY.as_ref(), &options).await.unwrap();
         Running { nodes: demo.nodes().await.unwrap(), demo, dir }
     }
 

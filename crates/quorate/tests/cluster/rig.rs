@@ -1,8 +1,9 @@
 //! A demo in a folder of its own, for one test.
 
+use std::ops::Deref;
 use std::time::{Duration, Instant};
 
-use quorate_lab::{Demo, DemoOptions, Fault, NodeInfo, Region};
+use quorate_lab::{ChildDemo, Cluster, Demo, DemoOptions, Fault, NodeInfo, Region};
 use tempfile::TempDir;
 
 use crate::client::Client;
@@ -11,8 +12,10 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_quorate");
 /// Only a cluster that is stuck takes this long.
 pub const PATIENCE: Duration = Duration::from_secs(60);
 
+type AnyDemo = Box<dyn Deref<Target = Cluster> + Send + Sync>;
+
 pub struct Rig {
-    pub demo: Demo,
+    pub demo: AnyDemo,
     /// One in each region, as they were at the start.
     pub nodes: Vec<NodeInfo>,
     dir: TempDir,
@@ -32,7 +35,12 @@ impl Rig {
         // Three partitions on two workers also give the workers unequal parts.
         (options.partitions, options.settings) = (Some(PARTITIONS.into()), vec!["workers=2".into()]);
         adjust(&mut options);
-        let demo = Demo::start(options).await.unwrap();
+        // The WAN emulator needs hundreds or thousands of file descriptors, and many tests run at once. So a demo has
+        // a process of its own, unless its nodes need an environment, which the command line cannot express.
+        let demo: AnyDemo = match options.environment.is_empty() {
+            true => Box::new(ChildDemo::start(BINARY.as_ref(), &options).await.unwrap()),
+            false => Box::new(Demo::start(options).await.unwrap()),
+        };
         Rig { nodes: demo.nodes().await.unwrap(), demo, dir }
     }
 
