@@ -82,6 +82,8 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | | |
 |---|---|
 | [baseline](baseline.md) | The first full run, which later figures are compared with |
+| [workers](workers.md) | One thread for each core, and why a worker rests between turns |
+| [one-admission-control](one-admission-control.md) | One table in place of eleven limiters, and a backlog that prolonged an overload |
 | [where-the-cpu-goes](where-the-cpu-goes.md) | A flat profile, and what did not help |
 | [one-thread-until-it-is-busy](one-thread-until-it-is-busy.md) | Waking fewer threads |
 | [requests-are-not-decoded](requests-are-not-decoded.md) | Checking and editing protobuf in its encoded form, with a quarter of the allocations |
