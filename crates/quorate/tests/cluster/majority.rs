@@ -107,9 +107,9 @@ async fn with_three_dark_large_commits_do_not_wait_for_room() {
     }
 }
 
-/// The later commits arrive when the router has given up on the first, which still hold their replica's room.
+/// The clients of the first commits have gone, but those commits still hold their replica's room.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_three_dark_a_stream_of_large_commits_is_told_that_there_is_no_majority() {
+async fn with_three_dark_a_large_commit_that_finds_no_room_is_told_that_there_is_no_majority() {
     let rig = Rig::start().await;
     let client = rig.client(UsEast);
     client.mark(QUIET, 1).await.unwrap();
@@ -117,13 +117,14 @@ async fn with_three_dark_a_stream_of_large_commits_is_told_that_there_is_no_majo
         rig.inject(dark(&rig, region)).await;
     }
     assert_eq!(client.mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
-    let mut commits = JoinSet::new();
-    for group in 1..=80 {
+    let commit = |group| {
         let (client, put) = (client.clone(), put_noise(group, 1, 1_000_000));
-        commits.spawn(async move { client.commit(None, vec![put]).await.unwrap_err() });
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
-    for refusal in commits.join_all().await {
+        async move { client.commit(None, vec![put]).await.unwrap_err() }
+    };
+    let mut abandoned = JoinSet::from_iter((1..=16).map(commit));
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    abandoned.shutdown().await;
+    for refusal in JoinSet::from_iter((17..=20).map(commit)).join_all().await {
         let says_why = ["regions answered", "no majority"].iter().any(|why| refusal.message().contains(why));
         assert!(refusal.code() == Code::Unavailable && says_why, "{refusal}");
     }
