@@ -19,6 +19,7 @@ const (
 	Durable          Promise = "an acknowledged write is never lost"
 	OneOrder         Promise = "every replica applies the same writes in the same order"
 	Serializable     Promise = "transactions are strictly serializable"
+	NoLateWrites     Promise = "a write whose call has ended never applies after one that was sent later"
 	CurrentReads     Promise = "a current read reflects every write acknowledged before it"
 	NoGoingBack      Promise = "once a current read has seen a write, every later one does"
 	CommittedPrefix  Promise = "a read shows a committed prefix of the log"

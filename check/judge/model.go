@@ -13,6 +13,8 @@ type state struct {
 	cells history.Cells
 	// preloaded makes a cell that is not in cells unknown, instead of absent.
 	preloaded bool
+	// newestSent is when the last of the acknowledged writes so far was sent. Only the search keeps it.
+	newestSent int64
 }
 
 func (s state) get(cell string) (value int64, known bool) {
@@ -42,7 +44,7 @@ func (s state) after(op *history.Op) (state, bool) {
 	if op.Kind != history.Write && !s.preloaded {
 		return s, true
 	}
-	next := state{history.Cells{}, s.preloaded}
+	next := state{history.Cells{}, s.preloaded, s.newestSent}
 	maps.Copy(next.cells, s.cells)
 	for cell, saw := range op.Reads {
 		if _, known := next.get(cell); !known && saw != history.Present {

@@ -30,7 +30,10 @@ func replay(ops []*history.Op) *Violation {
 	if violation := run.execute(witness); violation != nil {
 		return violation
 	}
-	return run.checkRealTime(ops)
+	if violation := run.checkRealTime(ops); violation != nil {
+		return violation
+	}
+	return run.checkNoLateWrites()
 }
 
 // longestLog returns the read that saw most, if all others saw a prefix of that.

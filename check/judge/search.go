@@ -45,13 +45,19 @@ func search(ops []*history.Op, preloaded bool) *Violation {
 	return broken(Undecided, "Porcupine ran out of time.")
 }
 
-// step lets a write in doubt do nothing where it cannot commit. One that never
-// committed at all can always be put last, where nobody sees it.
+// step lets a write in doubt do nothing where it cannot commit, or is too late. One
+// that never committed at all can always be put last, where nobody sees it.
 func step(s state, op *history.Op) (bool, state) {
 	if !s.shows(op) {
 		return op.InDoubt(), s
 	}
+	if op.InDoubt() && s.newestSent > lastChance(op) {
+		return true, s
+	}
 	next, sumsRight := s.after(op)
+	if op.Kind == history.Write && !op.InDoubt() {
+		next.newestSent = max(next.newestSent, op.Call)
+	}
 	return sumsRight, next
 }
 

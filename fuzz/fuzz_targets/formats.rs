@@ -111,7 +111,7 @@ fn read_damaged_log(damage: &[u8]) {
     let entry = |group: GroupId, slot: Slot| {
         let mut txn = replica::txn(group.0[0].into(), ReadSet::default(), Vec::new());
         txn.body = layout::encode(&slot).into();
-        Entry { txns: [txn].into(), lease_regions: None }
+        Entry { txns: [txn].into(), ..Entry::default() }
     };
     let mut states = BTreeMap::from([1, 2].map(|byte| (GroupId([byte; 16]), State::default())));
     let log = VoteLog::new(SegmentLog::open(folder.path()).unwrap(), 1, 1, 64 << 10);

@@ -76,7 +76,7 @@ impl Cluster {
                     writes: Footprint::Everything,
                     body: vec![0; b.into()].into(),
                 };
-                self.hosts[place].0.commit(now, ticket, group, txn);
+                self.hosts[place].0.commit(now, ticket, group, txn, Instant(u64::MAX));
             }
             3 => self.hosts[place].0.read(now, ticket, group, Freshness::Current, Footprint::Everything),
             4 if place != other => {

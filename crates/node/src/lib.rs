@@ -34,5 +34,5 @@ pub use quorate_cluster::{
 pub use quorate_transport::{
     TlsFiles, check_certificate, create_authority, issue_certificate, issue_certificate_for_clients,
 };
-pub use router::Router;
+pub use router::{Router, WRITE_LIFE};
 pub use start::{control_runtime, listen};

@@ -61,13 +61,26 @@ impl WorkerRequest {
         peer: NodeId,
         deadline: Instant,
     ) -> Result<A, AttemptError> {
-        let size = match self {
+        client.call(peer, self, self.size(), deadline).await.map_err(attempt_error)?
+    }
+
+    /// Asks a peer for something that may write. It will not do that once this node's boot clock shows `expires`.
+    pub async fn ask_until<A: DeserializeOwned>(
+        &self,
+        client: &Arc<Client>,
+        peer: NodeId,
+        expires: quorate_protocol::Instant,
+    ) -> Result<A, AttemptError> {
+        client.call_until(peer, self, self.size(), expires).await.map_err(attempt_error)?
+    }
+
+    fn size(&self) -> usize {
+        match self {
             WorkerRequest::Read { request, .. } => request.read.size(),
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
             WorkerRequest::DropSnapshot(_) => 0,
-        };
-        client.call(peer, self, size, deadline).await.map_err(attempt_error)?
+        }
     }
 }
 

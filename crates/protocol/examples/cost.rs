@@ -78,7 +78,7 @@ impl Disk for Heads {
     }
 
     fn entry(&self, _: GroupId, slot: Slot) -> Result<Option<Entry>, Infallible> {
-        Ok(Some(Entry { txns: [transaction(slot.0)].into(), lease_regions: None }))
+        Ok(Some(Entry { txns: [transaction(slot.0)].into(), ..Entry::default() }))
     }
 
     fn export(&self, group: GroupId, _: Option<&Bytes>) -> Result<Option<Page>, Infallible> {
@@ -163,7 +163,7 @@ impl Cluster {
     fn write(&mut self, user: u64, region: usize) {
         self.requests += 1;
         let (now, txn) = (self.now(), transaction(self.requests));
-        self.machines[region].host.commit(now, Ticket(self.requests), group_of(user), txn);
+        self.machines[region].host.commit(now, Ticket(self.requests), group_of(user), txn, Instant(u64::MAX));
     }
 
     fn read(&mut self, user: u64) {

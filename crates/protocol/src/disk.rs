@@ -9,8 +9,9 @@ use std::ops::{ControlFlow, RangeInclusive};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupId, History, Incarnation, NodeId, REGIONS, RegionSet, Seq, Shard, Slot, Stop,
+    Ballot, Entry, GroupId, History, Incarnation, Lineage, NodeId, REGIONS, RegionSet, Seq, Shard, Slot, Stop,
 };
 
 /// The Paxos acceptor state of one group at one replica, apart from the votes themselves.
@@ -35,15 +36,28 @@ pub struct Head {
     /// The group's lease regions: those that may answer its current reads under a lease, with no message to
     /// another region.
     pub lease_regions: RegionSet,
+    /// Which entries have been applied.
+    pub lineage: Lineage,
 }
 
 impl Head {
+    /// Whether the entry of the next slot may be executed. If not, all its transactions are postponed.
+    ///
+    /// Paxos decides each slot by itself, so an entry can be chosen after others than those that its leader had
+    /// put before it. They may be writes that were made long after its clients had given up, or no-ops in the place
+    /// of writes that a salvage has lost. Slots are applied in order, so nobody has been told that it committed.
+    /// Script: late/an_old_vote_does_not_undo_a_later_write
+    pub fn admits(self, entry: &Entry) -> bool {
+        entry.origin.is_none_or(|origin| origin.follows == self.lineage) || Rule::SameLogBefore.is_off()
+    }
+
     /// The head once the entry of the next slot has been applied.
     #[must_use]
     pub fn after(self, entry: &Entry) -> Head {
         Head {
             applied: self.applied.next(),
             lease_regions: entry.lease_regions.unwrap_or(self.lease_regions),
+            lineage: self.lineage.after(self.applied.next(), entry),
         }
     }
 }
@@ -289,8 +303,8 @@ pub struct Advanced {
     /// The group's digest after the slot `head.applied`.
     pub digest: Digest,
     /// The outcome of each transaction of the applied entries, in order. It is `None` for a transaction that
-    /// was postponed because its entry had done enough work. That one has had no effect, and is decided if it
-    /// comes up in the log again.
+    /// was postponed, because its entry had done enough work or was not [admitted](Head::admits). That one has had
+    /// no effect, and is decided if it comes up in the log again.
     pub outcomes: Vec<Option<Bytes>>,
     /// The group's rows are damaged, so the entries were logged and the head has moved, but nothing was
     /// executed. The digest and the outcomes mean nothing.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::RegionSet;
+use crate::context::Random;
+use crate::{Ballot, RegionSet, Slot};
 
 /// Stands for a project wherever a node shares its time or memory among projects. The default is the cluster
 /// itself.
@@ -41,6 +42,35 @@ pub struct Entry {
     pub txns: Arc<[Txn]>,
     /// The group's lease regions from the next slot on, if they change.
     pub lease_regions: Option<RegionSet>,
+    /// Where the entry was first proposed. A leader gives one to every entry that has transactions, and a later
+    /// leader that proposes the entry again leaves it as it is.
+    pub origin: Option<Origin>,
+}
+
+/// The place that an entry's first leader meant it to have. See [`Head::admits`](crate::Head::admits).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Origin {
+    /// That leader's ballot. Together with the slot, it names the entry.
+    pub ballot: Ballot,
+    /// What that leader had in all the slots before.
+    pub follows: Lineage,
+}
+
+/// A hash of which entries a log has, up to some slot. The default is that of the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage([u8; 8]);
+
+impl Lineage {
+    /// The lineage once `slot` has that entry. Entries without an origin all count as the same, and change nothing.
+    pub(crate) fn after(self, slot: Slot, entry: &Entry) -> Lineage {
+        let Some(Origin { ballot: Ballot { round, region, incarnation }, .. }) = entry.origin else {
+            return self;
+        };
+        let join = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);
+        let name = [slot.0, join(round, region.index() as u32), join(incarnation.counter, incarnation.nonce)];
+        let mix = |hash: u64, word: u64| Random(hash ^ word).draw();
+        Lineage(name.into_iter().fold(u64::from_le_bytes(self.0), mix).to_le_bytes())
+    }
 }
 
 impl Entry {

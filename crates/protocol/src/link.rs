@@ -7,8 +7,8 @@ use crate::dense_map::DenseMap;
 use crate::lease::Lease;
 use crate::rules::Rule;
 use crate::{
-    Health, Instant, LeasePolicy, MAJORITY, Message, NodeId, Notice, Ping, Pong, REGIONS, RegionId,
-    RegionSet, Seq,
+    Health, Instant, LeasePolicy, MAJORITY, Message, NodeId, Notice, PeerClock, Ping, Pong, REGIONS,
+    RegionId, RegionSet, Seq,
 };
 
 /// Pings that barriers ask for are at least this far apart, so that many reads share one.
@@ -29,6 +29,8 @@ pub(crate) struct Link {
     next_ping: Instant,
     /// The newest pong of this session, and when it came.
     pong: Option<(Pong, Instant)>,
+    /// What the pongs of this session have told of the peer's clock.
+    pub clock: Option<PeerClock>,
     round_trip: Duration,
     was_healthy: bool,
     /// How many of the slots that this node has proposed lately had to wait for the peer.
@@ -128,7 +130,7 @@ impl Links {
     pub fn down(&mut self, now: Instant, peer: NodeId) {
         if let Some(link) = self.all.get_mut(peer) {
             link.since = None;
-            link.pong = None;
+            (link.pong, link.clock) = (None, None);
             link.lease.end_session();
         }
         self.are_healthy = false;
@@ -200,6 +202,7 @@ impl Links {
         if !self.resigned {
             link.lease.hold(pong.ping.sent, Duration::from_millis(pong.grant_ms.into()));
         }
+        link.clock = Some(PeerClock::hear(link.clock, pong.sent, now));
         link.pong = Some((pong, now));
         self.measure_round_trips(now);
     }
@@ -266,10 +269,8 @@ impl Env {
             link.lease.grant(self.now + grant);
         }
         let grant_ms = grant.as_millis() as u16;
-        self.send(
-            peer,
-            Message::Pong(Pong { ping, position: self.writer.synced(), grant_ms, health: self.health() }),
-        );
+        let (position, health) = (self.writer.synced(), self.health());
+        self.send(peer, Message::Pong(Pong { ping, position, grant_ms, sent: self.now, health }));
     }
 
     /// Whether the peer may have a grant. One that lags loses its lease before writers have to wait for it
@@ -357,7 +358,7 @@ mod tests {
             links.on_pong(
                 now,
                 peer,
-                Pong { ping, position: Seq(0), grant_ms: 500, health: Health::default() },
+                Pong { ping, position: Seq(0), grant_ms: 500, sent, health: Health::default() },
             );
             assert_eq!(links.get(peer).is_some_and(|link| link.lease.is_held(now)), believed);
         }

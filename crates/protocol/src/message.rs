@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, History, Holder, Instant, NodeId, Page, REGIONS,
+    Account, Ballot, Entry, Fork, GroupId, Handover, Head, History, Holder, Instant, NodeId, Page, REGIONS,
     ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
 };
 
@@ -54,6 +54,8 @@ pub struct Pong {
     pub position: Seq,
     /// For this long, the sender's votes will say that the listener holds a grant. Zero for none.
     pub grant_ms: u16,
+    /// When the pong was sent, on its sender's clock.
+    pub sent: Instant,
     /// How the sender sees itself and its peers.
     pub health: Health,
 }
@@ -161,9 +163,9 @@ pub struct Grants(pub [u8; REGIONS]);
 pub enum GroupMessage {
     /// Asks for a promise. The sender has released the slots up to `released`, so it needs no votes on them.
     Prepare { ballot: Ballot, released: Slot },
-    /// Answers `Prepare`. `votes` are all of the sender's votes after both `applied` and `released`, which is
+    /// Answers `Prepare`. `votes` are all of the sender's votes after both its `head` and `released`, which is
     /// copied from the Prepare.
-    Promise { ballot: Ballot, released: Slot, applied: Slot, votes: Vec<PromisedVote> },
+    Promise { ballot: Ballot, released: Slot, head: Head, votes: Vec<PromisedVote> },
     /// Asks for the entry of a vote that the listener's promise named without it.
     AskEntry { slot: Slot, ballot: Ballot },
     /// Answers `AskEntry`, on the bulk lane if the entry is large.
@@ -182,9 +184,8 @@ pub enum GroupMessage {
         txn: Txn,
         leader: Ballot,
         serial: u32,
-        /// How much longer the client will wait. Peers that pass the transaction back and forth must not
-        /// renew that.
-        timeout_ms: u32,
+        /// When the transaction is too late, on the listener's clock. So no wait on the way extends that.
+        deadline: Instant,
     },
     /// Answers `Forward`.
     Outcome { id: TxnId, outcome: Bytes },

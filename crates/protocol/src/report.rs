@@ -153,6 +153,7 @@ events! {
     Elsewhere "sent_elsewhere",
     StaleElsewhere "stale_group_sent_elsewhere",
     TimedOut "timed_out",
+    TooLate "transaction_too_late",
     Shed "shed",
     Swamped "message_dropped_while_swamped",
     Forwarded "forwarded",

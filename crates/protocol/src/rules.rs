@@ -26,6 +26,10 @@ rules! {
     PromiseCoversUnreleased,
     /// A promise counts only once the candidate has the entry of every vote that it names.
     PromiseWaitsForEntries,
+    /// A transaction gets its slot before its deadline or not at all, wherever it has waited.
+    SlotBeforeDeadline,
+    /// An entry is executed only after the very entries that its first leader had before it.
+    SameLogBefore,
     /// A summary reports applied slots too, since they stand in for votes that a disk has lost.
     SummaryCoversApplied,
     /// A pong or a grant counts only from a stream with no gap.

@@ -89,11 +89,12 @@ impl Image {
                 let group = self.groups.entry(*group).or_default();
                 for entry in entries {
                     let slot = group.head.applied.next();
-                    outcomes.extend(decided(entry).iter().map(|txn| Some(group.rows.apply(slot, txn))));
-                    outcomes.extend(entry.txns[decided(entry).len()..].iter().map(|_| None));
+                    let decided = decided(group.head, entry);
+                    outcomes.extend(decided.iter().map(|txn| Some(group.rows.apply(slot, txn))));
+                    outcomes.extend(entry.txns[decided.len()..].iter().map(|_| None));
                     group.log.push_back((entry.clone(), group.digest()));
                     group.mistake = mistake.unwrap_or(group.mistake);
-                    group.head.applied = slot;
+                    group.head = group.head.after(entry);
                 }
                 group.head = *head;
             }

@@ -1,6 +1,7 @@
 //! Knows what is true, and panics when a node contradicts it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use quorate_protocol::{Ballot, Entry, GroupId, Head, RegionSet, Slot, Vote};
@@ -8,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::names::{Node, group_number};
 use crate::rows::{Keys, Rows, Write, decided};
+use crate::world::Micros;
 
 /// A group's log, as the first replica to apply each slot had it.
 #[derive(Default)]
@@ -15,6 +17,10 @@ pub struct Log {
     /// Each entry, and the lease regions after it.
     pub entries: Vec<(Entry, RegionSet)>,
     pub rows: Rows,
+    /// The head after all the entries.
+    pub head: Head,
+    /// When the newest of the writes in `rows` was sent.
+    newest_sent: Micros,
 }
 
 impl Log {
@@ -35,6 +41,8 @@ pub struct Oracle {
     /// The highest ballot under which anybody has led each group.
     pub leaders: BTreeMap<GroupId, Ballot>,
     proposals: FxHashMap<(GroupId, Slot, Ballot), Entry>,
+    /// When each copy of a transaction was sent, and when its deadline passed at the latest.
+    lives: FxHashMap<u64, Range<Micros>>,
     applied_copies: FxHashSet<u64>,
     refused_copies: FxHashSet<u64>,
 }
@@ -43,6 +51,11 @@ impl Oracle {
     /// The last slot that any replica has applied. A client may have seen it there.
     pub fn end(&self, group: GroupId) -> Slot {
         self.logs.get(&group).map_or(Slot(0), Log::end)
+    }
+
+    /// A client has sent this copy of a transaction, and waits for it no longer than `life` lasts.
+    pub fn sent(&mut self, copy: u64, life: Range<Micros>) {
+        self.lives.insert(copy, life);
     }
 
     pub fn voted(&mut self, node: Node, group: GroupId, vote: &Vote) {
@@ -68,15 +81,24 @@ impl Oracle {
             }
             log.entries
                 .push((entry.clone(), entry.lease_regions.unwrap_or(log.lease_regions_after(log.end()))));
-            for txn in decided(entry) {
+            for txn in decided(log.head, entry) {
                 let (write, copy) = Write::of(txn);
                 assert!(
                     !self.refused_copies.contains(&copy),
                     "refusal: {write} was refused, and then applied"
                 );
                 self.applied_copies.insert(copy);
+                if log.rows.outcome(write).is_none() {
+                    let life = &self.lives[&copy];
+                    assert!(
+                        log.newest_sent <= life.end,
+                        "late write: {write} follows a write that was sent after its deadline, in {slot:?}"
+                    );
+                    log.newest_sent = log.newest_sent.max(life.start);
+                }
                 log.rows.apply(slot, txn);
             }
+            log.head = log.head.after(entry);
         }
         assert!(
             head.lease_regions == log.lease_regions_after(head.applied),

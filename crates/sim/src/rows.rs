@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::{Buf, BufMut, Bytes};
-use quorate_protocol::{Entry, Footprint, Slot, Tenant, Txn, TxnId};
+use quorate_protocol::{Entry, Footprint, Head, Slot, Tenant, Txn, TxnId};
 
 /// A set of a group's keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +81,11 @@ pub fn is_expensive(txn: &Txn) -> bool {
     txn.body.len() > 13
 }
 
-/// The transactions that an entry decides. Those after an expensive one are postponed.
-pub fn decided(entry: &Entry) -> &[Txn] {
+/// The transactions that the entry after `head` decides. Those after an expensive one are postponed.
+pub fn decided(head: Head, entry: &Entry) -> &[Txn] {
+    if !head.admits(entry) {
+        return &[];
+    }
     entry.txns.iter().position(is_expensive).map_or(&entry.txns, |last| &entry.txns[..=last])
 }
 

@@ -30,4 +30,4 @@ macro_rules! folders {
     };
 }
 
-folders!(basics, catch_up, damage, divergence, health, leases, placement, recovery, traps);
+folders!(basics, catch_up, damage, divergence, health, late, leases, placement, recovery, traps);

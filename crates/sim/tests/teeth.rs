@@ -7,6 +7,7 @@ use quorate_sim::script::Script;
 use quorate_sim::sweep::Sweep;
 
 const STALE: Option<&str> = Some("stale read");
+const LATE: Option<&str> = Some("late write");
 const LOST: Option<&str> = Some("durability");
 
 /// The script that needs a rule, and the promise that is broken without it. A new rule needs a line here.
@@ -20,6 +21,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         PromiseWaitsForEntries => {
             ("basics/a_promise_names_large_entries_without_carrying_them", Some("agreement"))
         }
+        SlotBeforeDeadline => ("late/a_forward_that_waited_at_a_paused_leader_is_dropped", LATE),
+        SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         SummaryCoversApplied | NewStreamFromTheStart => {
             ("recovery/a_recovered_replica_speaks_for_its_lost_votes", STALE)
         }

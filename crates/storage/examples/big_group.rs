@@ -112,7 +112,7 @@ impl<'a> Group<'a> {
 
     fn apply(&mut self, txns: Vec<Txn>) -> Result<Duration> {
         self.applied = self.applied.next();
-        let (entry, began) = (Entry { txns: txns.into(), lease_regions: None }, ThreadTime::now());
+        let (entry, began) = (Entry { txns: txns.into(), ..Entry::default() }, ThreadTime::now());
         let outcomes =
             self.store.apply(self.id, &[entry], Head { applied: self.applied, ..Head::default() })?;
         let took = began.elapsed();

@@ -35,19 +35,29 @@ fn cost_of(bytes: usize) -> Duration {
 
 impl Worker {
     /// Puts a transaction in its group's log at this node's replica, on whichever worker owns the group, and returns
-    /// the encoded outcome. It may be dropped at any time, after which the transaction may still commit.
-    pub async fn commit(&self, request: CommitRequest) -> Result<Bytes, AttemptError> {
+    /// the encoded outcome. It may be dropped at any time, after which the transaction may still commit, but only in
+    /// a slot that it gets before [`uptime`](crate::uptime) shows `expires`.
+    pub async fn commit(
+        &self,
+        request: CommitRequest,
+        expires: quorate_protocol::Instant,
+    ) -> Result<Bytes, AttemptError> {
         match self.options().owner_of(self.options().partition_of(request.group)) {
-            owner if owner == self.index() => self.commit_to_own_group(request).await,
+            owner if owner == self.index() => self.commit_to_own_group(request, expires).await,
             owner => {
-                let commit =
-                    move |worker: Rc<Worker>| async move { worker.commit_to_own_group(request).await };
+                let commit = move |worker: Rc<Worker>| async move {
+                    worker.commit_to_own_group(request, expires).await
+                };
                 self.workers.call(owner, commit).await
             }
         }
     }
 
-    async fn commit_to_own_group(&self, request: CommitRequest) -> Result<Bytes, AttemptError> {
+    async fn commit_to_own_group(
+        &self,
+        request: CommitRequest,
+        expires: quorate_protocol::Instant,
+    ) -> Result<Bytes, AttemptError> {
         let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
         let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());
         if let Some(rejected) = self.over_share(tenant).filter(|_| group != quorate_cluster::SYSTEM_GROUP) {
@@ -67,7 +77,10 @@ impl Worker {
             permit = admission.admit(Request::new(Class::LargeCommit, tenant).holding(bytes)).await?;
         }
         let driver = self.driver(self.options().partition_of(group));
-        match driver.ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn)).await {
+        match driver
+            .ask(Some(permit), |host, now, ticket| host.commit(now, ticket, group, txn, expires))
+            .await
+        {
             Answer::Decided(outcome) => {
                 let outcome = self.shorten(tenant, outcome, max_result_bytes.max(large));
                 if let Ok(Outcome::Aborted { .. }) = Outcome::decode(&outcome) {

@@ -10,18 +10,11 @@ use quorate_protocol::{
 };
 use quorate_transport::session::Session;
 use rustc_hash::FxHashMap;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, oneshot};
 
 use crate::shared::Shared;
 use crate::signal::Signal;
-use crate::{Admission, Permit};
-
-/// The clock that leases depend on. Unlike [`std::time::Instant`], it goes on while the machine is suspended.
-pub fn uptime() -> Instant {
-    let time = clock_gettime(ClockId::Boottime);
-    Instant(time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000)
-}
+use crate::{Admission, Permit, uptime};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
 /// on at once, in order. Its votes and its jobs for the disk wait for the end of the worker's turn.

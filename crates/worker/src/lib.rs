@@ -19,6 +19,7 @@
 #![warn(missing_docs)]
 
 mod admission;
+pub mod attention;
 mod batch_window;
 mod commit;
 mod counter;
@@ -44,10 +45,11 @@ mod workers;
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use batch_window::wake_for;
 pub use counter::Counter;
-pub use driver::{Driver, uptime};
+pub use driver::Driver;
 pub use failure::Failure;
 pub use mailbox::PerWorker;
 pub use pool::Pool;
+pub use quorate_transport::uptime;
 pub use request::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };

@@ -95,6 +95,7 @@ impl Worker {
         worker.set_windows();
         spawn_local(worker.clone().run(end_of_turn));
         spawn_local(worker.clone().admit_in_turns());
+        spawn_local(crate::attention::keep_watch());
         worker
     }
 

@@ -8,6 +8,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
+use quorate_node::WRITE_LIFE;
 use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
@@ -103,12 +104,20 @@ impl Call<'_> {
         request: Bytes,
     ) -> Option<Result<Message, Status>> {
         let question = encode(&Question::V1(method, request));
-        let Some(answer) = self.router.ask_about_transaction(home, question, self.deadline).await else {
+        // A commit must not wait for long at a home that may never hear that this call has ended.
+        let deadline =
+            if method.writes() { self.deadline.min(Instant::now() + WRITE_LIFE) } else { self.deadline };
+        let Some(answer) = self.router.ask_about_transaction(home, question, deadline).await else {
             self.end_by_detour(home).await;
             return None;
         };
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),
+            Answer::Refusal(code, message)
+                if code == Code::DeadlineExceeded as i32 && deadline < self.deadline =>
+            {
+                Err(Status::unavailable(message))
+            }
             Answer::Refusal(code, message) => Err(Status::new(Code::from(code), message)),
         })
     }

@@ -15,20 +15,21 @@ use hyper::body::Incoming;
 use prost::encoding::string;
 use quorate_admission::Priority;
 use quorate_entity::tenant_of;
-use quorate_node::Node;
+use quorate_node::{Error, Node, WRITE_LIFE};
 use quorate_protocol::Tenant;
 use quorate_worker::Admission;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 use tower_service::Service;
 
+use super::arrivals::Arrivals;
 use super::body::Source;
 use super::connections::{Charge, Connection};
 use super::credit::Credit;
 use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
-use crate::datastore::{Datastore, Method, PROJECT_FIELD};
+use crate::datastore::{Datastore, Method, PROJECT_FIELD, failed_harmlessly};
 use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -40,6 +41,7 @@ pub struct Dispatcher {
     services: Rc<Services>,
     pub connection: Arc<Connection>,
     pub credit: Credit,
+    pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
 }
 
@@ -53,8 +55,14 @@ pub struct Services {
 }
 
 impl Dispatcher {
-    pub fn new(services: Rc<Services>, connection: Arc<Connection>) -> Dispatcher {
-        Dispatcher { services, connection, credit: Credit::default(), is_encrypted: Cell::new(false) }
+    pub fn new(services: Rc<Services>, connection: Arc<Connection>, arrivals: Arrivals) -> Dispatcher {
+        Dispatcher {
+            services,
+            connection,
+            credit: Credit::default(),
+            arrivals,
+            is_encrypted: Cell::new(false),
+        }
     }
 
     pub fn admission(&self) -> &Admission {
@@ -113,6 +121,7 @@ impl Dispatcher {
         deadline: Instant,
     ) -> Result<Message, Status> {
         self.credit.note_call();
+        let deadline = if method.writes() { self.deadline_of_write(deadline)? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
         let answer = self.services.datastore.call(method, request, pass.as_ref(), priority, deadline).await;
         match answer.as_ref().map_err(Status::code) {
@@ -124,6 +133,20 @@ impl Dispatcher {
             Err(_) => {}
         }
         answer
+    }
+
+    /// A write that may have waited in its socket has used up that much of its time. Its client may also have
+    /// cancelled it at any moment of the wait, so the time in which it can take effect counts from the start of that.
+    fn deadline_of_write(&self, deadline: Instant) -> Result<Instant, Status> {
+        let Some(waited) = self.arrivals.waited() else { return Ok(deadline) };
+        let now = Instant::now();
+        let left = deadline.saturating_duration_since(now).min(WRITE_LIFE).checked_sub(waited);
+        left.map(|left| now + left).ok_or_else(|| {
+            let why =
+                "this node was paused or busy, and cannot tell for how long the commit has waited for it"
+                    .into();
+            failed_harmlessly(Error::Unavailable { why, sent: false })
+        })
     }
 
     /// Answers one request over HTTP/1.1.

@@ -102,9 +102,10 @@ async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond
     if grpc::is_grpc(request.headers()) {
         let answer = tokio::select! {
             biased;
-            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })) => answer,
-            // A call stops when its client cancels it, as it does when the connection ends.
+            // A call stops when its client cancels it, as it does when the connection ends. If it was read together
+            // with its cancellation, it must not begin.
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
+            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })) => answer,
         };
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {

@@ -1,5 +1,6 @@
 //! The client port: accepts connections, gives each to a worker, and holds each to its limits.
 
+mod arrivals;
 mod backpressure;
 mod body;
 mod connections;
@@ -26,19 +27,22 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_node::Node;
+use quorate_protocol::Instant;
+use quorate_worker::attention::{BEAT_EVERY, Beats};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
-use tokio::time::{interval, sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::auth::Security;
 use crate::datastore::Datastore;
 use crate::routes::routes;
 use crate::tls;
+use arrivals::{Arrivals, Watched};
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
 use dispatch::{Dispatcher, Services};
@@ -76,24 +80,36 @@ pub async fn serve(
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
-    let accept = async || {
+    let (mut beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
+    beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // A connection and its first request may have waited in the kernel ever since its queue was last seen empty.
+    let mut queued_since = beats.attentive_until();
+    let accept = async |queued_since: &mut Instant, beats: Beats| {
         let place = unstarted.clone().acquire_owned().await.map_err(io::Error::other)?;
-        Ok::<_, io::Error>((listener.accept().await?.0.into_std()?, place))
+        let accepting = poll_fn(|cx| {
+            let accepted = listener.poll_accept(cx);
+            if accepted.is_pending() {
+                *queued_since = beats.attentive_until();
+            }
+            accepted
+        });
+        Ok::<_, io::Error>((accepting.await?.0.into_std()?, place))
     };
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     loop {
         tokio::select! {
             () = &mut shutdown => break,
+            _ = beat.tick() => beats.beat(),
             _ = second.tick() => connections.sweep(),
             _ = reload.tick() => match tls::reload(node.config()) {
                 Ok(fresh) => tls = fresh,
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },
-            accepted = accept() => match accepted {
+            accepted = accept(&mut queued_since, beats) => match accepted {
                 Ok((socket, place)) => {
                     let (registration, tls) = (connections.open(), tls.clone());
                     services.post(registration.worker, move |services| {
-                        spawn_local(attend(socket, place, registration, tls, services));
+                        spawn_local(attend(socket, queued_since, place, registration, tls, services));
                     });
                 }
                 Err(error) => {
@@ -112,6 +128,7 @@ pub async fn serve(
 /// Serves one connection on its worker, until it ends or has to make room.
 async fn attend(
     socket: std::net::TcpStream,
+    queued_since: Instant,
     place: OwnedSemaphorePermit,
     mut registration: Registration,
     tls: Option<TlsAcceptor>,
@@ -119,7 +136,8 @@ async fn attend(
 ) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     quorate_worker::wake_for(&socket);
-    let dispatcher = Dispatcher::new(services, registration.connection.clone());
+    let arrivals = Arrivals::new(&socket, queued_since);
+    let dispatcher = Dispatcher::new(services, registration.connection.clone(), arrivals);
     tokio::select! {
         biased;
         () = registration.closed() => {}
@@ -130,6 +148,7 @@ async fn attend(
 /// Tells TLS, HTTP/2 and HTTP/1.1 apart by their first bytes.
 async fn greet(socket: TcpStream, tls: Option<TlsAcceptor>, dispatcher: &Dispatcher) {
     let Ok(Ok(opening)) = timeout(HANDSHAKE, peek_opening(&socket)).await else { return };
+    let socket = Watched { socket, arrivals: dispatcher.arrivals.clone() };
     match tls {
         Some(tls) if opening[0] == tls::OPENING => {
             if let Ok(Ok(socket)) = timeout(HANDSHAKE, tls.accept(socket)).await {

@@ -25,6 +25,7 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
     let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
     let mut last_began = Instant::now();
     loop {
+        dispatcher.arrivals.begin_round();
         let is_light = dispatcher.connection.is_light() && credit.last_round() <= LIGHT_ROUND;
         let class = match credit.class() {
             Class::Connection if is_light => Class::Connection,

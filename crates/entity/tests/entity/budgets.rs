@@ -92,7 +92,7 @@ fn a_quick_apply_stops_before_an_expensive_entry_and_a_long_one_after_it() {
     replica.write([large(1)]);
     let writes = [message(2), increment("User/ada/Message/1", "n"), message(3)];
     let entry =
-        |(write, n)| Entry { txns: [txn(n, ReadSet::default(), vec![write])].into(), lease_regions: None };
+        |(write, n)| Entry { txns: [txn(n, ReadSet::default(), vec![write])].into(), ..Entry::default() };
     let entries: Vec<_> = writes.into_iter().zip(100..).map(entry).collect();
     let count = |entries, effort| {
         quorate_entity::apply(&replica, &replica.catalog, Slot(9), entries, effort, &mut Default::default())
@@ -154,7 +154,7 @@ fn the_hash_of_a_slot_shows_different_rows_with_the_same_outcome() {
 
 /// Whether a quick apply would take this transaction as the group's next entry.
 fn is_quick(replica: &Replica, txn: Txn) -> bool {
-    let (entries, slot) = ([Entry { txns: [txn].into(), lease_regions: None }], replica.applied.next());
+    let (entries, slot) = ([Entry { txns: [txn].into(), ..Entry::default() }], replica.applied.next());
     let window = &mut Default::default();
     let applied = quorate_entity::apply(replica, &replica.catalog, slot, &entries, Effort::Quick, window);
     !applied.unwrap().outcomes.is_empty()

@@ -17,7 +17,8 @@ use quorate_protocol::{GroupId, NodeId, Shard};
 use quorate_transport::handshake::{Purpose, Transport};
 use quorate_transport::rpc::Client;
 use quorate_worker::{
-    AttemptError, CommitRequest, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker,
+    AttemptError, CommitRequest, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker, attention,
+    uptime,
 };
 use tokio::task::spawn_local;
 use tokio::time::timeout_at;
@@ -27,6 +28,15 @@ use crate::reachability::{NO_MAJORITY, Reachability};
 use crate::{Config, Error};
 
 const KEEP_WARM_EVERY: Duration = Duration::from_secs(2);
+
+/// A write that has left its client's node gets its slot within this time, or never. If its call is cancelled, or that
+/// node is lost, nothing else stops it. So this is most of the margin in `docs/guarantees.md`.
+pub const WRITE_LIFE: Duration = search::ROUTE_TIMEOUT;
+
+/// The boot clock is read first, so that a pause in between can only make the result earlier.
+fn on_boot_clock(deadline: Instant) -> quorate_protocol::Instant {
+    uptime() + deadline.saturating_duration_since(Instant::now())
+}
 
 type TransactionHandler = Box<dyn Fn(Bytes, Instant) -> LocalBoxFuture<'static, Bytes>>;
 
@@ -117,6 +127,7 @@ impl Router {
     }
 
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.
+    /// But it gets its slot by the `deadline`, and within [`WRITE_LIFE`] of being sent, or not at all.
     pub async fn commit(&self, request: CommitRequest, deadline: Instant) -> Result<Outcome, Error> {
         let (tenant, bytes, request) = (request.txn.tenant, request.txn.body.len(), &request);
         let (is_large, mut _permit) = (bytes > self.worker.options().protocol.large_entry, None);
@@ -127,12 +138,15 @@ impl Router {
                 Box::pin(permit).await?.ok_or(Error::Unavailable { why: NO_MAJORITY.into(), sent: false })?,
             );
         }
-        let attempt = |node, is_overflow, deadline| async move {
+        // The client may have cancelled the call while this thread was held up.
+        attention::caught_up().await;
+        let expires = on_boot_clock(deadline.min(Instant::now() + WRITE_LIFE));
+        let attempt = |node, is_overflow, _| async move {
             if node == self.me {
-                return self.worker.commit(request.clone()).await;
+                return self.worker.commit(request.clone(), expires).await;
             }
             WorkerRequest::Commit { request: request.clone(), is_overflow }
-                .ask(&self.client, node, deadline)
+                .ask_until(&self.client, node, expires)
                 .await
         };
         let routed = self.route(tenant, self.shard_of(request.group), is_large, deadline, attempt).await;
@@ -175,7 +189,8 @@ impl Router {
     ) -> Option<Bytes> {
         self.directory.member(to)?;
         let question = WorkerRequest::Transaction(question);
-        timeout_at(deadline.into(), question.ask(&self.client, to, deadline)).await.ok()?.ok()
+        let asking = question.ask_until(&self.client, to, on_boot_clock(deadline));
+        timeout_at(deadline.into(), asking).await.ok()?.ok()
     }
 
     /// Registers what answers [`Router::ask_about_transaction`]. The handler is given the caller's deadline.

@@ -22,7 +22,7 @@ use super::Router;
 use crate::Error;
 
 /// Long enough for any failover, and short enough for a client to hear within five seconds.
-const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
+pub(super) const ROUTE_TIMEOUT: Duration = Duration::from_millis(4500);
 /// A node that shows signs of life, but has not answered by now, is hedged.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A large commit is slow by nature, and each hedge puts another copy of it on every link and every disk.

@@ -25,7 +25,7 @@ impl Router {
     }
 
     async fn answer(self: Rc<Self>, request: WorkerRequest, mut responder: Responder) {
-        let (deadline, size) = (responder.deadline, responder.size);
+        let (deadline, expires, size) = (responder.deadline, responder.expires, responder.size);
         if Instant::now() >= deadline {
             return responder.send(failure(AttemptError::Elsewhere));
         }
@@ -45,7 +45,7 @@ impl Router {
             WorkerRequest::Commit { request, is_overflow } => {
                 // Commits are paced by a class of their own, at their replica.
                 match self.admit(forwarded(request.txn.tenant).with(Priority::Prepaid), is_overflow).await {
-                    Ok(_permit) => responder.send(self.worker.commit(request).await),
+                    Ok(_permit) => responder.send(self.worker.commit(request, expires).await),
                     Err(rejected) => responder.send(failure(rejected.into())),
                 }
             }

@@ -37,7 +37,7 @@ impl Group {
             PromisedVote { slot, ballot, entry: (bytes <= cx.env.settings.large_entry).then_some(entry) }
         };
         let votes = votes.into_iter().map(report).collect();
-        let reply = GroupMessage::Promise { ballot, released, applied: self.applied(), votes };
+        let reply = GroupMessage::Promise { ballot, released, head: self.state.head, votes };
         cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
     }
 

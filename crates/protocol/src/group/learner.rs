@@ -268,7 +268,7 @@ impl Group {
     /// The next slot is released once a majority has voted for it at one ballot, and each lease region has
     /// either voted with them or can no longer hold a lease that knows nothing of it.
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
-        let Head { applied, lease_regions } = self.learner.released;
+        let Head { applied, lease_regions, .. } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
         tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
@@ -305,7 +305,7 @@ impl Group {
     /// If the next slot has a majority and waits for lease regions whose votes are unlikely to get here,
     /// returns its ballot and those regions.
     pub(super) fn silent_lease_regions(&self, cx: &Cx) -> Option<(Ballot, RegionSet)> {
-        let Head { applied, lease_regions } = self.learner.released;
+        let Head { applied, lease_regions, .. } = self.learner.released;
         let tally = self
             .learner
             .slots

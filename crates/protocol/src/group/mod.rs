@@ -36,7 +36,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Read(Ticket, Freshness, Footprint),
-    Commit(Ticket, Txn),
+    /// A transaction, and its deadline.
+    Commit(Ticket, Txn, Instant),
     /// A transaction of one of this node's clients has been aborted by a conflict.
     Conflict,
     /// A message from a peer that was in good standing when the message arrived.
@@ -219,9 +220,9 @@ impl Group {
         let is_good = cx.replica.is_good();
         match input {
             Input::Read(ticket, freshness, footprint) => self.on_read(cx, ticket, freshness, footprint),
-            Input::Commit(ticket, txn) => {
+            Input::Commit(ticket, txn, deadline) => {
                 self.state.turns.note_try();
-                self.on_txn(cx, Requester::Client(ticket), txn, cx.env.settings.request_timeout);
+                self.on_txn(cx, Requester::Client(ticket), txn, deadline);
             }
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
@@ -239,8 +240,8 @@ impl Group {
     fn on_message(&mut self, cx: &mut Cx, peer: NodeId, message: GroupMessage) {
         match message {
             GroupMessage::Prepare { ballot, released } => self.on_prepare(cx, peer, ballot, released),
-            GroupMessage::Promise { ballot, released, applied, votes } => {
-                self.on_promise(cx, peer, ballot, released, applied, votes)
+            GroupMessage::Promise { ballot, released, head, votes } => {
+                self.on_promise(cx, peer, ballot, released, head, votes)
             }
             GroupMessage::AskEntry { slot, ballot } => self.on_ask_entry(cx, peer, slot, ballot),
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
@@ -254,10 +255,9 @@ impl Group {
             GroupMessage::Accept { slot, ballot, entry } => self.on_accept(cx, peer, slot, ballot, entry),
             GroupMessage::Refuse { promise } => self.hear_ballot(cx, promise),
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
-            GroupMessage::Forward { txn, leader, serial, timeout_ms } => {
+            GroupMessage::Forward { txn, leader, serial, deadline } => {
                 self.hear_ballot(cx, leader);
-                let timeout = Duration::from_millis(timeout_ms.into()).min(cx.env.settings.request_timeout);
-                self.on_txn(cx, Requester::Peer(peer, serial), txn, timeout);
+                self.on_txn(cx, Requester::Peer(peer, serial), txn, deadline);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
             GroupMessage::Shed { id, serial } => self.on_shed(cx, peer, id, serial),

@@ -9,8 +9,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Ballot, Entry, GroupMessage, Instant, MAJORITY, NodeId, PromisedVote, REGIONS, RegionId, RegionSet, Slot,
-    Vote,
+    Ballot, Entry, GroupMessage, Head, Instant, Lineage, MAJORITY, NodeId, Origin, PromisedVote, REGIONS,
+    RegionId, RegionSet, Slot, Vote,
 };
 
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
@@ -36,6 +36,8 @@ pub(super) struct Proposer {
     /// The last slot in which this replica proposed lease regions, and the regions that it proposed.
     pub last_lease_regions: (Slot, RegionSet),
     last_proposal: Instant,
+    /// The furthest head that the last campaign was told of. This replica may not have fetched that far yet.
+    inherited: Head,
     /// When all that is in flight was last sent.
     sent: Option<Sent>,
 }
@@ -72,7 +74,7 @@ impl Campaign {
         }
         for _ in MAJORITY..count {
             let applied =
-                |promised: &&mut Option<Promised>| promised.as_ref().map(|promised| promised.applied);
+                |promised: &&mut Option<Promised>| promised.as_ref().map(|promised| promised.head.applied);
             self.promises.iter_mut().max_by_key(applied).and_then(Option::take);
         }
         true
@@ -82,7 +84,7 @@ impl Campaign {
 #[derive(Clone, Debug)]
 struct Promised {
     from: NodeId,
-    applied: Slot,
+    head: Head,
     votes: Vec<PromisedVote>,
 }
 
@@ -118,6 +120,10 @@ fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
         cx.replica.has_come_since(peer.region, epoch) || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
     };
     cx.replica.peers().filter(is_due).map(|peer| peer.region).collect()
+}
+
+fn furthest(one: Head, other: Head) -> Head {
+    if other.applied > one.applied { other } else { one }
 }
 
 impl Proposer {
@@ -200,7 +206,7 @@ impl Group {
         peer: NodeId,
         ballot: Ballot,
         released: Slot,
-        applied: Slot,
+        head: Head,
         votes: Vec<PromisedVote>,
     ) {
         // After a crash a replica may use a ballot again, and may have released less than it told its peers
@@ -212,7 +218,7 @@ impl Group {
         let campaign = self.proposer.campaign.as_mut();
         let Some(campaign) = campaign.filter(|campaign| campaign.ballot == ballot) else { return };
         // A peer answers every Prepare that is repeated. Entries that have already come must not be asked for again.
-        let mut promised = Promised { from: peer, applied, votes };
+        let mut promised = Promised { from: peer, head, votes };
         let earlier = campaign.incomplete[peer.region.index()].take().map(|promised| promised.votes);
         for known in earlier.into_iter().flatten().filter(|vote| vote.entry.is_some()) {
             let is_same = |vote: &&mut PromisedVote| (vote.slot, vote.ballot) == (known.slot, known.ballot);
@@ -256,14 +262,16 @@ impl Group {
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
     /// have been chosen.
     fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
-        let mut decided = self.learner.released.applied;
+        let mut inherited = self.learner.released;
         let mut votes = self.learner.own_votes();
         for promised in campaign.promises.into_iter().flatten() {
-            decided = decided.max(promised.applied);
-            self.hear_decided(promised.from, promised.applied);
+            inherited = furthest(inherited, promised.head);
+            self.hear_decided(promised.from, promised.head.applied);
             let vote = |PromisedVote { slot, ballot, entry }| Some(Vote { slot, ballot, entry: entry? });
             votes.extend(promised.votes.into_iter().filter_map(vote));
         }
+        self.proposer.inherited = inherited;
+        let decided = inherited.applied;
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
             votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
@@ -298,7 +306,9 @@ impl Group {
             {
                 return;
             }
-            let (txns, origin) = self.take_batch(cx);
+            let follows = self.lineage_up_to(last);
+            let (txns, origin) =
+                if follows.is_some() { self.take_batch(cx) } else { (Vec::new(), cx.region()) };
             let lease_regions = self
                 .proposer
                 .lease_regions
@@ -317,8 +327,21 @@ impl Group {
             }
             self.proposer.last_proposal = cx.now();
             cx.env.links.proposed += 1;
-            self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions });
+            let origin = follows
+                .filter(|_| !txns.is_empty())
+                .map(|follows| Origin { ballot: self.state.leader, follows });
+            self.put(cx, last.next(), Entry { txns: txns.into(), lease_regions, origin });
         }
+    }
+
+    /// The lineage that the log will have at `last`, if all that this leader has proposed is chosen. A leader that
+    /// restarted before it had fetched what its predecessors decided cannot tell, until it has.
+    fn lineage_up_to(&self, last: Slot) -> Option<Lineage> {
+        let mut head = furthest(self.learner.released, self.proposer.inherited);
+        while head.applied < last {
+            head = head.after(self.learner.entry(head.applied.next(), self.state.leader)?);
+        }
+        (head.applied == last).then_some(head.lineage)
     }
 
     fn put(&mut self, cx: &mut Cx, slot: Slot, entry: Entry) {

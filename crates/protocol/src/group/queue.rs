@@ -1,5 +1,10 @@
 //! Transactions that wait for their outcome. Each is sent again until it has one, which is safe
 //! because the log gives a second copy no effect.
+//!
+//! Each has a deadline, which travels with it on the clock of whichever node holds it. The leader looks at that in
+//! the very step in which it assigns the slot. Every earlier slot has its entry by then, and the transaction is
+//! executed only after just those ([`Head::admits`](crate::Head::admits)). So it never follows a write that was made
+//! after its deadline, in whatever queue it has waited.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -11,6 +16,7 @@ use super::Group;
 use super::route::Route;
 use crate::context::Cx;
 use crate::report::Event;
+use crate::rules::Rule;
 use crate::{
     Answer, Ballot, Entry, GroupId, GroupMessage, Instant, Message, NodeId, RegionId, Slot, Ticket, Txn,
     TxnId,
@@ -47,6 +53,10 @@ struct Pending {
     /// A random number that tells a refusal of this copy from a late refusal of an earlier copy, which has
     /// been given up.
     serial: u32,
+    /// From then on it must get no slot.
+    deadline: Instant,
+    /// When it is given up. A client's transaction stays beyond a short deadline, so that a group which gets nowhere
+    /// is still noticed.
     expires: Instant,
     /// How often the transaction has been proposed or forwarded.
     copies: u32,
@@ -105,6 +115,10 @@ impl Queue {
 }
 
 impl Pending {
+    fn is_too_late(&self, now: Instant) -> bool {
+        self.deadline <= now
+    }
+
     fn origin(&self, here: RegionId) -> RegionId {
         if let Requester::Peer(peer, _) = self.requesters[0] { peer.region } else { here }
     }
@@ -127,18 +141,35 @@ impl Requester {
 }
 
 impl Group {
-    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, timeout: Duration) {
+    pub(super) fn on_txn(&mut self, cx: &mut Cx, requester: Requester, txn: Txn, deadline: Instant) {
         if let Requester::Client(ticket) = requester
             && (!cx.replica.is_good() || self.catch_up.is_transferring())
         {
             cx.env.count(Event::Elsewhere);
             return cx.env.answer(ticket, Answer::Elsewhere);
         }
-        let expires = cx.now() + timeout;
+        let patience = cx.now() + cx.env.settings.request_timeout;
+        let deadline = if Rule::SlotBeforeDeadline.is_off() { patience } else { deadline.min(patience) };
+        // Scripts: late/a_forward_that_waited_at_a_paused_leader_is_dropped, late/a_forward_that_waited_for_a_disk_is_dropped
+        if deadline <= cx.now() {
+            cx.env.count(Event::TooLate);
+            if let Requester::Client(ticket) = requester {
+                cx.env.answer(ticket, Answer::Elsewhere);
+            }
+            return;
+        }
+        let expires = if let Requester::Client(_) = requester { patience } else { deadline };
         let queue = &mut self.queue;
         if let Some(pending) = queue.pending.get_mut(&txn.id) {
-            // The deadline stays as it is, or resends between peers could keep a transaction waiting for
-            // ever.
+            // Two copies may differ, as a commit and its cancellation do, and neither may borrow the other's time.
+            if pending.txn == txn {
+                pending.deadline = pending.deadline.max(deadline);
+            } else if pending.is_too_late(cx.now()) {
+                queue.bytes = queue.bytes - pending.txn.body.len() + txn.body.len();
+                (pending.txn, pending.deadline, pending.copies) = (txn, deadline, pending.copies + 1);
+                pending.sent = None;
+                queue.unsent.push_back(pending.txn.id);
+            }
             if !pending.requesters.contains(&requester) {
                 pending.requesters.push(requester);
             }
@@ -151,7 +182,7 @@ impl Group {
             let (requesters, serial) = (smallvec![requester], cx.env.random.draw() as u32);
             queue.pending.insert(
                 txn.id,
-                Box::new(Pending { txn, requesters, serial, expires, copies: 0, sent: None }),
+                Box::new(Pending { txn, requesters, serial, deadline, expires, copies: 0, sent: None }),
             );
         }
     }
@@ -245,10 +276,12 @@ impl Group {
     pub(super) fn forward(&mut self, cx: &mut Cx, peer: NodeId) {
         let leader = self.state.leader;
         self.proposer.lease_regions = None;
+        let clock = cx.env.links.get(peer).and_then(|link| link.clock);
         while let Some(pending) = self.queue.next_unsent(|_| true) {
+            pending.sent = Some((leader, Place::Peer(peer, cx.now())));
+            let Some(clock) = clock.filter(|_| !pending.is_too_late(cx.now())) else { continue };
             cx.env.count(if peer.region == leader.region { Event::Forwarded } else { Event::Relayed });
             pending.copies += 1;
-            pending.sent = Some((leader, Place::Peer(peer, cx.now())));
             let lane = cx.env.lane_for(pending.txn.body.len());
             cx.env.send_on(
                 lane,
@@ -259,7 +292,7 @@ impl Group {
                         txn: pending.txn.clone(),
                         leader,
                         serial: pending.serial,
-                        timeout_ms: pending.expires.since(cx.now()).as_millis() as u32,
+                        deadline: clock.at_least(pending.deadline),
                     },
                 ),
             );
@@ -273,9 +306,9 @@ impl Group {
     }
 
     /// The transactions of the next entry, and the region that the first of them came from.
-    pub(super) fn take_batch(&mut self, cx: &Cx) -> (Vec<Txn>, RegionId) {
+    pub(super) fn take_batch(&mut self, cx: &mut Cx) -> (Vec<Txn>, RegionId) {
         let (mut txns, mut bytes, mut first) = (Vec::<Txn>::new(), 0, None);
-        let turn = self.state.turns.current(cx.now());
+        let (turn, mut too_late) = (self.state.turns.current(cx.now()), Vec::new());
         while txns.len() < cx.env.settings.batch
             && bytes < ENTRY_BYTES
             && let Some(pending) = self
@@ -284,11 +317,20 @@ impl Group {
         {
             // Until `seen_in_log` names the slot, this only keeps it from being taken twice.
             pending.sent = Some((self.state.leader, Place::Slot(Slot(0))));
+            if pending.is_too_late(cx.now()) {
+                cx.env.count(Event::TooLate);
+                too_late.push(pending.txn.id);
+                continue;
+            }
             let origin = pending.origin(cx.region());
             first.get_or_insert(origin);
             bytes += pending.txn.body.len();
             txns.push(pending.txn.clone());
             self.note_write(cx, origin);
+        }
+        if !too_late.is_empty() {
+            too_late.sort_unstable();
+            self.give_up(cx, |pending| too_late.binary_search(&pending.txn.id).is_ok());
         }
         (txns, first.unwrap_or(cx.region()))
     }

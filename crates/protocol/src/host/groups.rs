@@ -203,7 +203,7 @@ impl Host {
     pub(super) fn redirect_loading(&mut self) {
         for inputs in self.groups.loading.values_mut() {
             inputs.retain(|input| {
-                let (Input::Read(ticket, ..) | Input::Commit(ticket, _)) = input else { return true };
+                let (Input::Read(ticket, ..) | Input::Commit(ticket, ..)) = input else { return true };
                 self.env.count(Event::Elsewhere);
                 self.env.answer(*ticket, Answer::Elsewhere);
                 false

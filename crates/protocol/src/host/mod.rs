@@ -197,8 +197,12 @@ impl Host {
     }
 
     /// Puts a transaction in the group's log. Exactly one [`Answer`] comes back with `ticket`.
-    pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn) {
-        self.request(now, ticket, group, Input::Commit(ticket, txn));
+    ///
+    /// This copy of the transaction is never executed after a write that was made later than `deadline`, or later
+    /// than [`Settings::request_timeout`] from now.
+    pub fn commit(&mut self, now: Instant, ticket: Ticket, group: GroupId, txn: Txn, deadline: Instant) {
+        let deadline = deadline.min(now + self.env.settings.request_timeout);
+        self.request(now, ticket, group, Input::Commit(ticket, txn, deadline));
     }
 
     /// Reports that a transaction which was committed here has been aborted by a conflict. Only the caller

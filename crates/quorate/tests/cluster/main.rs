@@ -11,6 +11,7 @@ mod demo;
 mod disks;
 mod divergence;
 mod identity;
+mod late_writes;
 mod leases;
 mod load;
 mod machines;

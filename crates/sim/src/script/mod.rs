@@ -12,7 +12,7 @@ use std::time::Duration;
 use std::{mem, panic};
 
 use goldenscript::Context;
-use quorate_protocol::{Answer, Freshness, GroupId, LeasePolicy, ReplicaStatus, Settings, Slot, Stop};
+use quorate_protocol::{Answer, Freshness, GroupId, Head, LeasePolicy, ReplicaStatus, Settings, Slot, Stop};
 
 pub use self::shake::Shaken;
 use crate::names::{self, Node, Nodes, letters};
@@ -334,8 +334,11 @@ impl Stage {
 
     fn log(&self) -> String {
         let entries = self.world.oracle.logs.get(&self.group).into_iter().flat_map(|log| &log.entries);
+        let mut head = Head::default();
         let lines = (1..).zip(entries).map(|(slot, (entry, _))| {
             let writes = entry.txns.iter().map(|txn| Write::of(txn).0.to_string());
+            let writes = writes.chain((!head.admits(entry)).then(|| "(not executed)".into()));
+            head = head.after(entry);
             let parts: Vec<String> = writes
                 .chain(entry.lease_regions.map(|regions| format!("(lease regions: {})", letters(regions))))
                 .collect();

@@ -61,9 +61,16 @@ impl World {
         self.note(format_args!("{node} is asked #{}: {ask:?} in group {}", ticket.0, group_number(group)));
         let pending = Pending { request, began: self.now(), floor: self.oracle.end(group) };
         self.process(node).pending.insert(ticket, pending);
+        // No clock is slower than the true time.
+        let patience = self.setup.settings.request_timeout;
+        if let Ask::Commit(..) = ask {
+            self.oracle.sent(ticket.0, self.now()..self.now() + patience.as_micros() as Micros);
+        }
         self.call(node, |host, now| match ask {
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint()),
-            Ask::Commit(write, padding) => host.commit(now, ticket, group, write.into_txn(ticket.0, padding)),
+            Ask::Commit(write, padding) => {
+                host.commit(now, ticket, group, write.into_txn(ticket.0, padding), now + patience)
+            }
         });
         if self.setup.conflicts && matches!(ask, Ask::Commit(..)) {
             self.call(node, |host, now| host.note_conflict(now, group));

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use quorate_protocol::{
-    Ballot, Batch, GroupId, GroupMessage, Items, Job, Message, Record, ShardMessage, Slot, Stamp, Vote,
+    Ballot, Batch, GroupId, GroupMessage, Head, Items, Job, Message, Record, ShardMessage, Slot, Stamp, Vote,
 };
 
 use super::{Cue, Local, World};
@@ -102,7 +102,10 @@ impl World {
             |group, votes: &[Vote]| votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot));
         let is_saved = match message {
             Message::Group(group, GroupMessage::Vote { slot, ballot, .. }) => has_vote(group, *slot, *ballot),
-            Message::Group(group, GroupMessage::Promise { ballot, applied, votes, .. }) => {
+            Message::Group(
+                group,
+                GroupMessage::Promise { ballot, head: Head { applied, .. }, votes, .. },
+            ) => {
                 let promise = durable.groups.get(group).map(|group| group.acceptor.promise);
                 promise >= Some(*ballot)
                     && durable.applied(*group) >= *applied

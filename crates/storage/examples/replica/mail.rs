@@ -60,7 +60,7 @@ impl Mailbox {
         });
         let id = TxnId(fastrand::u128(..).to_be_bytes());
         let commit = Commit::new(id, now, now, ReadSet::default(), mutations.collect());
-        Entry { txns: [commit.into_txn()].into(), lease_regions: None }
+        Entry { txns: [commit.into_txn()].into(), ..Entry::default() }
     }
 }
 

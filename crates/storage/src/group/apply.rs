@@ -1,5 +1,6 @@
 //! Chosen entries become rows.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,7 +169,9 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
     let applied = if before.is_damaged {
         pass_over(entries)
     } else {
-        quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)?
+        execute_admitted(before.head, entries, |entries| {
+            quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)
+        })?
     };
 
     let entries = &entries[..applied.effects.len()];
@@ -184,6 +187,31 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
     write.record.iter_mut().for_each(|record| record.state = state);
     let (outcomes, needs_upkeep, work) = (applied.outcomes, applied.needs_upkeep, lock.held_for());
     Ok(Decided { lock, entries, digests_before, before, write, outcomes, needs_upkeep, window, work })
+}
+
+/// Executes the entries that follow `head`. One that is not [admitted](Head::admits) is executed as if it were empty,
+/// and its transactions are postponed.
+fn execute_admitted(
+    mut head: Head,
+    entries: &[Entry],
+    execute: impl FnOnce(&[Entry]) -> Result<quorate_entity::Applied>,
+) -> Result<quorate_entity::Applied> {
+    let mut admitted = Cow::Borrowed(entries);
+    for (index, entry) in entries.iter().enumerate() {
+        if !head.admits(entry) {
+            admitted.to_mut()[index] = Entry::default();
+        }
+        head = head.after(entry);
+    }
+    let mut applied = execute(&admitted)?;
+    if let Cow::Owned(admitted) = admitted {
+        let mut decided = std::mem::take(&mut applied.outcomes).into_iter();
+        for (entry, executed) in entries.iter().zip(&admitted).take(applied.effects.len()) {
+            let outcomes = decided.by_ref().take(executed.txns.len()).chain(std::iter::repeat(None));
+            applied.outcomes.extend(outcomes.take(entry.txns.len()));
+        }
+    }
+    Ok(applied)
 }
 
 /// A damaged group's entries are logged and move its head like any others, but they change no row and decide nothing.
@@ -265,6 +293,6 @@ impl Decided<'_> {
 
 /// A vote and the chosen entry nearly always share their transactions, which saves comparing them.
 fn is_same(one: &Entry, other: &Entry) -> bool {
-    one.lease_regions == other.lease_regions
+    (one.lease_regions, one.origin) == (other.lease_regions, other.origin)
         && (Arc::ptr_eq(&one.txns, &other.txns) || one.txns == other.txns)
 }

@@ -56,7 +56,7 @@ impl Mailboxes {
     fn apply(&mut self, user: i64, changes: Vec<Operation>, mask: Option<&str>) -> Entry {
         let txn = masked_transaction(1, changes, mask, &mut self.random);
         let (entry, head) =
-            (Entry { txns: [txn].into(), lease_regions: None }, &mut self.heads[user as usize - 1]);
+            (Entry { txns: [txn].into(), ..Entry::default() }, &mut self.heads[user as usize - 1]);
         let advance =
             Advance { group: group_of(user), head: head.after(&entry), entries: vec![entry.clone()] };
         // A store that is behind may block, or apply nothing.

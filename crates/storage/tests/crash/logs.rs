@@ -154,9 +154,16 @@ impl Mailbox {
         };
         let readers =
             (random.u8(..8) == 0).then(|| RegionId::ALL.into_iter().filter(|_| random.bool()).collect());
-        let chosen = Entry { txns: txns.into(), lease_regions: readers };
+        let chosen = Entry { txns: txns.into(), lease_regions: readers, origin: None };
         let other = upsert(self.id, 9, noise(random.usize(..2000), &mut random), &mut random);
-        [chosen, Entry { txns: [transaction(slot, vec![other], &mut random)].into(), lease_regions: readers }]
+        [
+            chosen,
+            Entry {
+                txns: [transaction(slot, vec![other], &mut random)].into(),
+                lease_regions: readers,
+                origin: None,
+            },
+        ]
     }
 }
 

@@ -124,7 +124,7 @@ fn stray_page(peer: &Store) -> Page {
     let (mut random, id) = (Rng::with_seed(0), 1000);
     let messages =
         (100..103).map(|message| logs::upsert(id, message, vec![1; 600_000], &mut random)).collect();
-    let entry = Entry { txns: [logs::transaction(1, messages, &mut random)].into(), lease_regions: None };
+    let entry = Entry { txns: [logs::transaction(1, messages, &mut random)].into(), ..Entry::default() };
     peer.apply(logs::group_of(id), std::slice::from_ref(&entry), Head::default().after(&entry)).unwrap();
     peer.export(logs::group_of(id), None).unwrap().unwrap()
 }

@@ -108,7 +108,7 @@ pub fn entry_of(operation: pb::mutation::Operation) -> Entry {
     let mutation = pb::Mutation { operation: Some(operation), ..Default::default() };
     let mutations = vec![Mutation::new(scope(), mutation, || unreachable!()).unwrap()];
     let commit = Commit::new(TxnId(fastrand::u128(..).to_be_bytes()), 1, 1, ReadSet::default(), mutations);
-    Entry { txns: [commit.into_txn()].into(), lease_regions: None }
+    Entry { txns: [commit.into_txn()].into(), ..Entry::default() }
 }
 
 pub fn has_message(view: &View, user: i64, message: i64) -> Result<bool> {

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Record, RegionId, ReplicaRecord, Seq,
-    Shard, Slot, Stored, Vote,
+    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Origin, Record, RegionId,
+    ReplicaRecord, Seq, Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Error, Options, Reach, Store};
 
@@ -219,4 +219,27 @@ fn applying_in_bulk_does_the_same_as_one_by_one_or_nothing_at_all() {
             assert_eq!(logged.as_ref(), advance.entries.first());
         }
     }
+}
+
+/// A leader has put two deliveries in a row. A salvage loses the first, whose slot then gets a no-op.
+#[test]
+fn an_entry_is_not_executed_after_a_gap() {
+    let propose = |after: Head, round, message| {
+        let origin = Origin { ballot: Ballot { round, ..Ballot::default() }, follows: after.lineage };
+        Entry { origin: Some(origin), ..delivery(1, message, 10) }
+    };
+    let lost = propose(Head::default(), 1, 1);
+    let mut entries = vec![Entry::default(), propose(Head::default().after(&lost), 1, 2)];
+    entries.push(propose(entries.iter().fold(Head::default(), Head::after), 2, 3));
+    let advance =
+        Advance { group: group(1), head: entries.iter().fold(Head::default(), Head::after), entries };
+
+    let disk = Fixture::new();
+    let advanced = disk.store.advance(&advance, quorate_protocol::Effort::Long).unwrap();
+    assert_eq!(advanced.head, advance.head);
+    assert_eq!(Vec::from_iter(advanced.outcomes.iter().map(Option::is_some)), [false, true]);
+    disk.write(1, Vec::new());
+    let disk = disk.reopen();
+    assert_eq!([2, 3].map(|message| has_message(&disk.view(1), 1, message).unwrap()), [false, true]);
+    assert_eq!(disk.view(1).head(), advance.head);
 }

@@ -3,6 +3,9 @@
 //! A call may rightly take seconds, so its duration says little about the callee. What counts is
 //! silence: while calls are waiting we ping, and if nothing at all comes back they fail together.
 //! From then on calls fail at once, until a new connection has been made in the background.
+//!
+//! A question can wait in a link or a socket for any time. So the deadline of one that writes is given by the callee's
+//! own clock, which every answer shows.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -13,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use quorate_protocol::NodeId;
+use quorate_protocol::{NodeId, PeerClock};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,10 +24,11 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::server::{Header, PING};
+use super::server::{AnswerHeader, Header, PING};
 use crate::attempts::Attempts;
 use crate::frame::{Connection, Inbox, Outbox, decode};
 use crate::handshake::{Dialed, Purpose, Transport};
+use crate::uptime;
 use quorate_cluster::Directory;
 
 /// How often a silent peer is pinged while calls wait for it.
@@ -39,6 +43,8 @@ const REDIAL_EVERY: Duration = Duration::from_millis(200);
 const FIRST_DIAL_ABROAD: Duration = Duration::from_millis(1200);
 /// A peer that nobody has called for this long is forgotten.
 const IDLE: Duration = Duration::from_secs(30);
+/// A connection that is kept warm asks for the peer's clock when its last reading is this old.
+const READ_CLOCK_AFTER: Duration = Duration::from_secs(1);
 /// Calls that are larger than this share a second connection, and delay only each other.
 const LARGE_CALL: usize = 64 << 10;
 /// Bytes that may wait to be sent, before calls are refused.
@@ -88,6 +94,8 @@ struct Conversation {
     heard: AtomicBool,
     is_quiet: AtomicBool,
     round_trip_us: AtomicU64,
+    clock: Mutex<Option<PeerClock>>,
+    clock_heard: Notify,
 }
 
 impl Client {
@@ -112,6 +120,27 @@ impl Client {
         size: usize,
         deadline: Instant,
     ) -> Result<A, Failure> {
+        let conversation = self.conversation_for(peer, size).await?;
+        conversation.ask(question, deadline.saturating_duration_since(Instant::now()), None).await
+    }
+
+    /// Like [`Client::call`], with a deadline on the boot clock. The peer's deadline comes no later, however long the
+    /// question is under way.
+    pub async fn call_until<A: DeserializeOwned>(
+        self: &Arc<Self>,
+        peer: NodeId,
+        question: &impl Serialize,
+        size: usize,
+        expires: quorate_protocol::Instant,
+    ) -> Result<A, Failure> {
+        self.conversation_for(peer, size).await?.ask_until(question, expires).await
+    }
+
+    async fn conversation_for(
+        self: &Arc<Self>,
+        peer: NodeId,
+        size: usize,
+    ) -> Result<Arc<Conversation>, Failure> {
         let conversation = self
             .channel(peer, size > LARGE_CALL)
             .conversation()
@@ -120,25 +149,22 @@ impl Client {
         if conversation.outbox.backlog() > MAX_BACKLOG {
             return Err(Failure::Backlogged);
         }
-        let (call, answer) = conversation.begin().ok_or(Failure::Unreachable { sent: false })?;
-        let time_left = deadline.saturating_duration_since(Instant::now());
-        conversation.outbox.send(&(Header { id: call.id, time_left }, question));
-        let lost = Failure::Unreachable { sent: true };
-        decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)
+        Ok(conversation)
     }
 
     /// Sends a question that needs no answer, if the peer is connected.
     pub fn tell(&self, peer: NodeId, question: &impl Serialize) {
         if let Some(conversation) = self.connected(peer) {
-            conversation
-                .outbox
-                .send(&(Header { id: conversation.next_id(), time_left: Duration::ZERO }, question));
+            conversation.outbox.send(&(Header::bare(conversation.next_id()), question));
         }
     }
 
     /// Connects to the peer, and stays connected for half a minute, so that a failover need not wait for a handshake.
     pub fn keep_warm(self: &Arc<Self>, peer: NodeId) {
-        self.channel(peer, false);
+        let conversation = self.channel(peer, false).state.borrow().conversation();
+        if let Some(conversation) = conversation.filter(|it| it.clock_within(READ_CLOCK_AFTER).is_none()) {
+            conversation.outbox.send(&Header::bare(PING));
+        }
     }
 
     /// `None` unless the peer is connected.
@@ -272,7 +298,7 @@ struct Call<'a> {
 impl Drop for Call<'_> {
     fn drop(&mut self) {
         if self.conversation.take(self.id).is_some() {
-            self.conversation.outbox.send(&Header { id: self.id, time_left: Duration::ZERO });
+            self.conversation.outbox.send(&Header::bare(self.id));
         }
     }
 }
@@ -287,7 +313,45 @@ impl Conversation {
             heard: false.into(),
             is_quiet: false.into(),
             round_trip_us: (round_trip.as_micros() as u64).into(),
+            clock: Mutex::new(None),
+            clock_heard: Notify::new(),
         }
+    }
+
+    async fn ask<A: DeserializeOwned>(
+        &self,
+        question: &impl Serialize,
+        time_left: Duration,
+        expires: Option<quorate_protocol::Instant>,
+    ) -> Result<A, Failure> {
+        let (call, answer) = self.begin().ok_or(Failure::Unreachable { sent: false })?;
+        self.outbox.send(&(Header { id: call.id, time_left, expires }, question));
+        let lost = Failure::Unreachable { sent: true };
+        decode(&answer.await.map_err(|_| lost)?).map_err(|_| lost)
+    }
+
+    async fn ask_until<A: DeserializeOwned>(
+        &self,
+        question: &impl Serialize,
+        expires: quorate_protocol::Instant,
+    ) -> Result<A, Failure> {
+        // The allowance for drift grows with the reading's age, and may take a tenth of the time that is left.
+        let clock = match self.clock_within(2 * expires.since(uptime())) {
+            Some(clock) => clock,
+            None => self.read_clock().await.ok_or(Failure::Unreachable { sent: false })?,
+        };
+        self.ask(question, expires.since(uptime()), Some(clock.at_least(expires))).await
+    }
+
+    fn clock_within(&self, age: Duration) -> Option<PeerClock> {
+        self.clock.lock().filter(|clock| uptime().since(clock.heard_at()) <= age)
+    }
+
+    /// Pings the peer, and waits for any frame from it. That counts as a call, so it fails if the peer is silent.
+    async fn read_clock(&self) -> Option<PeerClock> {
+        let (heard, (_call, ended)) = (self.clock_heard.notified(), self.begin()?);
+        self.outbox.send(&Header::bare(PING));
+        tokio::select! { () = heard => *self.clock.lock(), _ = ended => None }
     }
 
     fn round_trip(&self) -> Duration {
@@ -325,12 +389,21 @@ impl Conversation {
         end?.ok()?.err()
     }
 
+    fn hear_clock(&self, reading: quorate_protocol::Instant, now: quorate_protocol::Instant) {
+        let mut clock = self.clock.lock();
+        *clock = Some(PeerClock::hear(*clock, reading, now));
+        self.clock_heard.notify_waiters();
+    }
+
     async fn listen(self: Arc<Self>, mut inbox: Inbox) -> io::Result<()> {
         loop {
             inbox.fill_in_turns().await?;
             self.heard.store(true, Relaxed);
+            let now = uptime();
             while let Some(frame) = inbox.pop()? {
-                let (id, answer) = postcard::take_from_bytes::<u64>(&frame).map_err(io::Error::other)?;
+                let (AnswerHeader { id, sent }, answer) =
+                    postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
+                self.hear_clock(sent, now);
                 if let Some(caller) = self.take(id) {
                     let _ = caller.send(frame.slice_ref(answer));
                 }
@@ -357,8 +430,49 @@ impl Conversation {
                 if silence >= TOLERATED_SILENCE + 2 * self.round_trip() {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
-                self.outbox.send(&Header { id: PING, time_left: Duration::ZERO });
+                self.outbox.send(&Header::bare(PING));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
+    use tokio::sync::mpsc::unbounded_channel;
+
+    use super::*;
+    use crate::rpc::serve;
+
+    fn connection(stream: DuplexStream) -> Connection {
+        let (reader, writer) = split(stream);
+        Connection::new(Box::new(reader), Box::new(writer))
+    }
+
+    #[tokio::test]
+    async fn a_write_that_waits_in_a_link_beyond_its_deadline_arrives_expired() {
+        let ((caller, near), (far, callee)) = (duplex(1024), duplex(1024));
+        let ((mut questions, mut to_caller), (mut answers, mut to_callee)) = (split(near), split(far));
+        tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_caller).await });
+        let (arrived, mut has_arrived) = unbounded_channel();
+        tokio::spawn(serve(connection(callee), move |_: u8, responder| {
+            _ = arrived.send((responder.deadline, responder.expires));
+        }));
+        let (conversation, caller) = (Arc::new(Conversation::new(Duration::ZERO)), connection(caller));
+        tokio::spawn(conversation.clone().listen(caller.inbox));
+        let pumping = conversation.clone();
+        tokio::spawn(async move { pumping.outbox.pump(caller.writer).await });
+        while conversation.clock.lock().is_none() {
+            tokio::task::yield_now().await;
+        }
+
+        let time_left = Duration::from_secs(1);
+        let expires = uptime() + time_left;
+        assert!(timeout(time_left, conversation.ask_until::<()>(&7u8, expires)).await.is_err());
+        let mut held_up = Vec::new();
+        questions.read_buf(&mut held_up).await.unwrap();
+        to_callee.write_all(&held_up).await.unwrap();
+        let (deadline, expired) = has_arrived.recv().await.unwrap();
+        assert!(deadline <= Instant::now() && expired <= uptime(), "the call was given new time");
     }
 }

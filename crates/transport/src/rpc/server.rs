@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 use crate::frame::{Connection, Inbox, Outbox, decode};
+use crate::uptime;
 
 /// The id of no call. It is echoed at once.
 pub const PING: u64 = 0;
@@ -31,6 +32,29 @@ pub struct Header {
     pub id: u64,
     /// What is left of the caller's deadline.
     pub time_left: Duration,
+    /// For a question that must not be acted on late: its deadline on the callee's boot clock.
+    pub expires: Option<quorate_protocol::Instant>,
+}
+
+impl Header {
+    /// The header of a ping, a cancellation, or a question that needs no answer.
+    pub fn bare(id: u64) -> Header {
+        Header { id, time_left: Duration::ZERO, expires: None }
+    }
+}
+
+/// Comes before each answer, and is all of the answer to a ping.
+#[derive(Serialize, Deserialize)]
+pub struct AnswerHeader {
+    pub id: u64,
+    /// The callee's boot clock, by which the caller sets [`Header::expires`].
+    pub sent: quorate_protocol::Instant,
+}
+
+impl AnswerHeader {
+    fn now(id: u64) -> AnswerHeader {
+        AnswerHeader { id, sent: uptime() }
+    }
 }
 
 /// The way back to one caller.
@@ -41,6 +65,8 @@ pub struct Responder {
     id: u64,
     /// When the caller stops waiting.
     pub deadline: Instant,
+    /// The same on the boot clock.
+    pub expires: quorate_protocol::Instant,
     /// The bytes of the question.
     pub size: usize,
 }
@@ -48,7 +74,7 @@ pub struct Responder {
 impl Responder {
     /// Sends the answer at once.
     pub fn send<A: Serialize>(self, answer: A) {
-        self.outbox.send(&(self.id, answer));
+        self.outbox.send(&(AnswerHeader::now(self.id), answer));
     }
 
     /// Sends an answer of about `bytes`, once there is room for it, unless the caller has left by then.
@@ -93,30 +119,34 @@ async fn listen<Q: DeserializeOwned>(
     answer: impl Fn(Q, Responder),
 ) -> io::Result<()> {
     let open = Arc::new(Open::default());
+    // This saves the first write on a connection the round trip of a ping.
+    outbox.send(&AnswerHeader::now(PING));
     loop {
         inbox.fill_in_turns().await?;
-        let (now, mut whole) = (Instant::now(), false);
+        let (now, booted_for, mut whole) = (Instant::now(), uptime(), false);
         while let Some(frame) = inbox.pop()? {
             whole = true;
-            let (Header { id, time_left }, question) =
+            let (Header { id, time_left, expires }, question) =
                 postcard::take_from_bytes(&frame).map_err(io::Error::other)?;
             if id == PING {
-                outbox.send(&PING);
+                outbox.send(&AnswerHeader::now(PING));
                 continue;
             }
             if question.is_empty() {
                 open.lock().remove(&id);
                 continue;
             }
-            let (deadline, size) = (now + time_left.min(MAX_TIME_LEFT), frame.len());
+            let time_left =
+                time_left.min(expires.map_or(MAX_TIME_LEFT, |at| at.since(booted_for).min(MAX_TIME_LEFT)));
+            let (deadline, expires, size) = (now + time_left, booted_for + time_left, frame.len());
             let (waiting, abandoned) = oneshot::channel();
             open.lock().insert(id, waiting);
             let (outbox, open) = (outbox.clone(), Arc::downgrade(&open));
-            answer(decode(question)?, Responder { outbox, open, abandoned, id, deadline, size });
+            answer(decode(question)?, Responder { outbox, open, abandoned, id, deadline, expires, size });
         }
         // The caller's pings are stuck behind the large question that is still arriving.
         if !whole {
-            outbox.send(&PING);
+            outbox.send(&AnswerHeader::now(PING));
         }
     }
 }
@@ -142,7 +172,7 @@ mod tests {
                 stopped.send(question)
             });
         }));
-        let header = |id| Header { id, time_left: MAX_TIME_LEFT };
+        let header = |id| Header { id, time_left: MAX_TIME_LEFT, expires: None };
         caller.send(&(header(1), 11u8)).await.unwrap();
         caller.send(&(header(2), 22u8)).await.unwrap();
         caller.send(&header(2)).await.unwrap();

@@ -1,0 +1,129 @@
+//! How long a request may have waited in its socket.
+//!
+//! A call's deadline is relative, and its cancellation lies behind it. So a commit that a paused or busy node reads
+//! late would look new, and could undo what its client has written elsewhere since it gave up.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use quorate_protocol::Instant;
+use quorate_worker::attention::{UNNOTICED, attentive_until};
+use quorate_worker::uptime;
+use rustix::io::ioctl_fionread;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+/// A socket that has not been empty for this long is asked how much it holds.
+const MEASURE_AFTER: Duration = Duration::from_millis(350);
+
+/// What one connection knows of the age of the bytes that it has not read.
+#[derive(Clone, Default)]
+pub struct Arrivals(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    /// No unread byte arrived before this. It is `None` while the connection sleeps with an empty socket.
+    unread_since: Option<Instant>,
+    /// The same, when this round of the connection began.
+    round_since: Instant,
+    /// Whether the socket may hold more.
+    is_behind: bool,
+    /// Once so many more bytes have been read, the rest arrived after that time. A busy socket is never empty.
+    mark: Option<(u64, Instant)>,
+}
+
+impl Arrivals {
+    /// For a connection that has waited to be accepted `since` then.
+    pub fn new(socket: &TcpStream, since: Instant) -> Arrivals {
+        let is_behind = ioctl_fionread(socket) != Ok(0);
+        Arrivals(Arc::new(Mutex::new(State {
+            unread_since: is_behind.then_some(since),
+            is_behind,
+            ..State::default()
+        })))
+    }
+
+    /// Call it when the connection's task has been woken, before it waits for its turn.
+    pub fn begin_round(&self) {
+        let state = &mut *self.0.lock();
+        state.unread_since = state.unread_since.filter(|_| state.is_behind);
+        state.round_since = *state.unread_since.get_or_insert_with(attentive_until);
+    }
+
+    /// How long ago a request that is read in this round may have arrived, unless that is too short to matter.
+    pub fn waited(&self) -> Option<Duration> {
+        Some(uptime().since(self.0.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
+    }
+
+    fn note_read(&self, socket: &TcpStream, bytes: usize) {
+        let state = &mut *self.0.lock();
+        state.is_behind = true;
+        match &mut state.mark {
+            Some((left, _)) if *left > bytes as u64 => *left -= bytes as u64,
+            Some((_, at)) => (state.unread_since, state.mark) = (Some(*at), None),
+            None => {
+                let now = uptime();
+                if now.since(state.round_since) >= MEASURE_AFTER {
+                    state.mark = ioctl_fionread(socket).ok().map(|left| (left, now));
+                }
+            }
+        }
+    }
+
+    fn note_empty(&self) {
+        let state = &mut *self.0.lock();
+        (state.is_behind, state.mark) = (false, None);
+    }
+}
+
+/// A socket that keeps its [`Arrivals`] up to date.
+pub struct Watched {
+    pub socket: TcpStream,
+    pub arrivals: Arrivals,
+}
+
+impl AsyncRead for Watched {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let before = into.filled().len();
+        let read = Pin::new(&mut self.socket).poll_read(cx, into);
+        match read {
+            Poll::Ready(_) => self.arrivals.note_read(&self.socket, into.filled().len() - before),
+            Poll::Pending => self.arrivals.note_empty(),
+        }
+        read
+    }
+}
+
+impl AsyncWrite for Watched {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        pieces: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, pieces)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
