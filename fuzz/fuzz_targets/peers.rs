@@ -143,8 +143,8 @@ fn claims_far_slot(message: &Message) -> bool {
     let any_far = |votes: &[Vote]| votes.iter().any(|vote| vote.slot > FAR);
     match message {
         Message::Group(_, GroupMessage::Vote { slot, .. } | GroupMessage::Accept { slot, .. }) => *slot > FAR,
-        Message::Group(_, GroupMessage::Promise { applied, votes, .. }) => {
-            *applied > FAR || votes.iter().any(|vote| vote.slot > FAR)
+        Message::Group(_, GroupMessage::Promise { head, votes, .. }) => {
+            head.applied > FAR || votes.iter().any(|vote| vote.slot > FAR)
         }
         Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
             groups.iter().any(|(_, stored)| stored.acceptor.highest > FAR || any_far(&stored.votes))
@@ -200,7 +200,12 @@ impl Disk for Heads {
     fn advance(&self, Advance { group, entries, head }: &Advance, _: Effort) -> Result<Advanced, Infallible> {
         self.set_head(*group, *head);
         let outcomes = entries.iter().flat_map(|entry| entry.txns.iter()).map(|_| Some(Bytes::new()));
-        Ok(Advanced { head: *head, digest: Digest::default(), outcomes: outcomes.collect(), is_damaged: false })
+        Ok(Advanced {
+            head: *head,
+            digest: Digest::default(),
+            outcomes: outcomes.collect(),
+            is_damaged: false,
+        })
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {
