@@ -138,6 +138,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot read its store once in `scrub_every_s`, so bad blocks stay unnoticed for longer."
+      - alert: QuorateCertificateExpiresSoon
+        expr: quorate_certificate_seconds_left < 60 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} expires within 60 days, and no new connection succeeds after that. `quorate status` names its file."
       - alert: QuorateLinkDamagesFrames
         expr: increase(quorate_damaged_frames_total[1h]) > 0
         labels: { severity: warning }

@@ -37,26 +37,50 @@ type token struct {
 	untold []string
 }
 
-// read is a kind of request with which a token is tried.
-type read int
+// use is a kind of request with which a token is tried.
+type use int
 
 const (
 	// currentRead must be refused once a majority has confirmed the revocation.
-	currentRead read = iota
+	currentRead use = iota
 	// snapshotRead needs no peer, so it must be refused only once every node has.
 	snapshotRead
+	// commit and newToken need a majority, as a current read does.
+	commit
+	newToken
+	// uses is the number of these kinds.
+	uses
 )
 
-func (r read) String() string { return []string{"a current read", "a snapshot read"}[r] }
+func (u use) String() string {
+	return []string{"a current read", "a snapshot read", "a commit", "a request for a new token"}[u]
+}
 
-// body is the encoded request.
-func (r read) body() []byte {
-	consistency := []pb.ReadOptions_ReadConsistency{pb.ReadOptions_STRONG, pb.ReadOptions_EVENTUAL}[r]
-	body, _ := proto.Marshal(&pb.LookupRequest{ // It is a valid message.
-		ReadOptions: &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadConsistency_{ReadConsistency: consistency}},
-		Keys:        []*pb.Key{{Path: []*pb.Key_PathElement{{Kind: "Probe", IdType: &pb.Key_PathElement_Name{Name: "token"}}}}},
-	})
-	return body
+// request returns the request's path, its content type and its encoded body.
+func (u use) request() (path, kind string, body []byte) {
+	key := &pb.Key{Path: []*pb.Key_PathElement{{Kind: "Probe", IdType: &pb.Key_PathElement_Name{Name: "token"}}}}
+	var message proto.Message
+	switch u {
+	case newToken:
+		return "/admin/tokens", "application/json", []byte(`{"name":"probe","grant":{"access":"read","projects":[]}}`)
+	case commit:
+		upsert := &pb.Mutation{Operation: &pb.Mutation_Upsert{Upsert: &pb.Entity{Key: key}}}
+		path, message = "commit", &pb.CommitRequest{Mode: pb.CommitRequest_NON_TRANSACTIONAL, Mutations: []*pb.Mutation{upsert}}
+	default:
+		consistency := []pb.ReadOptions_ReadConsistency{pb.ReadOptions_STRONG, pb.ReadOptions_EVENTUAL}[u]
+		options := &pb.ReadOptions{ConsistencyType: &pb.ReadOptions_ReadConsistency_{ReadConsistency: consistency}}
+		path, message = "lookup", &pb.LookupRequest{ReadOptions: options, Keys: []*pb.Key{key}}
+	}
+	body, _ = proto.Marshal(message) // It is a valid message.
+	return "/v1/projects/check:" + path, "application/x-protobuf", body
+}
+
+// refusedSince says since when every node must refuse that use of the token, or is nil.
+func (t *token) refusedSince(kind use) *int64 {
+	if kind == snapshotRead {
+		return t.refused[snapshotRead].Load()
+	}
+	return t.refused[currentRead].Load()
 }
 
 // tokens holds the store to one promise: once a revocation has been confirmed, no node honours the token again.
@@ -168,8 +192,9 @@ func (s *Storms) revoke(via *member, victim *token) error {
 	answered := make(chan struct{})
 	defer close(answered)
 	for _, node := range *s.audience.Load() {
-		go s.hold(node, victim, currentRead, answered)
-		go s.hold(node, victim, snapshotRead, answered)
+		for kind := range uses {
+			go s.hold(node, victim, kind, answered)
+		}
 	}
 	time.Sleep(100 * time.Millisecond)
 	change, err := s.changeToken(via, "revoke", victim.secret)
@@ -191,15 +216,15 @@ func (s *Storms) revoke(via *member, victim *token) error {
 }
 
 // hold sends all of a request but its last byte, and that byte once release is closed.
-func (s *Storms) hold(node Node, victim *token, kind read, release <-chan struct{}) {
+func (s *Storms) hold(node Node, victim *token, kind use, release <-chan struct{}) {
 	var since *int64
 	wait := readFunc(func([]byte) (int, error) {
 		<-release
-		since = victim.refused[kind].Load()
+		since = victim.refusedSince(kind)
 		return 0, io.EOF
 	})
-	body, knewOfRetirement := kind.body(), s.knowsOfRetirement(node)
-	status, _ := s.tokens.show(node, victim, io.MultiReader(bytes.NewReader(body[:len(body)-1]), wait, bytes.NewReader(body[len(body)-1:])))
+	knewOfRetirement := s.knowsOfRetirement(node)
+	status, _ := s.tokens.show(node, victim, kind, wait)
 	if status == http.StatusOK && since != nil && (knewOfRetirement || !victim.leavesOut(node, kind)) {
 		s.honoured(node, victim, kind, "was completed")
 	}
@@ -215,7 +240,7 @@ func (s *Storms) reconcileTokens() error {
 	for _, valid := range s.tokens.valid {
 		for i, m := range s.members {
 			for {
-				status, err := s.tokens.show(m.Node, valid, bytes.NewReader(read(i%2).body()))
+				status, err := s.tokens.show(m.Node, valid, use(i%2), http.NoBody)
 				if status == http.StatusOK {
 					break
 				}
@@ -248,8 +273,8 @@ func (s *Storms) probe(ctx context.Context) {
 		}
 		// The first is the root token, which every configuration file still names.
 		victim := []*token{revoked[0], revoked[len(revoked)-1], revoked[turn/3%len(revoked)]}[turn%3]
-		kind := read(turn % 2)
-		if victim.refused[kind].Load() == nil {
+		kind := use(turn) % uses
+		if victim.refusedSince(kind) == nil {
 			continue
 		}
 		for _, node := range *s.audience.Load() {
@@ -258,7 +283,7 @@ func (s *Storms) probe(ctx context.Context) {
 				go func() {
 					defer waiting.Delete(key)
 					judged := !victim.leavesOut(node, kind) || s.knowsOfRetirement(node)
-					status, err := s.tokens.show(node, victim, bytes.NewReader(kind.body()))
+					status, err := s.tokens.show(node, victim, kind, http.NoBody)
 					if err == nil {
 						s.tokens.shown.Add(1)
 					}
@@ -273,7 +298,7 @@ func (s *Storms) probe(ctx context.Context) {
 
 // leavesOut reports whether the revocation itself warned that this read may still be served. A retired
 // node that has not heard of its retirement cannot tell itself from a member that is cut off.
-func (t *token) leavesOut(node Node, kind read) bool {
+func (t *token) leavesOut(node Node, kind use) bool {
 	return kind == snapshotRead && slices.Contains(t.untold, node.Name)
 }
 
@@ -289,21 +314,23 @@ func (s *Storms) knowsOfRetirement(node Node) bool {
 	return told
 }
 
-func (s *Storms) honoured(node Node, victim *token, kind read, how string) {
+func (s *Storms) honoured(node Node, victim *token, kind use, how string) {
 	s.fail(fmt.Errorf("BROKEN: a revoked token is never honoured again\nAt %s, %s served %s that %s after the revocation of %s was confirmed at %s",
-		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refused[kind].Load())))
+		history.Clock(history.Now()), node.Name, kind, how, victim, history.Clock(*victim.refusedSince(kind))))
 }
 
 // RevokedTokensShown returns how many requests with a revoked token have been answered.
 func (s *Storms) RevokedTokensShown() int64 { return s.tokens.shown.Load() }
 
-// show sends a lookup with the token, and returns the HTTP status.
-func (t *tokens) show(node Node, shown *token, body io.Reader) (int, error) {
-	request, err := http.NewRequest(http.MethodPost, "https://"+node.Endpoint+"/v1/projects/check:lookup", body)
+// show sends a request with the token, and returns the HTTP status. The last byte follows once pause has ended.
+func (t *tokens) show(node Node, shown *token, kind use, pause io.Reader) (int, error) {
+	path, contentType, whole := kind.request()
+	body := io.MultiReader(bytes.NewReader(whole[:len(whole)-1]), pause, bytes.NewReader(whole[len(whole)-1:]))
+	request, err := http.NewRequest(http.MethodPost, "https://"+node.Endpoint+path, body)
 	if err != nil {
 		return 0, err
 	}
-	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Type", contentType)
 	request.Header.Set("Authorization", "Bearer "+shown.secret)
 	reply, err := t.web.Do(request)
 	if err != nil {

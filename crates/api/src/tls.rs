@@ -2,9 +2,11 @@
 
 use std::error::Error;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
-use quorate_node::{ClientSecurity, Config, check_certificate};
+use quorate_node::{ClientSecurity, Config, check_certificate, earliest_expiry};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -13,6 +15,27 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 /// The first byte of a TLS handshake.
 pub const OPENING: u8 = 0x16;
 pub const HTTP2: &[u8] = b"h2";
+/// How long before a certificate expires the node begins to say so.
+const NOTICE: Duration = Duration::from_secs(60 * DAY_SECONDS);
+const DAY_SECONDS: u64 = 24 * 60 * 60;
+
+/// The time until the first certificate in this node's files expires, with that file. The authorities' count too.
+pub fn time_left(config: &Config) -> Option<(Duration, &Path)> {
+    let for_peers = config.tls.iter().flat_map(|files| [&files.cert, &files.ca]);
+    let files = for_peers.chain(config.clients.iter().map(|files| &files.cert));
+    let (expiry, file) = files.filter_map(|file| Some((earliest_expiry(file).ok()?, file))).min()?;
+    Some((expiry.duration_since(SystemTime::now()).unwrap_or_default(), file))
+}
+
+/// What an operator should be told, if a certificate expires soon.
+pub fn expiry_warning(config: &Config) -> Option<String> {
+    let (left, file) = time_left(config).filter(|(left, _)| *left < NOTICE)?;
+    let when = match left.as_secs() {
+        0 => "has expired".into(),
+        seconds => format!("expires within {} days", seconds.div_ceil(DAY_SECONDS)),
+    };
+    Some(format!("a certificate in {} {when}; renew it with `quorate cert`", file.display()))
+}
 
 pub fn load(files: &ClientSecurity) -> io::Result<TlsAcceptor> {
     configure(files).map(|config| Arc::new(config).into()).map_err(|error| {

@@ -31,7 +31,7 @@ const MAX_DRAIN: Duration = Duration::from_millis(4500);
 const CATCH_UP_STALLED: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
-type Handler = Arc<dyn Fn(Bytes, Instant) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type Handler = Arc<dyn Fn(Bytes, NodeId) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
 /// The parts of a running node. It lives as long as the process, and any thread may use it.
 pub struct Node {
@@ -148,7 +148,7 @@ impl Node {
     ) -> Result<Bytes, Error> {
         let call = async {
             match to == self.id() {
-                true => self.call_here(service, request, deadline).await,
+                true => self.call_here(service, request, to).await,
                 false => self.membership.ask(to, ControlRequest::Call(service, request), deadline).await,
             }
         };
@@ -159,24 +159,17 @@ impl Node {
         })
     }
 
-    /// Registers what answers [`Node::call`]s. The handler is given the caller's deadline.
-    pub fn handle<F>(&self, service: Service, handler: impl Fn(Bytes, Instant) -> F + Send + Sync + 'static)
+    /// Registers what answers [`Node::call`]s. The handler is told which node asks, as the handshake has proven it.
+    pub fn handle<F>(&self, service: Service, handler: impl Fn(Bytes, NodeId) -> F + Send + Sync + 'static)
     where
         F: Future<Output = Bytes> + Send + 'static,
     {
-        self.handlers
-            .write()
-            .insert(service, Arc::new(move |request, deadline| handler(request, deadline).boxed()));
+        self.handlers.write().insert(service, Arc::new(move |request, from| handler(request, from).boxed()));
     }
 
-    async fn call_here(
-        &self,
-        service: Service,
-        request: Bytes,
-        deadline: Instant,
-    ) -> Result<Bytes, AttemptError> {
+    async fn call_here(&self, service: Service, request: Bytes, from: NodeId) -> Result<Bytes, AttemptError> {
         let handler = self.handlers.read().get(&service).cloned().ok_or(AttemptError::Elsewhere)?;
-        Ok(handler(request, deadline).await)
+        Ok(handler(request, from).await)
     }
 
     /// Hands a connection that has passed the handshake to the thread that serves its purpose.
@@ -194,21 +187,22 @@ impl Node {
                 let worker = self.workers.options().owner_of(partition);
                 self.routers.post(worker, |router| router.accept(accepted.connection))
             }
-            (Purpose::Control, Some(_)) => {
-                let answer =
-                    move |request, responder| drop(tokio::spawn(node.clone().answer(request, responder)));
+            (Purpose::Control, Some(peer)) => {
+                let answer = move |request, responder| {
+                    drop(tokio::spawn(node.clone().answer(peer, request, responder)))
+                };
                 self.control.spawn(rpc::serve(accepted.connection, answer));
             }
             _ => drop(self.control.spawn(self.membership.clone().accept(accepted))),
         }
     }
 
-    async fn answer(self: Arc<Self>, request: ControlRequest, responder: Responder) {
+    async fn answer(self: Arc<Self>, from: NodeId, request: ControlRequest, responder: Responder) {
         let deadline = responder.deadline;
         match request {
             _ if Instant::now() >= deadline => responder.send(failure(AttemptError::Elsewhere)),
             ControlRequest::Call(service, request) => {
-                responder.send(self.call_here(service, request, deadline).await)
+                responder.send(self.call_here(service, request, from).await)
             }
             request => self.membership.answer(request, responder).await,
         }

@@ -7,7 +7,8 @@ use quorate_node::{issue_certificate, issue_certificate_for_clients};
 
 use crate::output::say;
 
-pub const DEFAULT_DAYS: u16 = 730;
+/// Nothing relies on expiry to revoke a certificate, and a cluster whose certificates have expired stops.
+pub const DEFAULT_DAYS: u16 = 50 * 365;
 
 /// Make or renew certificates for TLS between nodes
 ///

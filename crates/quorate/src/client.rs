@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use quorate_lab::{Credentials, DEFAULT_DIR, NodeInfo, NodeState};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use ureq::Agent;
 use ureq::http::{Method, Request, Response, header};
-use ureq::tls::{Certificate, RootCerts, TlsConfig};
+use ureq::tls::{PemItem, RootCerts, TlsConfig, parse_pem};
 
 const MAX_REPLY_BYTES: u64 = 1 << 30;
 
@@ -98,13 +98,24 @@ impl Target {
 
 fn trusting(ca: &Path) -> Result<TlsConfig> {
     let pem = std::fs::read(ca).with_context(|| format!("cannot read {}", ca.display()))?;
-    let root = Certificate::from_pem(&pem).with_context(|| format!("{} is no certificate", ca.display()))?;
-    Ok(TlsConfig::builder().root_certs(RootCerts::new_with_certs(&[root])).build())
+    // While a cluster changes authorities, the file holds both.
+    let certificate = |item| if let Ok(PemItem::Certificate(it)) = item { Some(it) } else { None };
+    let roots: Vec<_> = parse_pem(&pem).filter_map(certificate).collect();
+    ensure!(!roots.is_empty(), "{} is no certificate", ca.display());
+    Ok(TlsConfig::builder().root_certs(RootCerts::new_with_certs(&roots)).build())
 }
 
 impl Client {
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         from_json(self.send(Method::GET, path, "application/json", Vec::new())?)
+    }
+
+    /// The same, with the value of one of the response's headers, which is empty if there is none.
+    pub fn get_with_header<T: DeserializeOwned>(&self, path: &str, name: &str) -> Result<(T, String)> {
+        let response = self.send(Method::GET, path, "application/json", Vec::new())?;
+        let value =
+            response.headers().get(name).map(|value| String::from_utf8_lossy(value.as_bytes()).into());
+        Ok((from_json(response)?, value.unwrap_or_default()))
     }
 
     pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {

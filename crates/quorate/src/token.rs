@@ -1,7 +1,7 @@
 //! `quorate token`.
 
 use anyhow::Result;
-use quorate_api::admin::{ChangedToken, ListedToken, NewToken};
+use quorate_api::admin::{ChangedToken, ListedToken, NewToken, SILENT_NODES};
 use quorate_api::{Access, Grant, Hash};
 use serde_json::json;
 
@@ -69,7 +69,7 @@ pub fn run(Args { action, json, target }: Args) -> Result<()> {
             target.connect()?.post("/admin/tokens", &NewToken { name, grant })?
         }
         Action::Revoke { id } => {
-            let id = if id.starts_with(Hash::SECRET_PREFIX) { Hash::of(id.as_bytes()).id() } else { id };
+            let id = if id.starts_with(Hash::SECRET_PREFIX) { Hash::of(id.as_bytes()).to_hex() } else { id };
             target.connect()?.post("/admin/tokens/revoke", &id)?
         }
     };
@@ -109,7 +109,14 @@ fn root(json: bool) -> Result<()> {
 }
 
 fn list(target: &Target, json: bool) -> Result<()> {
-    let tokens: Vec<ListedToken> = target.connect()?.get("/admin/tokens")?;
+    let (tokens, silent): (Vec<ListedToken>, _) =
+        target.connect()?.get_with_header("/admin/tokens", SILENT_NODES)?;
+    if !silent.is_empty() {
+        remark!(
+            "The list may be incomplete, because these did not answer: {silent}. Look again when they are back. If \
+             a key was stolen, empty their data folders before they return."
+        );
+    }
     if json {
         return say!("{}", json!(tokens));
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
@@ -88,6 +88,10 @@ fn issue(
     params.distinguished_name.push(DnType::CommonName, node);
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    // All of a cluster's authorities have one name, so a client that trusts two needs this to tell which has signed.
+    params.use_authority_key_identifier_extension = true;
+    // A machine whose clock has been reset says 1970, and must still reach the peers that outvote it.
+    params.not_before = UNIX_EPOCH.into();
     params.not_after = (SystemTime::now() + DAY * days.into()).into();
     let key = new_key()?;
     // A node's certificate is made in either case, since it is what the check of the authority understands.
@@ -142,10 +146,37 @@ pub fn create_authority(dir: &Path, cluster: &str) -> io::Result<()> {
     Ok(())
 }
 
+/// When the first of the certificates in a PEM file expires.
+pub fn earliest_expiry(file: &Path) -> io::Result<SystemTime> {
+    let expiry = |certificate: Result<CertificateDer, _>| {
+        let certificate = certificate.map_err(io::Error::other)?;
+        expiry_of(&certificate).map_err(io::Error::other)
+    };
+    let all = CertificateDer::pem_slice_iter(&fs::read(file)?).map(expiry).collect::<io::Result<Vec<_>>>()?;
+    all.into_iter().min().ok_or_else(|| io::Error::other("the file holds no certificate"))
+}
+
+/// Finds `notAfter` by the layout in section 4.1 of RFC 5280.
+fn expiry_of(certificate: &[u8]) -> yasna::ASN1Result<SystemTime> {
+    let part = |sequence: &[u8], position: usize| {
+        let parts = yasna::parse_der(sequence, |reader| reader.collect_sequence_of(|part| part.read_der()))?;
+        // Only the version, which is optional, has a tag of this kind before the parts that are wanted here.
+        let mut parts = parts.into_iter().filter(|part| part.first() != Some(&0xa0));
+        parts.nth(position).ok_or(yasna::ASN1Error::new(yasna::ASN1ErrorKind::Eof))
+    };
+    let not_after = part(&part(&part(certificate, 0)?, 3)?, 1)?;
+    let time = yasna::parse_der(&not_after, |reader| reader.read_utctime().map(|time| *time.datetime()))
+        .or_else(|_| {
+            yasna::parse_der(&not_after, |reader| Ok(*reader.read_generalized_time()?.datetime()))
+        })?;
+    Ok(time.into())
+}
+
 fn authority_params(cluster: &str) -> CertificateParams {
     let mut params = CertificateParams::default();
     params.distinguished_name.push(DnType::CommonName, "Quorate cluster authority");
     params.distinguished_name.push(DnType::OrganizationName, cluster);
+    params.not_before = UNIX_EPOCH.into();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
     params

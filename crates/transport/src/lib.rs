@@ -18,13 +18,14 @@ pub mod peers;
 pub mod redundancy;
 pub mod rpc;
 pub mod session;
+mod short_chains;
 mod socket;
 mod tls;
 mod tripwire;
 mod uptime;
 
 pub use attempts::Attempts;
-pub use cert::{create_authority, issue_certificate, issue_certificate_for_clients};
+pub use cert::{create_authority, earliest_expiry, issue_certificate, issue_certificate_for_clients};
 pub use options::{Congestion, Copies, Options, Shape, TlsFiles, check_address, check_name};
 pub use socket::read_path;
 pub use tls::check_certificate;

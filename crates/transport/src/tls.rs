@@ -4,14 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustls::client::WebPkiServerVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::TlsFiles;
+use crate::short_chains::ShortChains;
 use crate::socket::MovableSocket;
 
 type Problem = Box<dyn std::error::Error + Send + Sync>;
@@ -97,8 +100,9 @@ pub fn check_certificate(files: &TlsFiles, cluster: &str, node: &str) -> io::Res
 /// Whether a peer that trusts the authorities in `ca` would accept the chain now. A node that took any
 /// other certificate would seem healthy until its connections next broke.
 pub(super) fn check_issuer(ca: &[u8], chain: &[CertificateDer]) -> Result<(), Problem> {
-    let verifier =
-        WebPkiClientVerifier::builder_with_provider(authorities(ca)?.into(), provider()).build()?;
+    let verifier = ShortChains(
+        WebPkiClientVerifier::builder_with_provider(authorities(ca)?.into(), provider()).build()?,
+    );
     let (own, intermediates) = chain.split_first().ok_or("the `cert` file holds no certificate")?;
     verifier.verify_client_cert(own, intermediates, UnixTime::now()).map_err(|error| {
         format!(
@@ -155,13 +159,15 @@ fn configure(
         WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone()).build()?;
     let mut server = ServerConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_client_cert_verifier(verifier)
+        .with_client_cert_verifier(Arc::new(ShortChains(verifier)))
         .with_single_cert(chain.clone(), key.clone_key())?;
     // All nodes answer to one server name, so a ticket from one would be offered to the others.
     server.send_tls13_tickets = 0;
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
     let client = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)))
         .with_client_auth_cert(chain, key)?;
     Ok((client, server))
 }

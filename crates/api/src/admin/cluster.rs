@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use http::StatusCode;
-use quorate_node::{Command, Damage, Error, LostShard, Node, Progress};
+use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress};
+use quorate_protocol::{MAJORITY, NodeId};
 
 use super::Refusal;
+use crate::auth::{Keeper, Pass};
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -18,9 +20,36 @@ pub async fn progress(State(node): State<Arc<Node>>) -> Json<Progress> {
 
 pub async fn order(
     State(node): State<Arc<Node>>,
+    caller: Option<Extension<Pass>>,
     Json(command): Json<Command>,
 ) -> Result<Json<Progress>, Refusal> {
-    node.membership().manage(command, Instant::now() + ORDER_TIMEOUT).await.map(Json).map_err(refusal)
+    let before = node.map();
+    let retiree = if let Command::Replace { node, .. } = &command { before.named(node) } else { None };
+    let progress =
+        node.membership().manage(command, Instant::now() + ORDER_TIMEOUT).await.map_err(refusal)?;
+    if let Some((Extension(pass), retiree)) = caller.zip(retiree) {
+        announce_retirement(&pass.keeper, retiree).await?;
+    }
+    Ok(Json(progress))
+}
+
+/// Succeeds when the retired node can no longer make a majority with nodes that take it for a member. Such a majority
+/// would believe whatever it says about tokens.
+async fn announce_retirement(keeper: &Arc<Keeper>, retiree: &Member) -> Result<(), Refusal> {
+    let (spread, map) = (keeper.spread(Vec::new()).await, keeper.node.map());
+    let mut its_shards =
+        map.shards().filter(|&shard| map.occupants(shard, retiree.id.region).any(|node| node == retiree.id));
+    let silent = |node: &NodeId| map.member(*node).is_some_and(|it| spread.unconfirmed.contains(&it.name));
+    if its_shards.all(|shard| map.holders(shard).into_iter().filter(silent).count() + 1 < MAJORITY) {
+        return Ok(());
+    }
+    let why = format!(
+        "{} is retired, but too many of its peers have not heard of that: {}. Give the order again when they are \
+         in reach.",
+        retiree.name,
+        spread.unconfirmed.join(", ")
+    );
+    Err((StatusCode::SERVICE_UNAVAILABLE, why))
 }
 
 /// Says which shards need a salvage, and changes nothing.

@@ -27,7 +27,7 @@ pub use group::{GroupLog, GroupReplica, LoggedSlot, ReplicaLog};
 pub use index::{IndexChange, Indexes};
 pub use status::{CatchUp, ClusterStatus, Link, Member, NodeStatus, RegionStatus};
 pub(crate) use tokens::REVOKE;
-pub use tokens::{ChangedToken, ListedToken, NewToken};
+pub use tokens::{ChangedToken, ListedToken, NewToken, SILENT_NODES};
 pub use verify::{Finding, Verdict};
 
 /// The path at which an operator vouches for a node's disk.

@@ -65,6 +65,8 @@ pub struct Member {
 pub struct NodeStatus {
     /// Why `/readyz` fails, if it does.
     pub not_ready: Option<String>,
+    /// Which of its certificates expires soon, if any does.
+    pub expiring: Option<String>,
     /// Its replicas that are in good standing, and so vote.
     pub good_replicas: usize,
     /// Its replicas that are comparing or copying data before they vote.
@@ -193,6 +195,7 @@ pub async fn of_node(node: &Arc<Node>) -> NodeStatus {
     let indexes = catalog.indexes.iter().map(|index| (index.to_string(), built(index))).collect();
     NodeStatus {
         not_ready: node.membership().readiness().await.err(),
+        expiring: crate::tls::expiry_warning(node.config()),
         good_replicas: count(|status| status == ReplicaStatus::Good),
         recovering_replicas: count(|status| matches!(status, ReplicaStatus::Recovering { .. })),
         superseded_replicas: count(|status| status == ReplicaStatus::Superseded),
@@ -278,12 +281,16 @@ pub async fn vouch(
              Nothing changed. Bring its peers back, and it will recover from them"
         )));
     }
-    if caller.is_some_and(|Extension(pass)| !pass.may_vouch(code.as_deref())) {
+    if caller.as_ref().is_some_and(|Extension(pass)| !pass.may_vouch(code.as_deref())) {
         let why = format!(
             "{name} cannot tell whether your token has been revoked, because it reaches no majority in good \
              standing. Nothing changed. It has just written a code to its log: repeat the command with --code"
         );
         return Err((StatusCode::PRECONDITION_REQUIRED, why));
     }
-    node.membership().vouch().await.map(Json).map_err(|why| (StatusCode::CONFLICT, why))
+    let replicas = node.membership().vouch().await.map_err(|why| (StatusCode::CONFLICT, why))?;
+    if let Some(Extension(pass)) = caller.filter(|_| replicas > 0) {
+        pass.keeper.vouch().await;
+    }
+    Ok(Json(replicas))
 }

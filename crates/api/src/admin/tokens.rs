@@ -1,7 +1,9 @@
 //! `/admin/tokens`: makes, lists and revokes tokens.
 
+use std::collections::BTreeMap;
 use std::io;
 
+use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use http::StatusCode;
@@ -12,6 +14,9 @@ use crate::auth::{self, Book, Grant, Hash, LEASE, Pass, Spread, Token};
 
 /// The path at which a token is revoked. It is the only change that needs no majority.
 pub const REVOKE: &str = "/admin/tokens/revoke";
+
+/// The header in which the list of tokens names the nodes that did not answer. Those may know of further tokens.
+pub const SILENT_NODES: &str = "quorate-silent-nodes";
 
 const MAX_LIVE_TOKENS: usize = 10_000;
 /// Revoked ones count too: a small record of each is kept, so that a node that was away cannot bring it back.
@@ -30,7 +35,7 @@ pub struct NewToken {
 /// One line of the list of tokens.
 #[derive(Serialize, Deserialize)]
 pub struct ListedToken {
-    /// The beginning of its hash, by which it is revoked.
+    /// The beginning of its hash, by which it is revoked, or all of its hash if another token's begins alike.
     pub id: String,
     /// What people call it.
     pub name: String,
@@ -80,20 +85,23 @@ fn required(caller: Caller) -> Result<Pass, Refusal> {
     })
 }
 
-async fn list(caller: Caller) -> Reply<Vec<ListedToken>> {
+async fn list(caller: Caller) -> Result<impl IntoResponse, Refusal> {
     let Pass { keeper, .. } = required(caller)?;
     // Whoever has just revoked a token elsewhere must see all that were made with it.
-    keeper.spread(Vec::new()).await;
-    Ok(Json(keeper.read(|book| {
-        let list = |token: &Token| ListedToken {
-            id: token.hash.id(),
-            name: token.name.clone(),
-            grant: Grant::clone(&token.grant),
-            made_by: token.made_by.map(Hash::id),
-            revoked: book.grant(token.hash).is_none(),
-        };
-        book.tokens().map(list).collect()
-    })))
+    let Spread { unconfirmed, .. } = keeper.spread(Vec::new()).await;
+    let unproven = keeper.unproven();
+    let mut book = keeper.read(Book::clone);
+    book.merge(unproven);
+    let mut ids = BTreeMap::<String, usize>::new();
+    book.tokens().for_each(|token| *ids.entry(token.hash.id()).or_default() += 1);
+    let list = |token: &Token| ListedToken {
+        id: if ids[&token.hash.id()] == 1 { token.hash.id() } else { token.hash.to_hex() },
+        name: token.name.clone(),
+        grant: Grant::clone(&token.grant),
+        made_by: token.made_by.map(Hash::id),
+        revoked: book.grant(token.hash).is_none(),
+    };
+    Ok(([(SILENT_NODES, unconfirmed.join(", "))], Json(book.tokens().map(list).collect::<Vec<_>>())))
 }
 
 async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) -> Reply<ChangedToken> {
@@ -114,11 +122,12 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
         if book.tokens().len() >= MAX_TOKENS {
             return Err(bad_request("a cluster can make 100,000 tokens in its life, and this one has"));
         }
-        Ok(token)
+        Ok(vec![token])
     });
     let spread = spread.await?;
     // Whoever revokes the maker must be able to find this token, so one that no majority knows is never usable.
-    if spread.shards_reached(&pass.keeper.node.map()) == 0 {
+    let map = pass.keeper.node.map();
+    if !map.shards().any(|shard| spread.has_reached(&map, shard)) {
         let why = format!(
             "the majority went out of reach while token {} was being made, so its secret was discarded. It may \
              be listed, but nobody can use it. Make another when a majority is in reach",
@@ -131,15 +140,28 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
 
 async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {
     let pass = required(caller)?;
+    // This node's book may lack a token that the list has shown, because only some other node knows it.
+    if !pass.keeper.read(|book| book.tokens().any(|token| token.hash.has_id(&id))) {
+        pass.keeper.spread(Vec::new()).await;
+    }
     let (provisional, author, wanted) = (!pass.keeper.compare().await, pass.hash, id.clone());
+    let unproven = pass.keeper.unproven();
     let spread = publish(&pass, move |book| {
-        let token = book.tokens().find(|token| token.hash.id() == wanted);
-        let token =
-            token.ok_or_else(|| bad_request("no token has that id. `quorate token list` shows them"))?;
-        Ok(match provisional && !token.revoked {
+        let revoke = |token: &Token| match provisional && !token.revoked {
             true => Token { suspended_by: [author].into(), ..token.clone() },
             false => token.to_revoked(),
-        })
+        };
+        // A hash in a configuration can be made to begin like any other, so every token that matches is revoked.
+        let is_wanted = |token: &&Token| token.hash.has_id(&wanted);
+        let tokens: Vec<Token> = book.tokens().filter(is_wanted).map(revoke).collect();
+        if tokens.is_empty() && unproven.iter().any(|token| is_wanted(&token)) {
+            // A suspension holds the whole record, and would bring the token into the book if it lapsed.
+            return Err((StatusCode::SERVICE_UNAVAILABLE, auth::unconfirmed().message().into()));
+        }
+        if tokens.is_empty() {
+            return Err(bad_request("no token has that id. `quorate token list` shows them"));
+        }
+        Ok(tokens)
     });
     let spread = spread.await?;
     // The majority may also have gone out of reach just now. The operator must then ask again all the same.
@@ -148,21 +170,28 @@ async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {
         // By then the silent nodes' leases have run out, even if their clocks are a little slow.
         tokio::time::sleep(LEASE.mul_f64(1.1)).await;
     }
-    Ok(Json(ChangedToken { id, token: None, provisional, spread }))
+    Ok(Json(ChangedToken { id: id[..Hash::ID_DIGITS].into(), token: None, provisional, spread }))
 }
 
 /// Stores one change here, and then wherever it can. The caller's token is checked in the same step, so
 /// no change follows that token's revocation at this node.
 async fn publish(
     pass: &Pass,
-    change: impl FnOnce(&Book) -> Result<Token, Refusal> + Send + 'static,
+    change: impl FnOnce(&Book) -> Result<Vec<Token>, Refusal> + Send + 'static,
 ) -> Result<Spread, Refusal> {
     let author = pass.hash;
     let checked = pass.keeper.change(move |book| {
         let revoked = || (StatusCode::UNAUTHORIZED, auth::unauthenticated().message().into());
-        let token = book.grant(author).ok_or_else(revoked).and_then(|_| change(book)).map_err(Unchanged)?;
-        tracing::info!(id = token.hash.id(), by = author.id(), revoked = token.revoked, "changing a token");
-        Ok(vec![token])
+        let tokens = book.grant(author).ok_or_else(revoked).and_then(|_| change(book)).map_err(Unchanged)?;
+        for token in &tokens {
+            tracing::info!(
+                id = token.hash.id(),
+                by = author.id(),
+                revoked = token.revoked,
+                "changing a token"
+            );
+        }
+        Ok(tokens)
     });
     let tokens = checked.await.map_err(|Unchanged(refusal)| refusal)?;
     Ok(pass.keeper.spread(tokens).await)

@@ -40,7 +40,7 @@ impl Token {
 }
 
 /// Nothing is ever taken out of a book, so books can be merged in any order, and need no consensus.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Book(BTreeMap<Hash, Token>);
 
 impl Book {
@@ -62,15 +62,17 @@ impl Book {
         changed
     }
 
+    /// Whether merging the record would change this book.
+    pub fn lacks(&self, token: &Token) -> bool {
+        self.get(token.hash).is_none_or(|known| {
+            !known.revoked && (token.revoked || !token.suspended_by.is_subset(&known.suspended_by))
+        })
+    }
+
     /// The records that would change a book that holds `theirs`.
     pub fn news_for(&self, theirs: &[Token]) -> Vec<Token> {
-        let theirs: BTreeMap<Hash, &Token> = theirs.iter().map(|token| (token.hash, token)).collect();
-        let is_new = |ours: &&Token| {
-            theirs.get(&ours.hash).is_none_or(|known| {
-                !known.revoked && (ours.revoked || !ours.suspended_by.is_subset(&known.suspended_by))
-            })
-        };
-        self.tokens().filter(is_new).cloned().collect()
+        let theirs = Book(theirs.iter().map(|token| (token.hash, token.clone())).collect());
+        self.tokens().filter(|ours| theirs.lacks(ours)).cloned().collect()
     }
 
     /// The record of a token, also if it is revoked.

@@ -12,7 +12,8 @@ use http::{HeaderMap, Uri};
 use quorate_node::Node;
 use tonic::Status;
 
-use super::{Access, Keeper, Pass, unauthenticated};
+use super::{Access, Hash, Keeper, Pass, unauthenticated};
+use crate::admin::VOUCH;
 
 /// How a connection's requests are checked.
 #[derive(Clone)]
@@ -48,9 +49,17 @@ impl Guard {
         }
     }
 
-    /// The token of a gRPC call. `None` may do anything: there are no tokens.
-    pub async fn for_grpc(&self, headers: &HeaderMap) -> Result<Option<Pass>, Status> {
-        self.identify(headers, false).await
+    /// The token of a gRPC call. `None` may do anything: there are no tokens. The result does not borrow the headers,
+    /// which may be large, and need not be kept while it waits.
+    pub fn for_grpc(
+        &self,
+        headers: &HeaderMap,
+    ) -> impl Future<Output = Result<Option<Pass>, Status>> + use<'_> {
+        let shown = self.shown(headers, false);
+        async move {
+            let Some((keeper, hash)) = shown? else { return Ok(None) };
+            Pass::of(keeper, hash).await.map(Some)
+        }
     }
 
     /// The token of a Datastore call over plain HTTP.
@@ -59,19 +68,24 @@ impl Guard {
         if head.headers.contains_key(HOST) || head.headers.contains_key(ORIGIN) {
             self.refuse_other_sites(head)?;
         }
-        self.identify(&head.headers, false).await
+        self.for_grpc(&head.headers).await
     }
 
     /// Any other request. A path needs the most unless it is named here, so a new one is never open by mistake.
     pub async fn for_route(&self, head: &Parts) -> Result<Option<Pass>, Status> {
         let access = if head.uri.path() == "/metrics" { Access::Read } else { Access::Admin };
         self.refuse_other_sites(head)?;
-        let pass = self.identify(&head.headers, true).await?;
-        pass.iter().try_for_each(|pass| pass.grant.check(access, None))?;
-        Ok(pass)
+        let pass = match self.shown(&head.headers, true)? {
+            Some((keeper, hash)) if head.uri.path() == VOUCH => Pass::for_vouching(keeper, hash).await?,
+            Some((keeper, hash)) => Pass::of(keeper, hash).await?,
+            None => return Ok(None),
+        };
+        pass.grant.check(access, None)?;
+        Ok(Some(pass))
     }
 
-    async fn identify(&self, headers: &HeaderMap, from_browser: bool) -> Result<Option<Pass>, Status> {
+    /// The hash of the token that a request shows, and who judges it. `None` if there are no tokens.
+    fn shown(&self, headers: &HeaderMap, from_browser: bool) -> Result<Option<(&Arc<Keeper>, Hash)>, Status> {
         let keeper = match self {
             Guard::Tokens(keeper) => keeper,
             Guard::Unencrypted => {
@@ -90,7 +104,7 @@ impl Guard {
             }
             _ => return Err(unauthenticated()),
         };
-        Pass::of(keeper, secret).await.map(Some)
+        Ok(Some((keeper, Hash::of(secret))))
     }
 
     /// A browser says which site's page a request comes from. It takes a page whose name was made to

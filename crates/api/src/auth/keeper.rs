@@ -7,8 +7,11 @@
 //!
 //! A node with an empty or an old disk may have forgotten a revocation that it acknowledged. So the rule
 //! is the one by which replicas recover: the majority must be in good standing, or else all must answer.
+//!
+//! Who makes a majority depends on the map, so two nodes bring their maps into step whenever they speak of tokens. A
+//! confirmed node therefore also knows of every completed retirement, and only then believes its peers ([`Ledger`]).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
@@ -18,12 +21,14 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use quorate_node::{ClusterMap, Member, Node, Role, Service};
-use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, Shard};
+use quorate_node::{ClusterMap, Node, Role, Service};
+use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use super::book::Book;
+use super::ledger::Ledger;
 use super::{Grant, Hash, Token};
 
 const STORED_AS: &str = "tokens";
@@ -32,22 +37,37 @@ pub const LEASE: Duration = Duration::from_secs(5);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time allowed for a question whose answer waits for a comparison.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node changes its partners once in so many comparisons, so that no set of nodes only asks itself.
 const ROUNDS_WITH_ONE_SHARD: u32 = 30;
 const NODES_AT_ONCE: usize = 128;
 
-/// The only question between keepers: store these tokens, and send your book unless it then has this digest.
-#[derive(Serialize, Deserialize)]
+/// The only question between keepers: take note of these tokens, and send your book unless it then has this digest.
+#[derive(Clone, Serialize, Deserialize)]
 struct Question {
     tokens: Vec<Token>,
+    /// Whether the answer should wait until the tokens have entered the book.
+    is_urgent: bool,
     digest: Hash,
+    /// The shard as one of whose nodes the answering node is asked.
+    shard: Shard,
+    /// An answer counts only if it was given under a map that is at least this new.
+    map_version: u64,
+    /// The asker's map, if the answering node has turned out to need it.
+    map: Option<Bytes>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Answer {
     /// The answering node's whole book, or `None` if that is the same as the asker's.
     tokens: Option<Vec<Token>>,
-    is_in_good_standing: bool,
+    holding: Holding,
+    /// Whether the question's tokens are in that book, and not merely hearsay.
+    has_entered: bool,
+    map_version: u64,
+    /// The answering node's map, if it is newer than the question's.
+    map: Option<Bytes>,
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -63,23 +83,23 @@ pub struct Spread {
     pub unconfirmed: Vec<String>,
     /// The retired nodes, which are never told. One that still runs may serve old snapshots of its data.
     pub retired: Vec<String>,
+    /// The nodes that have it in their books, and so pass it on.
+    #[serde(skip)]
+    entered_at: BTreeSet<NodeId>,
 }
 
 impl Spread {
     /// Whether a majority of every shard's nodes has the change, so that no later comparison can miss it.
     pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
-        self.shards_reached(map) == map.shards().count()
+        map.shards().all(|shard| self.has_reached(map, shard))
     }
 
-    /// In how many shards a majority of the nodes has the change.
-    pub(crate) fn shards_reached(&self, map: &ClusterMap) -> usize {
-        let silent = self.unconfirmed.iter().chain(&self.retired);
-        let silent: BTreeSet<NodeId> = silent.filter_map(|name| Some(map.named(name)?.id)).collect();
-        map.shards()
-            .filter(|&shard| {
-                map.holders(shard).iter().filter(|node| !silent.contains(node)).count() >= MAJORITY
-            })
-            .count()
+    /// Whether a majority of the shard's nodes has the change. A replica that is changing hands counts only if both
+    /// its nodes have it, since a later comparison may ask either.
+    pub(crate) fn has_reached(&self, map: &ClusterMap, shard: Shard) -> bool {
+        let has_it =
+            |&region: &RegionId| map.occupants(shard, region).all(|node| self.entered_at.contains(&node));
+        RegionId::ALL.into_iter().filter(has_it).count() >= MAJORITY
     }
 }
 
@@ -96,8 +116,6 @@ pub struct Configured {
 pub struct Keeper {
     pub node: Arc<Node>,
     configured: Option<Configured>,
-    /// Whether the node knew at its start that its disk is not an older copy.
-    has_own_disk: bool,
     /// Every request reads it, so it is replaced as a whole and never locked.
     state: ArcSwap<State>,
     /// The shard whose nodes this one compares its book with.
@@ -108,14 +126,27 @@ pub struct Keeper {
 
 #[derive(Clone)]
 struct State {
-    book: Arc<Book>,
-    digest: Hash,
+    known: Arc<Known>,
     /// When the latest comparison began that confirmed the book.
     confirmed_at: Option<protocol::Instant>,
     /// When the latest comparison ended that did not.
     failed_at: Option<protocol::Instant>,
     /// When the latest comparison began that a majority answered, in good standing or not.
     compared_at: Option<protocol::Instant>,
+}
+
+/// The ledger, and what is worked out from it once for each change.
+struct Known {
+    ledger: Ledger,
+    in_force: Book,
+    /// The digest of the ledger's book.
+    digest: Hash,
+}
+
+impl Known {
+    fn from(ledger: Ledger) -> Arc<Known> {
+        Arc::new(Known { in_force: ledger.in_force(), digest: ledger.book.digest(), ledger })
+    }
 }
 
 fn is_recent(moment: Option<protocol::Instant>) -> bool {
@@ -125,34 +156,30 @@ fn is_recent(moment: Option<protocol::Instant>) -> bool {
 
 impl Keeper {
     /// Loads the book, and answers the other nodes' questions about it. A node that takes no tokens has
-    /// nothing `configured`, and only answers, so that tokens can be turned on one node at a time.
+    /// nothing `configured`, and only keeps up with the others, so that tokens can be turned on one node at a time.
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
-        let mut book = Book::default();
-        if let Some(stored) = node.store().local(STORED_AS).map_err(io::Error::other)? {
-            book.merge(
-                postcard::from_bytes(&stored)
-                    .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
-            );
-        }
-        let digest = book.digest();
-        let state = ArcSwap::from_pointee(State {
-            digest,
-            book: book.into(),
-            confirmed_at: None,
-            failed_at: None,
-            compared_at: None,
-        });
         let has_own_disk = node.is_in_good_standing_anywhere().await;
+        let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
+            Some(stored) => postcard::from_bytes(&stored)
+                .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
+            None => Ledger::default(),
+        };
+        let has_lost_standing = ledger.speaks_for.take_if(|_| !has_own_disk).is_some();
+        let known = Known::from(ledger);
+        let state =
+            ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
         let machine_code = format!("{:032x}", rand::random::<u128>());
-        let keeper =
-            Arc::new(Keeper { node, configured, has_own_disk, state, partners: 0.into(), machine_code });
-        if let Some(configured) = configured {
-            tokio::spawn(follow(keeper.clone(), configured.root));
+        let keeper = Arc::new(Keeper { node, configured, state, partners: 0.into(), machine_code });
+        if has_lost_standing {
+            // Otherwise a recovery and a restart would make an old book pass for a good one.
+            let keeper = keeper.clone();
+            tokio::spawn(async move { keeper.amend(|_| {}).await });
         }
+        tokio::spawn(follow(keeper.clone()));
         let answering = keeper.clone();
-        keeper.node.handle(Service::Tokens, move |question, _| {
+        keeper.node.handle(Service::Tokens, move |question, from| {
             let keeper = answering.clone();
-            async move { keeper.answer(&question).await.map(|answer| encode(&answer)).unwrap_or_default() }
+            async move { keeper.answer(from, &question).await.map(|answer| encode(&answer)).unwrap_or_default() }
         });
         Ok(keeper)
     }
@@ -165,9 +192,31 @@ impl Keeper {
         });
     }
 
-    /// Looks at this node's book.
+    fn known(&self) -> Arc<Known> {
+        self.state.load().known.clone()
+    }
+
+    /// Looks at the book by which this node judges requests.
     pub fn read<T>(&self, look: impl FnOnce(&Book) -> T) -> T {
-        look(&self.state.load().book)
+        look(&self.state.load().known.in_force)
+    }
+
+    /// The tokens that a peer or the configuration has named, and that no majority has let into the book yet.
+    pub fn unproven(&self) -> Vec<Token> {
+        let (known, mut unproven) = (self.known(), Book::default());
+        unproven.merge(known.ledger.hearsay().cloned().chain(self.recovery_token()).collect());
+        unproven.tokens().filter(|token| known.in_force.get(token.hash).is_none()).cloned().collect()
+    }
+
+    /// What such a token would be allowed.
+    pub fn unproven_grant(&self, hash: Hash) -> Option<Arc<Grant>> {
+        let (known, recovery) = (self.known(), self.recovery_token().filter(|token| token.hash == hash));
+        let token = known.ledger.heard_of(hash).or(recovery.as_ref())?;
+        known.in_force.get(hash).is_none().then(|| token.grant.clone())
+    }
+
+    fn recovery_token(&self) -> Option<Token> {
+        Some(Token::new(self.configured?.recovery?, "recovery", Grant::EVERYTHING, None))
     }
 
     /// Whether a majority of the regions has confirmed the book within the last [`LEASE`].
@@ -180,9 +229,10 @@ impl Keeper {
         is_recent(self.state.load().compared_at)
     }
 
-    /// Whether the book is the one that this node last had, or has been compared with a majority since.
+    /// Whether the book has every revocation that this node has ever acknowledged. That is so if it is the one that
+    /// the node last had, or has been confirmed since.
     pub fn is_usable(&self) -> bool {
-        self.has_own_disk || self.state.load().compared_at.is_some()
+        self.state.load().known.ledger.speaks_for.is_some()
     }
 
     /// Whether the node has just tried to have its book confirmed, and could not.
@@ -190,193 +240,266 @@ impl Keeper {
         is_recent(self.state.load().failed_at)
     }
 
-    /// Stores the tokens that `decide` returns. No other change comes between its look at the book and that.
+    /// Takes an operator's word that this node's disk is the one that it last wrote.
+    pub async fn vouch(self: &Arc<Self>) {
+        let held = self.occupied(&self.node.map());
+        self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(held)).await;
+    }
+
+    fn occupied(&self, map: &ClusterMap) -> BTreeSet<Shard> {
+        let me = self.node.id();
+        map.shards().filter(|&shard| map.occupants(shard, me.region).any(|node| node == me)).collect()
+    }
+
+    /// Enters in the book the tokens that `decide` returns. No other change comes between its look at the book and that.
     pub async fn change<E: From<io::Error> + Send + 'static>(
         self: &Arc<Self>,
         decide: impl FnOnce(&Book) -> Result<Vec<Token>, E> + Send + 'static,
     ) -> Result<Vec<Token>, E> {
         let keeper = self.clone();
-        self.node
-            .on_storing_thread(move || {
-                let mut book = keeper.read(Book::clone);
-                let tokens = decide(&book)?;
-                if book.merge(tokens.clone()) {
-                    let stored = encode(&book.tokens().collect::<Vec<_>>());
-                    keeper.node.remember(STORED_AS, &stored).map_err(io::Error::other)?;
-                    let (digest, book) = (book.digest(), Arc::new(book));
-                    keeper.update(|state| (state.book, state.digest) = (book.clone(), digest));
-                }
-                Ok(tokens)
-            })
-            .await
+        let change = move || {
+            let (known, tokens) = (keeper.known(), keeper.read(decide)?);
+            let mut ledger = known.ledger.clone();
+            if ledger.book.merge(tokens.clone()) {
+                keeper.save(ledger)?;
+            }
+            Ok(tokens)
+        };
+        self.node.on_storing_thread(change).await
     }
 
-    async fn store(self: &Arc<Self>, tokens: Vec<Token>) -> Option<()> {
-        if !tokens.is_empty() {
-            let stored = self.change(|_| Ok::<_, io::Error>(tokens)).await;
-            stored.inspect_err(|error| tracing::warn!(%error, "cannot store a change of tokens")).ok()?;
-        }
-        Some(())
-    }
-
-    /// Sends tokens that are stored here to every node, and learns whatever else those nodes know.
-    pub async fn spread(self: &Arc<Self>, tokens: Vec<Token>) -> Spread {
-        let (retired, members): (Vec<Member>, Vec<Member>) =
-            self.node.map().members().cloned().partition(|member| member.role == Role::Retired);
-        let (count, question) = (members.len(), &self.question(tokens));
-        let asked = stream::iter(members).map(|member| async move {
-            self.ask(member.id, question).await.is_none().then_some(member.name)
+    /// Changes the ledger. Returns `None` if the disk has failed.
+    async fn amend(self: &Arc<Self>, change: impl FnOnce(&mut Ledger) + Send + 'static) -> Option<()> {
+        let keeper = self.clone();
+        let saving = self.node.on_storing_thread(move || {
+            let mut ledger = keeper.known().ledger.clone();
+            change(&mut ledger);
+            keeper.save(ledger)
         });
-        let unconfirmed: Vec<String> =
-            asked.buffered(NODES_AT_ONCE).filter_map(async |name| name).collect().await;
-        let retired = retired.into_iter().map(|member| member.name).collect();
-        Spread { stored_at: count - unconfirmed.len(), unconfirmed, retired }
+        saving.await.inspect_err(|error| tracing::warn!(%error, "cannot store a change of tokens")).ok()
+    }
+
+    /// It must run on the storing thread, which puts all changes in one order.
+    fn save(&self, ledger: Ledger) -> io::Result<()> {
+        self.node.remember(STORED_AS, &encode(&ledger)).map_err(io::Error::other)?;
+        let known = Known::from(ledger);
+        self.update(|state| state.known = known.clone());
+        Ok(())
+    }
+
+    async fn hear(self: &Arc<Self>, from: NodeId, tokens: &[Token]) -> Option<()> {
+        let known = self.known();
+        let news: Vec<_> = tokens.iter().filter(|token| known.ledger.is_news(from, token)).cloned().collect();
+        if news.is_empty() { Some(()) } else { self.amend(move |ledger| ledger.hear(from, news)).await }
+    }
+
+    /// Sends tokens that are stored here to every node, and hears whatever else those nodes know. Afterwards this
+    /// node's map is as new as that of any node that answered, and theirs are as new as this node's was.
+    pub async fn spread(self: &Arc<Self>, tokens: Vec<Token>) -> Spread {
+        let map = self.node.map();
+        let question = &Question { is_urgent: true, ..self.question(&map, tokens) };
+        let members: Vec<NodeId> = map.members().map(|it| it.id).filter(|&id| !map.is_retired(id)).collect();
+        let asked =
+            stream::iter(members).map(|node| async move { Some((node, self.ask(node, question).await?)) });
+        let answers: BTreeMap<NodeId, Answer> =
+            asked.buffer_unordered(NODES_AT_ONCE).filter_map(async |answer| answer).collect().await;
+
+        let map = self.node.map();
+        let (retired, members): (Vec<_>, Vec<_>) = map.members().partition(|it| it.role == Role::Retired);
+        let (reached, silent): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|it| answers.contains_key(&it.id));
+        Spread {
+            stored_at: reached.len(),
+            unconfirmed: silent.iter().map(|member| member.name.clone()).collect(),
+            retired: retired.iter().map(|member| member.name.clone()).collect(),
+            entered_at: reached.iter().map(|member| member.id).filter(|id| answers[id].has_entered).collect(),
+        }
     }
 
     /// Compares the book with the partners' now, and returns whether a majority of them confirmed it.
     pub async fn compare(self: &Arc<Self>) -> bool {
-        self.ask_partners().await.confirms()
+        let (keeper, (confirmed, is_confirmed)) = (self.clone(), oneshot::channel());
+        tokio::spawn(async move { keeper.ask_partners(Some(confirmed)).await });
+        is_confirmed.await.is_ok()
     }
 
-    async fn ask_partners(self: &Arc<Self>) -> Tally {
-        let (began, question) = (uptime(), &self.question(Vec::new()));
-        let partners = self.node.map().holders(Shard(self.partners.load(Relaxed)));
-        let mut answers: FuturesUnordered<_> =
-            partners.into_iter().map(|node| self.ask(node, question)).collect();
-        let mut tally = Tally::default();
-        while let Some(answer) = answers.next().await {
-            let before = tally;
-            match answer {
-                Some(Holding::Nothing) => tally.without += 1,
-                Some(Holding::Doubtful) => tally.doubtful += 1,
-                Some(Holding::Reliable) => tally.reliable += 1,
-                None => {}
+    /// Returns when every partner has answered or failed to, and says how they did. `confirmed` is told sooner.
+    async fn ask_partners(self: &Arc<Self>, mut confirmed: Option<oneshot::Sender<()>>) -> Tally {
+        let (began, map) = (uptime(), self.node.map());
+        let question = &self.question(&map, Vec::new());
+        let ask = |node| async move { Some((node, self.ask(node, question).await?.holding)) };
+        let mut asking: FuturesUnordered<_> = map.contacts(question.shard).into_iter().map(ask).collect();
+        let (mut answers, mut tally, mut has_confirmed) = (BTreeMap::new(), Tally::default(), false);
+        while let Some(answer) = asking.next().await {
+            answers.extend(answer);
+            // An answer may have brought a newer map, in which an earlier one no longer counts.
+            let now = self.node.map();
+            let partners = now.contacts(question.shard).into_iter().filter(|&node| !now.is_retired(node));
+            tally = Tally::of(partners.filter_map(|node| answers.get(&node).copied()));
+            if tally.answers >= MAJORITY {
+                self.update(|state| state.compared_at = state.compared_at.max(Some(began)));
             }
             // The lease must not wait for a region that is dark.
-            if tally.is_majority() && !before.is_majority() {
-                self.note_majority(began).await;
-            }
-            if tally.confirms() && !before.confirms() {
-                self.confirm(began).await;
+            if tally.confirms() && !has_confirmed && self.confirm(began, &map).await.is_some() {
+                has_confirmed = true;
+                _ = confirmed.take().map(|confirmed| confirmed.send(()));
             }
         }
-        if !tally.confirms() {
+        if !has_confirmed {
             self.update(|state| state.failed_at = Some(uptime()));
         }
         tally
     }
 
-    /// A majority has answered. That is enough for the recovery token, which an operator may need in order to vouch.
-    async fn note_majority(self: &Arc<Self>, began: protocol::Instant) {
-        let recovery = self.configured.and_then(|configured| configured.recovery);
-        let new = recovery.filter(|&hash| self.read(|book| book.get(hash).is_none()));
-        self.store(Vec::from_iter(new.map(|hash| Token::new(hash, "recovery", Grant::EVERYTHING, None))))
-            .await;
-        self.update(|state| state.compared_at = Some(began));
-    }
-
-    /// The book now holds every revocation that a majority had stored when the comparison `began`. So the
-    /// suspensions that are left were asked for by good tokens, and become revocations.
-    async fn confirm(self: &Arc<Self>, began: protocol::Instant) {
-        let due = self.read(|book| {
+    /// This node has now heard of every retirement and every revocation that a majority had stored when the comparison
+    /// `began`, under `map`. So it can believe its peers. The suspensions that are then left were asked for by good
+    /// tokens, and become revocations.
+    async fn confirm(self: &Arc<Self>, began: protocol::Instant, map: &ClusterMap) -> Option<()> {
+        let (known, held, recovery) = (self.known(), Some(self.occupied(map)), self.recovery_token());
+        let due = |book: &Book| -> Vec<Token> {
             book.tokens().filter(|token| book.is_suspended(token)).map(Token::to_revoked).collect()
-        });
-        self.store(due).await;
-        self.update(|state| state.confirmed_at = Some(began));
-    }
-
-    /// Returns the encoded question, and whether the book that it describes is empty.
-    fn question(&self, tokens: Vec<Token>) -> (Bytes, bool) {
-        let state = self.state.load();
-        (encode(&Question { tokens, digest: state.digest }), state.book.is_empty())
-    }
-
-    /// Returns what the node's book holds, once all of that is in our own.
-    async fn ask(
-        self: &Arc<Self>,
-        node: NodeId,
-        (question, we_have_none): &(Bytes, bool),
-    ) -> Option<Holding> {
-        let answer =
-            self.node.call(node, Service::Tokens, question.clone(), Instant::now() + QUESTION_TIMEOUT).await;
-        let Answer { tokens, is_in_good_standing } = postcard::from_bytes(&answer.ok()?).ok()?;
-        let has_none = tokens.as_ref().map_or(*we_have_none, Vec::is_empty);
-        if let Some(tokens) = tokens {
-            let news = self.read(|book| book.news_for(&tokens));
-            self.store(tokens).await?;
-            self.tell(node, news);
+        };
+        let Ledger { book, speaks_for, .. } = &known.ledger;
+        let has_news =
+            known.ledger.hearsay().next().is_some() || recovery.iter().any(|token| book.lacks(token));
+        if has_news || *speaks_for != held || !due(book).is_empty() {
+            let node = self.node.clone();
+            let settle = move |ledger: &mut Ledger| {
+                // After a pause or a hung disk, the comparison says nothing about what has been heard since.
+                if is_recent(Some(began)) {
+                    let map = node.map();
+                    ledger.settle(|peer| !map.is_retired(peer));
+                    ledger.book.merge(recovery.into_iter().chain(due(&ledger.book)).collect());
+                    ledger.speaks_for = held;
+                }
+            };
+            self.amend(settle).await?;
         }
-        Some(match (has_none, is_in_good_standing) {
-            (true, _) => Holding::Nothing,
-            (false, false) => Holding::Doubtful,
-            (false, true) => Holding::Reliable,
-        })
+        is_recent(Some(began))
+            .then(|| self.update(|state| state.confirmed_at = state.confirmed_at.max(Some(began))))
+    }
+
+    fn question(&self, map: &ClusterMap, tokens: Vec<Token>) -> Question {
+        let (digest, shard) = (self.known().digest, Shard(self.partners.load(Relaxed)));
+        Question { tokens, is_urgent: false, digest, shard, map_version: map.version, map: None }
+    }
+
+    /// Returns a node's answer, once this node has heard all that is in it, and has a map that is as new.
+    async fn ask(self: &Arc<Self>, node: NodeId, question: &Question) -> Option<Answer> {
+        let deadline = Instant::now() + if question.is_urgent { CHANGE_TIMEOUT } else { QUESTION_TIMEOUT };
+        let call = async |question: &Question| {
+            let answer = self.node.call(node, Service::Tokens, encode(question), deadline).await.ok()?;
+            postcard::from_bytes::<Answer>(&answer).ok()
+        };
+        let mut answer = call(question).await?;
+        if answer.map_version < question.map_version {
+            answer = call(&Question { map: Some(self.node.map().encode()), ..question.clone() }).await?;
+        }
+        if let Some(map) = answer.map.take() {
+            self.node.membership().offer_map(&map).await;
+        }
+        if let Some(tokens) = answer.tokens.take() {
+            self.hear(node, &tokens).await?;
+            self.tell(node, self.known().ledger.book.news_for(&tokens));
+        }
+        (question.map_version..=self.node.map().version).contains(&answer.map_version).then_some(answer)
     }
 
     /// Sends a node what it lacks, without waiting. Nobody asks a node that holds no shard, so what only
     /// such a node knows would otherwise stay there. After a failure, the next comparison sends it again.
     fn tell(&self, to: NodeId, news: Vec<Token>) {
         if !news.is_empty() {
-            let (node, (question, _)) = (self.node.clone(), self.question(news));
+            let (node, question) = (self.node.clone(), encode(&self.question(&self.node.map(), news)));
             tokio::spawn(async move {
                 node.call(to, Service::Tokens, question, Instant::now() + QUESTION_TIMEOUT).await
             });
         }
     }
 
-    async fn answer(self: &Arc<Self>, question: &[u8]) -> Option<Answer> {
-        let Question { tokens, digest } = postcard::from_bytes(question).ok()?;
-        self.store(tokens).await?;
+    async fn answer(self: &Arc<Self>, from: NodeId, question: &[u8]) -> Option<Answer> {
+        let question: Question = postcard::from_bytes(question).ok()?;
+        if let Some(map) = &question.map {
+            self.node.membership().offer_map(map).await;
+        }
+        self.hear(from, &question.tokens).await?;
+        let has_entered = || !question.tokens.iter().any(|token| self.known().ledger.book.lacks(token));
+        if question.is_urgent && !has_entered() {
+            self.compare().await;
+        }
         let is_in_good_standing = self.node.is_in_good_standing_anywhere().await;
-        let state = self.state.load();
-        let tokens = (digest != state.digest).then(|| state.book.tokens().cloned().collect());
-        Some(Answer { tokens, is_in_good_standing })
+        // The order matters when a revocation meets a node that has just claimed a replica. Either the revocation is
+        // answered with the map that has the claim, or that node is answered with the book that has the revocation.
+        let (has_entered, map, known) = (has_entered(), self.node.map(), self.known());
+        let Ledger { book, speaks_for, .. } = &known.ledger;
+        let holding = match speaks_for {
+            _ if book.is_empty() => Holding::Nothing,
+            Some(shards) if is_in_good_standing && shards.contains(&question.shard) => Holding::Reliable,
+            _ => Holding::Doubtful,
+        };
+        Some(Answer {
+            tokens: (question.digest != known.digest).then(|| book.tokens().cloned().collect()),
+            holding,
+            has_entered,
+            map_version: map.version,
+            map: (map.version > question.map_version).then(|| map.encode()),
+        })
     }
 }
 
 /// What a node's book holds.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Holding {
     /// An empty book confirms nothing, because its disk may have been lost.
     Nothing,
-    /// The node is recovering, so its tokens may come from an old disk, or from a peer that is out of date.
+    /// The book may come from an old disk, or from before the node had a part in the shard.
     Doubtful,
-    /// The node is in good standing: it has its own disk, or has been in touch with enough peers to recover.
+    /// The book has every revocation that was counted as stored in this node's region.
     Reliable,
 }
 
 /// How many of the partners answered, by what their books hold.
 #[derive(Clone, Copy, Default)]
 struct Tally {
-    without: usize,
-    doubtful: usize,
+    answers: usize,
+    empty: usize,
     reliable: usize,
 }
 
 impl Tally {
-    fn is_majority(self) -> bool {
-        self.doubtful + self.reliable >= MAJORITY
+    fn of(holdings: impl Iterator<Item = Holding>) -> Tally {
+        holdings.fold(Tally::default(), |tally, holding| Tally {
+            answers: tally.answers + 1,
+            empty: tally.empty + usize::from(holding == Holding::Nothing),
+            reliable: tally.reliable + usize::from(holding == Holding::Reliable),
+        })
     }
 
     /// Whether one of those that answered must know of any revocation that a majority has ever stored.
     fn confirms(self) -> bool {
-        self.reliable >= MAJORITY
-            || (self.is_majority() && self.without + self.doubtful + self.reliable == REGIONS)
+        self.reliable >= MAJORITY || (self.answers == REGIONS && self.empty < REGIONS)
     }
 }
 
-async fn follow(keeper: Arc<Keeper>, root: Hash) {
+async fn follow(keeper: Arc<Keeper>) {
     let mut keep_partners = false;
     loop {
+        let known = keeper.known();
+        let knows_none = known.ledger.book.is_empty() && known.ledger.hearsay().next().is_none();
+        if knows_none && keeper.configured.is_none() {
+            tokio::time::sleep(COMPARE_EVERY).await;
+            continue;
+        }
         if !keep_partners {
             keeper.partners.store(rand::random_range(0..keeper.node.config().cluster.shards), Relaxed);
         }
         let began = tokio::time::Instant::now();
-        let tally = keeper.ask_partners().await;
+        let tally = keeper.ask_partners(None).await;
         // Only in a new cluster do the nodes of all regions have no token.
-        if tally.without == REGIONS && keeper.read(Book::is_empty) {
+        if let Some(Configured { root, .. }) =
+            keeper.configured.filter(|_| knows_none && tally.empty == REGIONS)
+        {
             let first = vec![Token::new(root, "root", Grant::EVERYTHING, None)];
-            if keeper.store(first.clone()).await.is_some() {
+            if let Ok(first) = keeper.change(|_| io::Result::Ok(first)).await {
                 keeper.spread(first).await;
             }
         }
@@ -384,5 +507,26 @@ async fn follow(keeper: Arc<Keeper>, root: Hash) {
         // While no majority answers, other partners are tried much sooner.
         keep_partners = !rand::random_ratio(1, if is_confirmed { ROUNDS_WITH_ONE_SHARD } else { 4 });
         tokio::time::sleep_until(began + if is_confirmed { COMPARE_EVERY } else { RETRY_EVERY }).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_revocation_that_missed_the_target_of_a_move_does_not_count_that_region() {
+        let mut map = quorate_cluster::testing::cluster(2, 1);
+        let holders = map.holders(Shard(0));
+        let entered_at = holders[..MAJORITY].iter().copied().collect();
+        let mut spread =
+            Spread { stored_at: MAJORITY, unconfirmed: Vec::new(), retired: Vec::new(), entered_at };
+        assert!(spread.has_reached_majorities(&map));
+
+        let target = NodeId { number: 1, ..holders[0] };
+        map.place_mut(Shard(0), target.region).incoming = Some(target.number);
+        assert!(!spread.has_reached_majorities(&map));
+        spread.entered_at.insert(target);
+        assert!(spread.has_reached_majorities(&map));
     }
 }

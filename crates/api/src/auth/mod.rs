@@ -3,6 +3,7 @@
 mod book;
 mod guard;
 mod keeper;
+mod ledger;
 mod pass;
 mod security;
 mod token;

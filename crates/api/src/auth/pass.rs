@@ -34,13 +34,14 @@ pub fn unconfirmed() -> Status {
 }
 
 impl Pass {
-    /// Looks a secret up. A token that an unconfirmed book lacks may be new, so that is no final refusal.
-    pub async fn of(keeper: &Arc<Keeper>, secret: &[u8]) -> Result<Pass, Status> {
-        let hash = Hash::of(secret);
+    /// Looks a token up. One that an unconfirmed book lacks may be new, so that is no final refusal.
+    pub async fn of(keeper: &Arc<Keeper>, hash: Hash) -> Result<Pass, Status> {
         let judge = || {
             // In this order, a book that is confirmed meanwhile is not mistaken for one that lacks the token.
-            let is_confirmed = keeper.is_confirmed();
-            keeper.read(|book| (is_confirmed || book.get(hash).is_some()).then(|| book.grant(hash).cloned()))
+            let (is_confirmed, is_unproven) =
+                (keeper.is_confirmed(), || keeper.unproven_grant(hash).is_some());
+            let look = || keeper.read(|book| book.get(hash).map(|_| book.grant(hash).cloned()));
+            look().or_else(|| (is_confirmed && !is_unproven()).then(|| look().flatten()))
         };
         let judged = match judge() {
             None => Box::pin(keeper.node.wait_briefly_for(judge, Instant::now() + super::LEASE)).await,
@@ -48,6 +49,15 @@ impl Pass {
         };
         let grant = judged.ok_or_else(unconfirmed)?.ok_or_else(unauthenticated)?;
         Ok(Pass { keeper: keeper.clone(), hash, grant })
+    }
+
+    /// The same for a request to vouch, which is how a node without a majority gets one. It may show a token that is not
+    /// in the book yet, since it then needs the code from the node's log as well.
+    pub async fn for_vouching(keeper: &Arc<Keeper>, hash: Hash) -> Result<Pass, Status> {
+        match keeper.unproven_grant(hash) {
+            Some(grant) => Ok(Pass { keeper: keeper.clone(), hash, grant }),
+            None => Pass::of(keeper, hash).await,
+        }
     }
 
     /// Fails if this node has heard since that the token is revoked.
@@ -68,7 +78,9 @@ impl Pass {
     pub async fn confirm_for_vouching(&self, deadline: Instant) -> Result<(), Status> {
         let look = || self.keeper.is_compared().then_some(());
         let compared = self.keeper.node.wait_briefly_for(look, deadline).await;
-        self.recheck()?;
+        if self.keeper.unproven_grant(self.hash).is_none() {
+            self.recheck()?;
+        }
         compared.ok_or_else(unconfirmed)
     }
 
@@ -86,7 +98,7 @@ impl Pass {
 
     /// Checks the token for a request that must also work without a majority. A node that has just
     /// started or been paused first gets a chance to bring its book up to date. One whose disk may be
-    /// an older copy must do so.
+    /// empty or an older copy must have it confirmed.
     pub async fn confirm_if_possible(&self, deadline: Instant) -> Result<(), Status> {
         let keeper = &self.keeper;
         let is_cut_off = || keeper.has_failed_to_confirm() && keeper.is_usable();

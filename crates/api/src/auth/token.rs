@@ -60,6 +60,9 @@ impl Hash {
     /// Lets people and scanners know a secret when they see one.
     pub const SECRET_PREFIX: &str = "quorate_";
 
+    /// How many of its hexadecimal digits make a token's id.
+    pub const ID_DIGITS: usize = 12;
+
     /// The hash of a secret.
     pub fn of(secret: &[u8]) -> Hash {
         Hash(blake3::hash(secret).into())
@@ -85,6 +88,11 @@ impl Hash {
 
     /// What people call a token by.
     pub fn id(self) -> String {
-        self.to_hex()[..12].to_owned()
+        self.to_hex()[..Hash::ID_DIGITS].to_owned()
+    }
+
+    /// Whether `id` is this token's, or is a longer beginning of its hash.
+    pub fn has_id(self, id: &str) -> bool {
+        id.len() >= Hash::ID_DIGITS && blake3::Hash::from(self.0).to_hex().starts_with(id)
     }
 }

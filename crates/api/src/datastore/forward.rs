@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
 use super::{Call, Datastore, Envelope, Method, refusal};
+use crate::auth::{Hash, Pass};
 use crate::message::Message;
 use crate::transaction::TxnStatus;
 
@@ -22,8 +23,8 @@ const DETOUR_TIMEOUT: Duration = Duration::from_millis(1200);
 
 #[derive(Serialize, Deserialize)]
 enum Question {
-    /// A client's call, for the home to answer.
-    V1(Method, Bytes),
+    /// A client's call, for the home to answer, with the hash of the token that it showed.
+    V1(Method, Bytes, Option<Hash>),
     /// Ends the transaction if it is open, and asks for its [`TxnStatus`]. Any node passes this on to the home.
     End { home: NodeId, partition: Partition, id: TxnId },
 }
@@ -50,8 +51,8 @@ impl Datastore {
     }
 
     async fn answer(&self, question: Bytes, deadline: Instant) -> Option<Bytes> {
-        let (method, request) = match postcard::from_bytes(&question).ok()? {
-            Question::V1(method, request) => (method, request),
+        let (method, request, token) = match postcard::from_bytes(&question).ok()? {
+            Question::V1(method, request, token) => (method, request, token),
             Question::End { home, partition, id } if home == self.node.id() => {
                 let keeper = self.router.worker().options().owner_of(partition);
                 return self.workers.call(keeper, move |datastore| async move { datastore.end(id) }).await;
@@ -60,8 +61,10 @@ impl Datastore {
                 return self.router.ask_about_transaction(home, question, deadline).await;
             }
         };
-        // The node that the client reached has checked its token.
-        let answer = self.call(method, request.clone(), None, Priority::Normal, deadline).await;
+        let answer = match self.pass_of(token).await {
+            Ok(pass) => self.call(method, request.clone(), pass.as_ref(), Priority::Normal, deadline).await,
+            Err(status) => Err(status),
+        };
         crate::metrics::flush();
         let status = match answer {
             Ok(reply) => {
@@ -77,6 +80,12 @@ impl Datastore {
             Err(status) => status,
         };
         Some(encode(&Answer::Refusal(status.code().into(), status.message())))
+    }
+
+    /// The node that the client reached has checked its token, but the call may wait here for long enough to outlive it.
+    async fn pass_of(&self, token: Option<Hash>) -> Result<Option<Pass>, Status> {
+        let Some((keeper, hash)) = self.keeper.as_ref().zip(token) else { return Ok(None) };
+        Pass::of(keeper, hash).await.map(Some)
     }
 
     fn end(&self, id: TxnId) -> Option<Bytes> {
@@ -103,7 +112,7 @@ impl Call<'_> {
         method: Method,
         request: Bytes,
     ) -> Option<Result<Message, Status>> {
-        let question = encode(&Question::V1(method, request));
+        let question = encode(&Question::V1(method, request, self.pass.map(|pass| pass.hash)));
         // A commit must not wait for long at a home that may never hear that this call has ended.
         let deadline =
             if method.writes() { self.deadline.min(Instant::now() + WRITE_LIFE) } else { self.deadline };

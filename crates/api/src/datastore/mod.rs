@@ -27,7 +27,7 @@ use quorate_protocol::Tenant;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
 use tonic::Status;
 
-use crate::auth::{Access, Pass};
+use crate::auth::{Access, Keeper, Pass};
 use crate::message::Message;
 use crate::metrics::{CallKind, Stopwatch};
 use crate::transaction::{Handle, Table};
@@ -57,6 +57,8 @@ pub struct Datastore {
     workers: PerWorker<Datastore>,
     transactions: RefCell<Table>,
     ids: ids::Stock,
+    /// Judges the tokens of calls that other nodes pass on, if this node takes tokens.
+    keeper: Option<Arc<Keeper>>,
 }
 
 /// One call, and what all methods need to know of it.
@@ -88,12 +90,13 @@ struct Incoming {
 
 impl Datastore {
     /// Gives each of the node's workers its part.
-    pub fn start_all(node: &Arc<Node>) -> PerWorker<Datastore> {
+    pub fn start_all(node: &Arc<Node>, keeper: Option<Arc<Keeper>>) -> PerWorker<Datastore> {
         let shared = node.clone();
         node.routers().derive(move |router, workers| {
             let (node, ids) = (shared.clone(), ids::Stock::default());
             let transactions = RefCell::new(Table::new(workers.workers()));
-            let datastore = Rc::new(Datastore { node, router, workers, transactions, ids });
+            let datastore =
+                Rc::new(Datastore { node, router, workers, transactions, ids, keeper: keeper.clone() });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
         })

@@ -31,7 +31,7 @@ impl From<Full> for Status {
     fn from(Full: Full) -> Status {
         let Rejected { class, limit, .. } = count_refusal(Rejected::new(Class::Connection, Limit::Bytes));
         Status::unavailable(format!(
-            "too many requests and replies are in flight on this connection (limit: {}/{}). This call did \
+            "too many requests and replies are in flight on this connection, or for this project (limit: {}/{}). This call did \
              nothing. Wait for some to finish, and try again.",
             class.name(),
             limit.name()

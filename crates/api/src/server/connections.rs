@@ -1,11 +1,13 @@
 //! Who is connected and what each holds, so that no client can use up what the others need.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use quorate_protocol::Tenant;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
@@ -19,6 +21,10 @@ const SMALL_CALL_BYTES: usize = 64 << 10;
 const RESERVED_BYTES: usize = 128 << 10;
 /// What lies beyond a reserve is counted in steps of this size, because all workers share that count.
 const STEP_BYTES: usize = 16 << 10;
+/// A project may hold so many times as much as is free, so that it cannot take all from the others.
+const SHARE_OF_FREE: usize = 3;
+/// Projects are counted in so many accounts, by a hash that no client knows.
+const ACCOUNTS: usize = 1024;
 /// What a connection that has never had a call succeed may hold for calls that show no good token.
 const ANONYMOUS_BYTES: usize = 16 << 10;
 /// What a call is reckoned to hold before its body: headers, task and stream.
@@ -40,6 +46,13 @@ pub struct Connections {
     /// What all connections hold beyond their reserves. It is signed because two threads that
     /// change one connection's holding may report here in the other order.
     held: AtomicIsize,
+    /// The part of that which belongs to large calls, or to strangers' calls.
+    large: AtomicUsize,
+    /// The part which belongs to strangers' calls.
+    strangers: AtomicUsize,
+    /// The part which belongs to each project.
+    accounts: Box<[AtomicUsize]>,
+    hasher: RandomState,
     started: Instant,
     /// Seconds since `started`, as of the last sweep: precise enough, and calls need not read a clock.
     now: AtomicU64,
@@ -97,6 +110,10 @@ pub struct Charge {
     connection: Arc<Connection>,
     bytes: usize,
     is_for_a_reply: bool,
+    /// The project that it belongs to, once that is known.
+    tenant: Option<Tenant>,
+    /// How much of it is counted in its project's account, among the large calls, and among the strangers'.
+    counted: [usize; 3],
 }
 
 /// The connection holds more than the node can spare.
@@ -109,6 +126,10 @@ impl Connections {
             most,
             open: Mutex::new(Open { next: 0, by_age: FxHashMap::default(), counts: vec![0; workers] }),
             held: AtomicIsize::new(0),
+            large: AtomicUsize::new(0),
+            strangers: AtomicUsize::new(0),
+            accounts: (0..ACCOUNTS).map(|_| AtomicUsize::new(0)).collect(),
+            hasher: RandomState::new(),
             started: Instant::now(),
             now: AtomicU64::new(0),
         })
@@ -228,7 +249,8 @@ impl Connection {
     }
 
     fn charge(self: Arc<Self>, bytes: usize) -> Result<Charge, Full> {
-        let mut charge = Charge { connection: self, bytes: 0, is_for_a_reply: false };
+        let mut charge =
+            Charge { connection: self, bytes: 0, is_for_a_reply: false, tenant: None, counted: [0; 3] };
         charge.add(bytes).map(|()| charge)
     }
 }
@@ -241,20 +263,52 @@ impl Charge {
         if own <= RESERVED_BYTES {
             return Ok(());
         }
-        let all = self.connection.all.count(beyond_reserve(own, bytes));
-        let most = match self.is_a_strangers() {
-            // They leave half for the clients' large commits.
-            true => SHARED_BYTES / 2,
-            false if self.bytes <= SMALL_CALL_BYTES => SMALL_CALLS_BYTES,
-            false => SHARED_BYTES,
+        let all = self.connection.all.count(beyond_reserve(own, bytes)).max(0) as usize;
+        let shared = self.counted[0] + bytes.min(own - RESERVED_BYTES);
+        let (is_a_strangers, is_large) = (self.is_a_strangers(), self.bytes > SMALL_CALL_BYTES);
+        let counted =
+            [true, is_large || is_a_strangers, is_a_strangers].map(|counts| shared * usize::from(counts));
+        let [project, large, strangers] = self.recount(counted);
+        let fits_in = |held: usize, most: usize| {
+            let is_within_share =
+                self.tenant.is_none() || project <= SHARE_OF_FREE * most.saturating_sub(held);
+            held <= most && project <= most && is_within_share
         };
-        let fits = own <= SHARED_BYTES / 2 && all <= most as isize;
+        let fits = own <= SHARED_BYTES / 2
+            && (all <= SMALL_CALLS_BYTES && (self.tenant.is_none() || fits_in(all, SMALL_CALLS_BYTES)))
+            && (!(is_large || is_a_strangers) || fits_in(large, SHARED_BYTES))
+            // They leave half for the clients' large commits.
+            && (!is_a_strangers || fits_in(strangers, SHARED_BYTES / 2));
         if fits { Ok(()) } else { Err(Full) }
+    }
+
+    /// From now on it counts against that project's share.
+    pub fn bill(&mut self, tenant: Tenant) {
+        let counted = self.counted;
+        self.recount([0; 3]);
+        self.tenant = Some(tenant);
+        self.recount(counted);
+    }
+
+    /// Changes [`Charge::counted`], and returns the three totals of which it is a part. They are zero if it has no part.
+    fn recount(&mut self, counted: [usize; 3]) -> [usize; 3] {
+        let (all, before) = (&self.connection.all, std::mem::replace(&mut self.counted, counted));
+        if before == [0; 3] && counted == [0; 3] {
+            return counted;
+        }
+        let account = &all.accounts[all.hasher.hash_one(self.tenant) as usize % ACCOUNTS];
+        let totals = [account, &all.large, &all.strangers];
+        std::array::from_fn(|which| {
+            let change = counted[which].wrapping_sub(before[which]);
+            totals[which].fetch_add(change, Relaxed).wrapping_add(change)
+        })
     }
 
     /// More on the same connection, which can be given back sooner.
     pub fn beside(&self, bytes: usize) -> Result<Charge, Full> {
-        self.connection.clone().charge(bytes)
+        let mut charge = self.connection.clone().charge(0)?;
+        charge.tenant = self.tenant;
+        charge.add(bytes).map(|()| charge)
     }
 
     /// From now on it is for a reply that waits for the socket.
@@ -281,6 +335,7 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.connection.undelivered.fetch_sub(self.is_for_a_reply.into(), Relaxed);
+        self.recount([0; 3]);
         let own = self.connection.held.fetch_sub(self.bytes, Relaxed);
         self.connection.all.count(-beyond_reserve(own, self.bytes));
     }
@@ -341,6 +396,25 @@ mod tests {
 
         calls.truncate(calls.len() / 2);
         assert!(small(&clients[0]).is_some() && clients[0].clone().charge((64 << 10) + 1).is_err());
+    }
+
+    #[test]
+    fn one_projects_unread_replies_leave_another_project_room_for_a_large_call() {
+        for (reply, is_proven) in [(1 << 20, true), (50 << 10, true), (1 << 20, false)] {
+            let all = Connections::new(64, 1);
+            let call = |connection: &Arc<Connection>, project, bytes| {
+                let mut charge = connection.clone().admit_call().ok()?;
+                charge.bill(Tenant(project));
+                charge.add(bytes).ok().map(|()| charge)
+            };
+            let hoarders = [(); 16].map(|()| connect(&all));
+            hoarders.iter().for_each(|hoarder| hoarder.proven.store(is_proven, Relaxed));
+            let hoard: Vec<_> = hoarders.iter().cycle().map_while(|it| call(it, 0, reply)).collect();
+            // Of two projects, at least one has another account than the hoarder, but for one chance in a million.
+            assert!([1, 2].into_iter().any(|project| call(&connect(&all), project, 10 << 20).is_some()));
+            drop(hoard);
+            assert!(all.accounts.iter().chain([&all.large, &all.strangers]).all(|it| it.load(Relaxed) == 0));
+        }
     }
 
     #[test]

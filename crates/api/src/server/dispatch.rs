@@ -35,6 +35,8 @@ use crate::message::Message;
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 /// The longest that we work on a call, whatever its client would wait.
 const MAX_CALL_TIME: Duration = Duration::from_secs(60);
+/// No project has a longer name, so a header that claims one is not kept.
+const MAX_PROJECT_BYTES: usize = 256;
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
@@ -81,6 +83,8 @@ impl Dispatcher {
     pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
+            // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
+            drop(head);
             let Services { node, guard, .. } = &*self.services;
             let mut charge = self.connection.clone().admit_anonymous_call()?;
             let request = grpc::unframe(
@@ -95,18 +99,21 @@ impl Dispatcher {
             return Ok(body::charged(reply.into_framed(), charge));
         }
         let mut charge = self.connection.clone().admit_call()?;
-        let name = head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default();
-        let allowed =
-            self.guard().for_grpc(&head.headers).await.and_then(|pass| Ok((pass, Method::named(name)?)));
+        let method = Method::named(head.uri.path().strip_prefix(GRPC_SERVICE).unwrap_or_default());
+        let deadline =
+            Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
+        let project =
+            grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
+        let pass = self.guard().for_grpc(&head.headers);
+        drop(head);
+        let allowed = pass.await.and_then(|pass| Ok((pass, method?)));
         let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
         if allowed.as_ref().is_err_and(is_nonsense) {
             self.connection.made_nonsense();
         }
         let (pass, method) = allowed?;
-        let deadline =
-            Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
-        let tenant = uploader(grpc::project(&head.headers), pass.as_ref().map(|pass| &*pass.grant));
-        drop(head);
+        let tenant = uploader(project.as_deref(), pass.as_ref().map(|pass| &*pass.grant));
+        charge.bill(tenant);
         let request = grpc::unframe(
             body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?,
         )?;
@@ -173,6 +180,7 @@ impl Dispatcher {
         let pass = self.guard().for_rest(&head).await?;
         let (project, method) = rest::parse(&head)?;
         let tenant = uploader(Some(&project), pass.as_ref().map(|pass| &*pass.grant));
+        charge.bill(tenant);
         let mut request =
             Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.

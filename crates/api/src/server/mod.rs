@@ -56,6 +56,7 @@ const HANDSHAKE: Duration = Duration::from_secs(10);
 /// For an HTTP/1.1 request's head. After this long in silence, TCP also checks that a client is still there.
 const SILENCE: Duration = Duration::from_secs(30);
 const RELOAD_CERTIFICATE: Duration = Duration::from_secs(60);
+const WARN_OF_EXPIRY_EVERY: Duration = Duration::from_secs(24 * 60 * 60);
 /// Connections that have been accepted, and that no worker has had time for yet. The rest wait in the kernel.
 const MAX_UNSTARTED: usize = 64;
 /// For the last replies to reach their sockets when the node stops.
@@ -69,7 +70,7 @@ pub async fn serve(
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let (guard, mut tls) = security.start(&node).await?;
-    let services = Datastore::start_all(&node).derive({
+    let services = Datastore::start_all(&node, guard.keeper()).derive({
         let (node, routes) = (node.clone(), routes(node.clone(), guard.clone()));
         move |datastore, _| {
             datastore.answer_other_nodes();
@@ -96,10 +97,12 @@ pub async fn serve(
         Ok::<_, io::Error>((accepting.await?.0.into_std()?, place))
     };
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
+    let mut day = interval(WARN_OF_EXPIRY_EVERY);
     loop {
         tokio::select! {
             () = &mut shutdown => break,
             _ = beat.tick() => beats.beat(),
+            _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
             _ = second.tick() => connections.sweep(),
             _ = reload.tick() => match tls::reload(node.config()) {
                 Ok(fresh) => tls = fresh,

@@ -1,6 +1,7 @@
 //! The client port of a node that cannot serve: it has an empty disk and no cluster yet, or the cluster
 //! has refused it. The node is alive, is not ready, and says why in answer to every other request.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -12,16 +13,16 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest};
 use crate::auth::Security;
 use crate::tls;
 
-/// Beyond this many open connections, new ones are closed at once.
+/// Beyond this many open connections, the oldest is closed, so that idle ones keep nobody out.
 const MAX_CONNECTIONS: usize = 256;
 const MAX_CALLS: u32 = 128;
 
@@ -33,17 +34,19 @@ pub async fn explain_wait(
 ) -> Infallible {
     // A node that starts in the usual way leaves its first clients in the backlog, and then serves them.
     _ = why.wait_for(Option::is_some).await;
-    let mut conversations = JoinSet::new();
+    let mut conversations = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
         let Ok((socket, _)) = listener.accept().await else {
             sleep(Duration::from_millis(50)).await;
             continue;
         };
-        while conversations.try_join_next().is_some() {}
-        if conversations.len() < MAX_CONNECTIONS {
-            let why = why.borrow().clone().unwrap_or_default();
-            conversations.spawn(timeout(HANDSHAKE, greet(socket, security.acceptor(), why)));
+        conversations.retain(|conversation| !conversation.is_finished());
+        if conversations.len() >= MAX_CONNECTIONS {
+            conversations.pop_front();
         }
+        let why = why.borrow().clone().unwrap_or_default();
+        let conversation = timeout(HANDSHAKE, greet(socket, security.acceptor(), why));
+        conversations.push_back(AbortOnDropHandle::new(tokio::spawn(conversation)));
     }
 }
 

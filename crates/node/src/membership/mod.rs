@@ -137,6 +137,11 @@ impl Membership {
         self.system.change_map(deadline, change_map).await
     }
 
+    /// Adopts a map that a peer has sent, if it is newer than this node's.
+    pub async fn offer_map(&self, encoded: &[u8]) {
+        self.copy.adopt_encoded(encoded).await
+    }
+
     pub(crate) fn map(&self) -> Arc<ClusterMap> {
         self.node.map()
     }

@@ -124,3 +124,35 @@ async fn heavy_requests_on_connections_that_get_no_time_do_not_keep_the_backgrou
     let lookup = async || assert_eq!(client.lookup(vec![key("a"); 500]).await.unwrap().missing.len(), 500);
     keeps_being_answered("a heavy lookup", lookup).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unfinished_health_checks_do_not_keep_their_headers() {
+    const CONNECTIONS: usize = 300;
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let (node, path) = (&running.nodes[0], "/grpc.health.v1.Health/Check");
+    let resident_kib = || {
+        let pages = std::fs::read_to_string(format!("/proc/{}/statm", node.pid.unwrap())).unwrap();
+        4 * pages.split(' ').nth(1).unwrap().parse::<usize>().unwrap()
+    };
+    let mut head =
+        [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"].concat();
+    // These have names of two letters and no values, and take far more room decoded than on the wire.
+    head.extend((0..450u16).flat_map(|n| [0, 2, b'a' + (n / 26) as u8, b'a' + (n % 26) as u8, 0]));
+    let checks: Vec<u8> = (1..16).step_by(2).flat_map(|stream| frame(1, 4, stream, &head)).collect();
+    let ping = frame(6, 0, 0, b"answered");
+    let opening = [HTTP2_PREFACE, &frame(4, 0, 0, &[]), &checks, &ping].concat();
+
+    let (before, mut most, mut sockets) = (resident_kib(), 0, Vec::new());
+    for _ in 0..CONNECTIONS {
+        let (mut socket, mut said) = (open(&node.endpoint, &opening), Vec::new());
+        while !said.ends_with(b"answered") {
+            let mut byte = [0];
+            socket.read_exact(&mut byte).unwrap();
+            said.extend(byte);
+        }
+        sockets.push(socket);
+        most = most.max(resident_kib());
+    }
+    let each = most.saturating_sub(before) / CONNECTIONS;
+    assert!(each < 256, "each connection takes {each} KiB");
+}

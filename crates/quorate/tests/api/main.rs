@@ -5,6 +5,7 @@ mod expensive;
 mod hostile;
 mod revocation;
 mod security;
+mod stolen_key;
 mod terminal;
 mod transactions;
 

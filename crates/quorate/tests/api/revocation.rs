@@ -21,7 +21,7 @@ use crate::calls::{add, code};
 use crate::security::Secure;
 
 const ADMIN: &str = "--access admin --all-projects";
-const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
+pub const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
 const REVOKE: &str = "/admin/tokens/revoke";
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -70,7 +70,7 @@ fn post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> u
 }
 
 /// The same, at a node that may not be listening yet, or may not speak TLS yet.
-fn try_post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Option<u16> {
+pub fn try_post(secure: &Secure, node: usize, token: &str, path: &str, body: &[u8]) -> Option<u16> {
     let roots = RootCerts::new_with_certs(&[ureq::tls::Certificate::from_pem(&secure.ca).unwrap()]);
     let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
     let agent: ureq::Agent = config.tls_config(TlsConfig::builder().root_certs(roots).build()).build().into();
@@ -90,7 +90,7 @@ fn code_in_log(secure: &Secure, node: usize) -> Option<String> {
     log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
 }
 
-async fn until(holds: impl Fn() -> bool) {
+pub async fn until(holds: impl Fn() -> bool) {
     let began = Instant::now();
     while !holds() {
         assert!(began.elapsed() < PATIENCE, "the condition never came to hold");
@@ -98,11 +98,11 @@ async fn until(holds: impl Fn() -> bool) {
     }
 }
 
-async fn inject(secure: &Secure, fault: Fault) {
+pub async fn inject(secure: &Secure, fault: Fault) {
     secure.running.demo.inject(fault).await.unwrap();
 }
 
-async fn heal(secure: &Secure) {
+pub async fn heal(secure: &Secure) {
     inject(secure, Fault::Heal).await;
     secure.running.demo.ready(PATIENCE).await.unwrap();
 }
@@ -268,7 +268,14 @@ async fn a_wiped_node_and_two_that_missed_a_revocation_are_no_majority_for_the_t
     // The wiped node gets as far as the empty body once it has compared its book with the other two.
     until(|| try_post(secure, 2, bystander, "/admin/vouch", b"") == Some(400)).await;
     assert_eq!(post(secure, 2, leaked, "/admin/tokens", NEW_ADMIN), 503);
-    assert_eq!(post(secure, 2, leaked, REVOKE, &id_of(bystander)), 200);
+    assert_eq!(post(secure, 2, leaked, REVOKE, &id_of(bystander)), 503);
+    assert!(
+        !secure
+            .running
+            .try_command(&format!("token list --via {} --token {leaked}", nodes[2].name))
+            .status
+            .success()
+    );
 
     for node in &nodes[..2] {
         inject(secure, Fault::Start { node: node.name.clone() }).await;
@@ -384,4 +391,39 @@ async fn every_token_that_was_handed_out_is_listed_although_its_node_was_cut_off
         });
     });
     assert!(listed() >= made.load(Relaxed));
+}
+
+/// The home hears only from the node that passes the commit on, and so cannot tell whether the token is still good.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_home_of_a_transaction_checks_the_token_of_a_commit_that_is_passed_to_it() {
+    let secure = &Secure::start().await;
+    let (token, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    let transaction = secure.client(0, "mail", Some(token)).begin().await.unwrap();
+    for other in &nodes[2..] {
+        inject(secure, Fault::Cut { a: nodes[0].region, b: other.region, one_way: false }).await;
+    }
+    tokio::time::sleep(Duration::from_millis(5500)).await;
+    let client = secure.client(1, "mail", Some(token));
+    let refusal = client.commit(Some(&transaction), &[add("a", 1)]).await.unwrap_err();
+    assert_eq!(client.get(None, "a").await.unwrap(), 0, "{refusal}");
+}
+
+/// With two disks lost, all five regions must answer. One of them has only the heir of a retired node.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_heir_answers_for_the_tokens_of_a_retired_node_so_that_a_salvage_can_be_ordered() {
+    let secure = &Secure::start().await;
+    let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    let heir = secure.running.demo.add_node(nodes[4].region).await.unwrap();
+    heal(secure).await;
+    inject(secure, Fault::Kill { node: nodes[4].name.clone() }).await;
+    let order = format!(r#"{{"replace":{{"node":{:?},"with":{:?}}}}}"#, nodes[4].name, heir.name);
+    until(|| try_post(secure, 0, operator, "/admin/cluster", order.as_bytes()) == Some(200)).await;
+    let lost = [&heir.name, &nodes[3].name, &nodes[2].name];
+    for node in lost {
+        inject(secure, Fault::Wipe { node: node.clone() }).await;
+    }
+    for node in lost {
+        inject(secure, Fault::Start { node: node.clone() }).await;
+    }
+    until(|| try_post(secure, 0, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
 }

@@ -199,3 +199,13 @@ async fn with_tls_only_a_certificate_of_the_cluster_can_create_it_or_join_it() {
     twin.start();
     twin.complains("only in case").await;
 }
+
+#[tokio::test]
+async fn idle_connections_do_not_fail_the_liveness_of_a_node_that_waits() {
+    let mut machine = crate::machines::founders().remove(0);
+    machine.start();
+    let is_alive = async || quorate_lab::get(&machine.endpoint(), "/livez").await.is_ok();
+    crate::rig::eventually("the node listens", is_alive).await;
+    let _idle: Vec<_> = (0..300).map(|_| std::net::TcpStream::connect(machine.endpoint()).unwrap()).collect();
+    assert!(is_alive().await);
+}

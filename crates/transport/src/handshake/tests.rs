@@ -248,3 +248,69 @@ async fn a_retired_name_is_refused_for_every_purpose_whatever_its_own_map_says()
         }
     }
 }
+
+/// The chain is a good certificate with useless ones after it, so only its length can be the reason for a refusal.
+#[tokio::test]
+async fn a_long_chain_is_refused_by_callee_and_caller_before_it_is_searched() {
+    use rustls::pki_types::PrivateKeyDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let dir = tempfile::tempdir().unwrap();
+    let (ours, theirs) = (certify(dir.path(), CLUSTER, "a"), certify(dir.path(), CLUSTER, "b"));
+    let tls = Tls::new(&ours, CLUSTER, "a").unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sockets = async || {
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        (MovableSocket::new(near, Handle::current().id()), listener.accept().await.unwrap().0)
+    };
+    for (length, is_accepted) in [(3, true), (4, false)] {
+        let chain = vec![CertificateDer::from_pem_file(&theirs.cert).unwrap(); length];
+        let key = || PrivateKeyDer::from_pem_file(&theirs.key).unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(CertificateDer::from_pem_file(&ours.ca).unwrap()).unwrap();
+
+        let caller = rustls::ClientConfig::builder_with_provider(crate::tls::provider());
+        let caller = caller.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+        let caller = Arc::new(caller.with_client_auth_cert(chain.clone(), key()).unwrap());
+        let ((near, far), name) = (sockets().await, crate::tls::cluster_subject(CLUSTER).try_into().unwrap());
+        let (accepted, _) =
+            tokio::join!(tls.accept(near), tokio_rustls::TlsConnector::from(caller).connect(name, far));
+        assert_eq!(accepted.is_ok(), is_accepted);
+
+        let callee = rustls::ServerConfig::builder_with_provider(crate::tls::provider());
+        let callee = callee.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let callee = Arc::new(callee.with_single_cert(chain, key()).unwrap());
+        let (near, far) = sockets().await;
+        let (dialed, _) =
+            tokio::join!(tls.connect(near), tokio_rustls::TlsAcceptor::from(callee).accept(far));
+        assert_eq!(dialed.is_ok(), is_accepted);
+    }
+}
+
+#[test]
+fn a_certificate_is_good_from_1970_names_its_authoritys_key_and_tells_its_expiry() {
+    use std::time::SystemTime;
+
+    use rustls::pki_types::UnixTime;
+    use rustls::pki_types::pem::PemObject;
+
+    let dir = tempfile::tempdir().unwrap();
+    let files = certify(dir.path(), CLUSTER, "a");
+    let certificate = CertificateDer::from_pem_file(&files.cert).unwrap();
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(&files.ca).unwrap()).unwrap();
+    let verifier =
+        rustls::server::WebPkiClientVerifier::builder_with_provider(roots.into(), crate::tls::provider());
+    let in_1970 = UnixTime::since_unix_epoch(Duration::from_secs(1));
+    assert!(verifier.build().unwrap().verify_client_cert(&certificate, &[], in_1970).is_ok());
+
+    const AUTHORITY_KEY_IDENTIFIER: [u8; 5] = [6, 3, 0x55, 0x1d, 0x23];
+    assert!(certificate.windows(5).any(|bytes| bytes == AUTHORITY_KEY_IDENTIFIER));
+
+    // Dates from 2050 on have another encoding.
+    for days in [1, 20_000] {
+        let files = issue_certificate(dir.path(), CLUSTER, "a", &[], days).unwrap();
+        let left = crate::earliest_expiry(&files.cert).unwrap().duration_since(SystemTime::now()).unwrap();
+        assert_eq!(left.as_secs().div_ceil(24 * 3600), u64::from(days));
+    }
+}

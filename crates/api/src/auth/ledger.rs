@@ -1,0 +1,90 @@
+//! All that one node stores about tokens: its book, and what peers have told it that is not in the book yet.
+//!
+//! A node that is cut off cannot know whether the peer that speaks to it has been retired, and its files stolen. So
+//! what a peer says is only *hearsay* at first. Hearsay can make this node refuse a token, but it lets nobody in, and is
+//! never passed on. It enters the book when a majority has shown that the peer is still a member.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use quorate_protocol::{NodeId, Shard};
+use serde::{Deserialize, Serialize};
+
+use super::{Book, Hash, Token};
+
+/// A node's stored knowledge of tokens.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// What this node answers for, and passes on.
+    pub book: Book,
+    /// What each peer has said, as far as the book lacked it.
+    hearsay: BTreeMap<NodeId, Book>,
+    /// The shards of which this node had or had claimed a replica when a majority last confirmed its book. From then
+    /// on every revocation has had to reckon with this node, so it may confirm other books as one of those shards' nodes.
+    /// `None` means that the book may lack revocations which this node once acknowledged.
+    pub speaks_for: Option<BTreeSet<Shard>>,
+}
+
+impl Ledger {
+    /// Whether a peer's record would add anything.
+    pub fn is_news(&self, from: NodeId, token: &Token) -> bool {
+        self.book.lacks(token) && self.hearsay.get(&from).is_none_or(|heard| heard.lacks(token))
+    }
+
+    /// Takes note of what a peer has said.
+    pub fn hear(&mut self, from: NodeId, mut tokens: Vec<Token>) {
+        tokens.retain(|token| self.book.lacks(token));
+        if !tokens.is_empty() {
+            self.hearsay.entry(from).or_default().merge(tokens);
+        }
+    }
+
+    /// The records that are only hearsay.
+    pub fn hearsay(&self) -> impl Iterator<Item = &Token> {
+        self.hearsay.values().flat_map(Book::tokens)
+    }
+
+    /// A record of that token, if there is one among the hearsay.
+    pub fn heard_of(&self, hash: Hash) -> Option<&Token> {
+        self.hearsay.values().find_map(|heard| heard.get(hash))
+    }
+
+    /// Enters in the book what members have said, and forgets what anybody else has.
+    pub fn settle(&mut self, is_member: impl Fn(NodeId) -> bool) {
+        for (_, heard) in std::mem::take(&mut self.hearsay).into_iter().filter(|(from, _)| is_member(*from)) {
+            self.book.merge(heard.tokens().cloned().collect());
+        }
+    }
+
+    /// The book by which requests are judged. It has the hearsay that refuses tokens, and none that grants one.
+    pub fn in_force(&self) -> Book {
+        let refusals = self.hearsay().filter(|token| token.revoked || self.book.get(token.hash).is_some());
+        let mut book = self.book.clone();
+        book.merge(refusals.cloned().collect());
+        book
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::RegionId;
+
+    use super::*;
+    use crate::Grant;
+
+    #[test]
+    fn a_retired_node_can_neither_grant_nor_revoke_a_token_for_good() {
+        let [honest, planted, late] =
+            [(); 3].map(|()| Token::new(Hash::draw().1, "", Grant::EVERYTHING, None));
+        let [member, retired, ..] = RegionId::ALL.map(|region| NodeId { region, number: 0 });
+        let mut ledger = Ledger::default();
+        ledger.book.merge(vec![honest.clone()]);
+        ledger.hear(retired, vec![planted.clone(), honest.to_revoked()]);
+        ledger.hear(member, vec![late.clone()]);
+        let honoured = |book: Book| [&honest, &planted, &late].map(|token| book.grant(token.hash).is_some());
+        assert_eq!(honoured(ledger.in_force()), [false, false, false]);
+        assert_eq!(honoured(ledger.book.clone()), [true, false, false]);
+
+        ledger.settle(|node| node == member);
+        assert_eq!(honoured(ledger.in_force()), [true, false, true]);
+    }
+}
