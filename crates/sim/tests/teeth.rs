@@ -21,7 +21,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         PromiseWaitsForEntries => {
             ("basics/a_promise_names_large_entries_without_carrying_them", Some("agreement"))
         }
-        SlotBeforeDeadline => ("late/a_forward_that_waited_at_a_paused_leader_is_dropped", LATE),
+        SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         SummaryCoversApplied | NewStreamFromTheStart => {
             ("recovery/a_recovered_replica_speaks_for_its_lost_votes", STALE)

@@ -85,8 +85,8 @@ pub struct Note {
     changes_acknowledged: u32,
     /// This client wrote it, and so audits it.
     pub ours: bool,
-    /// This client has had its delivery acknowledged.
-    pub delivered: bool,
+    /// This client has stopped sending its delivery, whether or not that was acknowledged.
+    pub is_delivery_over: bool,
 }
 
 impl Note {
@@ -106,7 +106,7 @@ impl Note {
     pub fn acknowledge(&mut self, was_change: bool, left: Option<Flags>) {
         self.changes_acknowledged += u32::from(was_change);
         self.ours = true;
-        self.delivered |= !was_change;
+        self.is_delivery_over |= !was_change;
         self.see(left);
     }
 

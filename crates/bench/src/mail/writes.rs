@@ -11,8 +11,8 @@ use super::users::Kind;
 use crate::client::request::{delete, insert, upsert};
 use crate::client::{Found, Reading, Session, pb};
 
-/// Longer than a client keeps sending a delivery, and a node then keeps trying it.
-const IN_DOUBT: Duration = Duration::from_secs(20);
+/// Longer than another process keeps sending a delivery.
+const SENT_FOR: Duration = Duration::from_secs(20);
 
 /// What a read-modify-write does. It is chosen once, and kept through every retry.
 #[derive(Clone, Copy)]
@@ -45,7 +45,11 @@ impl Mailer {
             _ => Edit::Card(Item::Event(fastrand::u8(1..=4))),
         };
         self.amend(write.user, |ledger| ledger.counter_mut(edit.item()).begin(write.origin));
-        session.transact(async |session| self.attempt(session, write, edit).await).await
+        let answer = session.transact(async |session| self.attempt(session, write, edit).await).await;
+        if let Edit::Deliver(id) = edit {
+            self.amend(write.user, |ledger| ledger.note_mut(id).is_delivery_over = true);
+        }
+        answer
     }
 
     fn now(&self) -> Duration {
@@ -60,11 +64,12 @@ impl Mailer {
     }
 
     /// A mailbox's last message is never deleted, so that there is always one to change. Nor is one whose
-    /// delivery may yet be sent again: only the message's existence keeps that from applying twice.
+    /// delivery its client is still sending, since a call after the deletion rightly stores it again. But one whose
+    /// delivery has failed is: the store must not bring it back.
     fn choose_change(&self, user: u32) -> Edit {
         let (id, has_others) = self.pick_message(&self.ledger(user), user, PAGE);
         let is_delivered =
-            self.ledger(user).note(id).delivered || id < (self.now() - IN_DOUBT).as_micros() as i64;
+            self.ledger(user).note(id).is_delivery_over || id < (self.now() - SENT_FOR).as_micros() as i64;
         let change = match fastrand::u8(..5) {
             0 if has_others && is_delivered => Change::Delete,
             1 => Change::Move,
@@ -81,6 +86,7 @@ impl Mailer {
         let mutations =
             [self.data.count_delivery(user, origin)].into_iter().chain(self.new_message(user, id));
         let answer = session.commit_at_once(mutations.collect()).await;
+        self.amend(user, |ledger| ledger.note_mut(id).is_delivery_over = true);
         let results: Vec<_> = answer.iter().flat_map(|committed| committed.increments()).collect();
         // The inserts make a resend safe: if they exist, an earlier copy was applied.
         let resent = session.errors.len() > 1;

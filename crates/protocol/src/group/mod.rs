@@ -257,6 +257,10 @@ impl Group {
             GroupMessage::Decided { slot } => self.hear_decided(peer, slot),
             GroupMessage::Forward { txn, leader, serial, deadline } => {
                 self.hear_ballot(cx, leader);
+                if leader < self.state.leader && self.state.leader.region != cx.region() {
+                    // See `return_forwards`.
+                    return cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.leader });
+                }
                 self.on_txn(cx, Requester::Peer(peer, serial), txn, deadline);
             }
             GroupMessage::Outcome { id, outcome } => self.on_outcome(cx, id, outcome),
@@ -278,6 +282,7 @@ impl Group {
             self.state.leader = ballot;
             self.progressed = cx.now();
             self.proposer.outbid(cx);
+            self.return_forwards(cx);
         }
     }
 

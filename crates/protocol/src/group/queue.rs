@@ -6,7 +6,7 @@
 //! executed only after just those ([`Head::admits`](crate::Head::admits)). So it never follows a write that was made
 //! after its deadline, in whatever queue it has waited.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -125,6 +125,10 @@ impl Pending {
 }
 
 impl Requester {
+    fn peer(self) -> Option<NodeId> {
+        if let Requester::Peer(peer, _) = self { Some(peer) } else { None }
+    }
+
     /// Sends the outcome, or with `None` says that the transaction was shed.
     fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
         match self {
@@ -150,7 +154,7 @@ impl Group {
         }
         let patience = cx.now() + cx.env.settings.request_timeout;
         let deadline = if Rule::SlotBeforeDeadline.is_off() { patience } else { deadline.min(patience) };
-        // Scripts: late/a_forward_that_waited_at_a_paused_leader_is_dropped, late/a_forward_that_waited_for_a_disk_is_dropped
+        // Script: late/a_forward_that_waited_in_a_link_is_dropped
         if deadline <= cx.now() {
             cx.env.count(Event::TooLate);
             if let Requester::Client(ticket) = requester {
@@ -222,6 +226,21 @@ impl Group {
         {
             pending.requesters.into_iter().for_each(|requester| requester.reply(cx, self.id, id, None));
         }
+    }
+
+    /// Another replica has taken the group over. The peers whose transactions wait here are told so, and send them
+    /// again if they still live. To pass them on would let a dead node's write overtake its client's next ones, for
+    /// as long as its deadline lasts.
+    /// Script: late/a_forward_does_not_outlive_its_leader
+    pub(super) fn return_forwards(&mut self, cx: &mut Cx) {
+        let is_foreign = |pending: &Pending| pending.requesters.iter().all(|it| it.peer().is_some());
+        let foreign = self.queue.pending.values().filter(|pending| is_foreign(pending));
+        let peers: BTreeSet<NodeId> =
+            foreign.flat_map(|pending| &pending.requesters).filter_map(|it| it.peer()).collect();
+        for peer in peers {
+            cx.tell(peer, self.id, GroupMessage::Refuse { promise: self.state.leader });
+        }
+        self.give_up(cx, is_foreign);
     }
 
     pub(super) fn expire_txns(&mut self, cx: &mut Cx) {
