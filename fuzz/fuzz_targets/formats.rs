@@ -50,6 +50,8 @@ enum Error {
     #[error("{0}")]
     Unreadable(String),
     #[error("{0}")]
+    GroupDamaged(String),
+    #[error("{0}")]
     Damaged(String),
     #[error(transparent)]
     Decoding(#[from] postcard::Error),

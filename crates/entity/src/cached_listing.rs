@@ -3,10 +3,12 @@
 //! A query's results depend only on the entities of its kind. Indexes change how they are found, and never what
 //! they are. The only other thing in a response is the group's version, which is brought up to date when it is sent.
 
+use std::hash::{Hash, Hasher};
 use std::ops::Bound::{Included, Unbounded};
 
 use bytes::Bytes;
 use prost::encoding::encode_varint;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::head::HeadSummary;
 use crate::short_bytes::ShortBytes;
@@ -25,6 +27,8 @@ pub struct CachedListing {
     body: Bytes,
     /// The group's version, if the body ends with one.
     version: Option<u64>,
+    /// Of all that, as it was made. An answer may wait in memory for hours.
+    checksum: u64,
 }
 
 impl CachedListing {
@@ -38,12 +42,21 @@ impl CachedListing {
         let version =
             has_version.then(|| HeadSummary::load(rows).map(|head| head.version)).transpose().ok()?;
         let every_entity = || ShortBytes::join(&[&[layout::ENTITY]]);
-        version.is_none_or(|version| reply.body.ends_with(&varint(version))).then(|| CachedListing {
+        version.is_none_or(|version| reply.body.ends_with(&varint(version))).then_some(())?;
+        let listing = CachedListing {
             read: read.clone(),
             depends_on: query.kind.as_ref().map_or_else(every_entity, layout::kind_prefix),
             body: Bytes::copy_from_slice(&reply.body),
             version,
-        })
+            checksum: 0,
+        };
+        Some(CachedListing { checksum: listing.checksum(), ..listing })
+    }
+
+    fn checksum(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (&self.read, &self.depends_on[..], &self.body, self.version).hash(&mut hasher);
+        hasher.finish()
     }
 
     /// Whether it is for exactly this request, given that the request is for the same group.
@@ -59,6 +72,7 @@ impl CachedListing {
 
     /// The answer, given the group's present head row. It is `None` if the query has to be run after all.
     pub fn reply(&mut self, head: Option<&[u8]>) -> Option<Reply> {
+        (self.checksum == self.checksum()).then_some(())?;
         if let Some(old) = self.version {
             let new = HeadSummary::version_in(head?)?;
             if new != old {
@@ -70,6 +84,7 @@ impl CachedListing {
                     .checked_sub(new_bytes.len())
                     .filter(|_| old_bytes.len() == new_bytes.len())?;
                 (self.body, self.version) = ([&self.body[..kept], &new_bytes].concat().into(), Some(new));
+                self.checksum = self.checksum();
             }
         }
         Some(Reply { body: self.body.clone(), work: self.body.len() as u64, ..Reply::default() })

@@ -5,7 +5,8 @@
 //! 1. With all partitions locked, the log's open frame is closed and the changes are frozen. That is the *cut*: the
 //!    frozen changes are the effects of exactly the records before it.
 //! 2. The log is synced up to the cut.
-//! 3. The stopped groups of forgotten shards are kept aside.
+//! 3. Groups whose changed rows fail their checksums are marked as damaged, durably. The stopped groups of forgotten
+//!    shards are kept aside.
 //! 4. The changes, the metadata and the cut go to RocksDB in one batch, in the order of their keys. The metadata
 //!    includes the undecided votes, so nothing before the cut is needed any more.
 //! 5. Readers change over to the new tables, and the frozen changes are freed.
@@ -18,10 +19,13 @@ use std::sync::{Arc, Weak};
 use quorate_protocol::Shard;
 use rocksdb::WriteBatch;
 
+use crate::damage::mark;
 use crate::engine::layout::{self, Family, Generation};
 use crate::engine::reader::{Reach, Tables};
 use crate::engine::tuning;
+use crate::group::record::GroupRecord;
 use crate::memory::change_set::{ChangeSet, ShardChanges};
+use crate::memory::changed_rows::ChangedRows;
 use crate::memory::metadata::Metadata;
 use crate::parts::Parts;
 use crate::{Result, diverged};
@@ -45,6 +49,7 @@ pub fn take(parts: &Parts) -> Result<()> {
     shards.sort_unstable_by_key(|(shard, _)| **shard);
     let forgotten = Vec::from_iter(shards.iter().filter(|(_, it)| it.is_cleared).map(|(shard, _)| **shard));
     engine.write(|| {
+        mark_broken_groups(parts, &shards)?;
         for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
             diverged::keep_aside(&engine.folder, captured.clone().into_view(Reach::Sweep))?;
         }
@@ -86,6 +91,21 @@ pub fn take_despite_backlog(parts: &Parts) -> Result<()> {
     parts.engine.change_settings(&tuning::compacting(false))?;
     take(parts)?;
     parts.change_settings(&tuning::compacting(true))
+}
+
+/// A value that has changed in memory takes its broken seal into the tables. But a row whose key has changed would only
+/// be missing there, so its group must be marked before any reader, or any restart, can see these tables.
+fn mark_broken_groups(parts: &Parts, shards: &[(&Shard, &ShardChanges)]) -> Result<()> {
+    let mut has_marked = false;
+    for (&group, changes) in shards.iter().flat_map(|(_, changes)| &changes.groups) {
+        if !changes.rows.iter().all(ChangedRows::is_sound) {
+            mark::mark_if_present(parts, group)?;
+            has_marked = true;
+        } else if !changes.record.iter().all(GroupRecord::is_sound) {
+            parts.engine.findings.report_read(group, "");
+        }
+    }
+    if has_marked { parts.sync() } else { Ok(()) }
 }
 
 /// Adds one shard's changes to one family, in the order of their keys. Nothing is read, so no bad block can stop it.

@@ -40,4 +40,4 @@ pub use folder::{KeptStore, delete_kept_stores, kept_stores, preserve_kept_store
 pub use group::view::{Checksum, View};
 pub use restore::{IDENTITY, RESTORED, Restored, restore};
 pub use store::Store;
-pub use transfer::validate_page;
+pub use transfer::{rewrite_page, validate_page};

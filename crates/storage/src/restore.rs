@@ -18,7 +18,7 @@ use crate::engine::tuning::Tuning;
 use crate::engine::{Engine, Purpose, manifest};
 use crate::folder::{Folder, VERDICT};
 use crate::group::record::ALL_KEYS;
-use crate::group::scan;
+use crate::group::{scan, seal};
 use crate::memory::metadata::LoggedVote;
 use crate::parts::Parts;
 use crate::vote_log::record::Position;
@@ -232,7 +232,8 @@ impl Source {
     fn copy_group(&self, view: &View, acceptor_state: AcceptorState, output: &mut Output<'_>) -> Result<()> {
         let (group, mut record, mut written) = (view.group(), view.record().clone(), Ok(()));
         view.scan_overflow(ALL_KEYS, false, &mut |row, value| {
-            written = output.put(Family::Rows, &layout::row_key(group, record.state.generation, row), value);
+            let key = layout::row_key(group, record.state.generation, row);
+            written = output.put(Family::Rows, &key, &seal::sealed(row, value));
             if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         written?;

@@ -43,16 +43,13 @@ async fn plant(rig: &Rig, region: Region, count: u8) {
         cache_bytes: 16 << 20,
     };
     let (store, _) = Store::open(&config.data, &options).unwrap();
-    let mut page = store.export(group(), None).unwrap().unwrap();
-    // A page is a version and a length, and then its rows, compressed.
-    let ((_, length), block): ((u32, usize), _) = postcard::take_from_bytes(&page.rows).unwrap();
-    let mut rows = lz4_flex::block::decompress(block, length).unwrap();
     let value = b"count\x12\x02\x10\x01";
-    let place = rows.windows(value.len()).position(|window| window == value).unwrap();
-    rows[place + value.len() - 1] = count;
-    page.rows =
-        [&page.rows[..page.rows.len() - block.len()], &lz4_flex::block::compress(&rows)].concat().into();
-    store.install(group(), &page).unwrap();
+    let page = quorate_storage::rewrite_page(&store.export(group(), None).unwrap().unwrap(), |_, row| {
+        if let Some(place) = row.windows(value.len()).position(|window| window == value) {
+            row[place + value.len() - 1] = count;
+        }
+    });
+    store.install(group(), &page.unwrap()).unwrap();
     store.sync().unwrap();
     drop(store);
     rig.mend().await;

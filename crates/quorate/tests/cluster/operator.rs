@@ -66,12 +66,12 @@ impl Rig {
             &Options { shards: SHARDS, partitions: crate::rig::PARTITIONS, cache_bytes: 0 },
         )
         .unwrap();
-        let mut page = store.export(group, None).unwrap().unwrap();
-        let mut rows = page.rows.to_vec();
-        let motto = rows.windows(8).position(|bytes| bytes == b"original").unwrap();
-        rows[motto] = byte;
-        page.rows = rows.into();
-        store.install(group, &page).unwrap();
+        let page = quorate_storage::rewrite_page(&store.export(group, None).unwrap().unwrap(), |_, row| {
+            if let Some(motto) = row.windows(8).position(|bytes| bytes == b"original") {
+                row[motto] = byte;
+            }
+        });
+        store.install(group, &page.unwrap()).unwrap();
         store.sync().unwrap();
     }
 

@@ -35,7 +35,7 @@ pub fn mark(parts: &Parts, group: GroupId, during: During) -> Result<()> {
 
 /// [`mark`], unless this node has nothing of the group. A read can fail for a group that does not exist, and a
 /// shard can be forgotten while its damage is being looked into. A mark would then stay for ever.
-fn mark_if_present(parts: &Parts, group: GroupId) -> Result<()> {
+pub fn mark_if_present(parts: &Parts, group: GroupId) -> Result<()> {
     let (lock, record) = GroupLock::acquire_record(parts, group)?;
     let is_staged = parts.memory_of(group).metadata.staged.contains_key(&group);
     let is_present = is_staged || first_within(parts, &(group..=group))?.is_some();

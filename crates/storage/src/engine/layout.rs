@@ -5,7 +5,7 @@
 //! | `groups`  | group, 0                   | `AcceptorState`                                        |
 //! | `groups`  | group, 1                   | `Head`, as in the group's record: for scans            |
 //! | `records` | group                      | [`State`] and some rows: see `group/record.rs`         |
-//! | `rows`    | group, generation, row key | an overflow row, which is one that the record lacks    |
+//! | `rows`    | group, generation, row key | a row that the record lacks, and its checksum          |
 //! | `meta`    | `format`                   | [`Format`]                                             |
 //! | `meta`    | `cut`                      | `Cut`: where in the vote log this checkpoint was taken |
 //! | `meta`    | `stamp/`, partition        | `Stamp`                                                |

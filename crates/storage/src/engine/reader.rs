@@ -56,6 +56,11 @@ impl Tables {
         Arc::new(Tables { options, snapshot, sequence: engine.db.latest_sequence_number() })
     }
 
+    /// Has the store look into a group in which a row has failed its checksum.
+    pub fn report(&self, group: GroupId) {
+        self.snapshot.borrow_owner().findings.report_read(group, "");
+    }
+
     /// A way to read them.
     pub fn within(&self, reach: Reach) -> Reader<'_> {
         Reader { engine: self.snapshot.borrow_owner(), tables: self, reach }
@@ -125,7 +130,8 @@ impl Reader<'_> {
     /// A group's record, which is empty if nothing has been applied.
     pub fn record(self, group: GroupId) -> Result<GroupRecord> {
         let value = self.get(Family::Records, &group.0, Bytes::copy_from_slice)?;
-        value.map_or_else(|| Ok(GroupRecord::default()), GroupRecord::decode)
+        let record = value.map_or_else(|| Ok(GroupRecord::default()), GroupRecord::decode);
+        record.inspect_err(|_| self.tables.report(group))
     }
 
     /// [`Reader::record`], or else a record that has only the group's head, and says that the group is damaged.

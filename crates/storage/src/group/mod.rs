@@ -6,4 +6,5 @@ pub mod load;
 pub mod lock;
 pub mod record;
 pub mod scan;
+pub mod seal;
 pub mod view;

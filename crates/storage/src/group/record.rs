@@ -3,6 +3,9 @@
 //! RocksDB's cost goes by keys, and hardly by bytes. So the rows that nearly every write changes share a key
 //! with the state, and so do all the small rows of a group that has few. Any other row is an *overflow row*,
 //! with a key of its own. No row is in both places.
+//!
+//! The rows have one checksum, which is made with the record and stays with it in memory and in the tables. A record
+//! that has failed it is never given a good one, and neither is a revision of such a record.
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -10,7 +13,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use quorate_entity::{RowChange, is_busy};
 
-use crate::engine::layout::State;
+use crate::engine::layout::{self, State};
 use crate::{Error, Result};
 
 /// Of a key and its value. Every write to the group copies the record, so large rows overflow.
@@ -29,29 +32,43 @@ pub struct GroupRecord {
     /// Pairs, as [`put_pair`] writes them. The first is the two ends of [`GroupRecord::overflow`], and the others
     /// are the rows, in order. It is empty if the group has no rows.
     pairs: Bytes,
+    /// Of `pairs`, as they were made.
+    checksum: u64,
 }
 
 impl GroupRecord {
+    fn new(state: State, pairs: Bytes) -> GroupRecord {
+        GroupRecord { state, checksum: checksum(&pairs), pairs }
+    }
+
+    /// Whether its rows are still what they were when it was made. Whoever gives out any of them must ask this.
+    pub fn is_sound(&self) -> bool {
+        self.checksum == checksum(&self.pairs)
+    }
+
     /// The record of a group that has no rows.
     pub fn empty(state: State) -> GroupRecord {
-        GroupRecord { state, pairs: Bytes::new() }
+        GroupRecord::new(state, Bytes::new())
     }
 
     /// The record of a group that has only overflow rows.
     pub fn bare(state: State) -> GroupRecord {
         let mut pairs = Vec::new();
         put_pair(&mut pairs, (ALL_KEYS.start, ALL_KEYS.end));
-        GroupRecord { state, pairs: pairs.into() }
+        GroupRecord::new(state, pairs.into())
     }
 
     /// Reads what [`GroupRecord::encode`] wrote.
     pub fn decode(value: Bytes) -> Result<GroupRecord> {
-        let (state, mut rest) = postcard::take_from_bytes(&value)?;
-        let pairs = value.slice_ref(rest);
-        while !rest.is_empty() {
-            take_pair(&mut rest).ok_or_else(|| Error::Unreadable("a group's record is cut short".into()))?;
+        let broken = || Error::GroupDamaged("the group's record does not match its checksum".into());
+        let (state, rest) = postcard::take_from_bytes(&value).map_err(|_| broken())?;
+        let encoded_state = &value[..value.len() - rest.len()];
+        let (pairs, checksums) = rest.split_last_chunk::<16>().ok_or_else(broken)?;
+        let [of_state, of_pairs] = [0, 1].map(|n| u64::from_le_bytes(checksums.as_chunks().0[n]));
+        if of_state != checksum(encoded_state) {
+            return Err(broken());
         }
-        Ok(GroupRecord { state, pairs })
+        Ok(GroupRecord { state, pairs: value.slice_ref(pairs), checksum: of_pairs })
     }
 
     /// Replaces the contents of `out` with the record's value in RocksDB.
@@ -59,7 +76,9 @@ impl GroupRecord {
         out.clear();
         let mut state = [0; 2 * size_of::<State>()];
         out.extend_from_slice(postcard::to_slice(&self.state, &mut state).expect("a state is small"));
+        let of_state = checksum(out);
         out.extend_from_slice(&self.pairs);
+        out.extend_from_slice([of_state, self.checksum].map(u64::to_le_bytes).as_flattened());
     }
 
     /// [`GroupRecord::encode`], into a new buffer.
@@ -106,6 +125,9 @@ impl GroupRecord {
         &'a self,
         changes: impl Iterator<Item = RowChange<'a>>,
     ) -> (GroupRecord, Vec<RowChange<'a>>) {
+        if !self.is_sound() {
+            return (self.clone(), Vec::new());
+        }
         let (mut rows, mut passed, overflow) = (Vec::with_capacity(16), Vec::new(), self.overflow());
         rows.extend(self.rows());
         for (key, value) in changes {
@@ -136,8 +158,13 @@ impl GroupRecord {
         let mut pairs = Vec::with_capacity(size(&[ends]) + size(&rows));
         put_pair(&mut pairs, ends);
         rows.into_iter().for_each(|row| put_pair(&mut pairs, row));
-        (GroupRecord { state: self.state, pairs: pairs.into() }, passed)
+        (GroupRecord::new(self.state, pairs.into()), passed)
     }
+}
+
+/// That of nothing is zero, so the default record is sound.
+fn checksum(bytes: &[u8]) -> u64 {
+    if bytes.is_empty() { 0 } else { layout::chain(0, bytes) }
 }
 
 /// Extends a span of keys to hold one more.

@@ -1,5 +1,6 @@
 //! One group at one moment.
 
+use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::record::{ALL_KEYS, GroupRecord};
+use super::seal;
 use crate::engine::layout::{self, Family, ROW_PREFIX_LEN, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::memory::Memory;
@@ -49,8 +51,10 @@ pub(crate) enum Captured {
 impl Memory {
     /// Captures a group as it is now. It does no I/O.
     pub(crate) fn capture(&self, group: GroupId, use_cache: bool) -> Captured {
+        // A cached record that has failed its check may still be sound in the tables.
+        let cached = use_cache.then(|| self.cache.get(&group)).flatten().map(|cached| &cached.record);
         let record =
-            if use_cache { self.with_record(group, Clone::clone) } else { self.changed_record(group) };
+            cached.filter(|record| record.is_sound()).cloned().or_else(|| self.changed_record(group));
         let Some(record) = record else { return Captured::Cold(group, self.tables.clone()) };
         let overflow = (!record.overflow().is_empty()).then(|| Overflow {
             changed: self.changed_rows(group, record.state.generation),
@@ -95,6 +99,10 @@ impl View {
             _ => None,
         };
         let view = captured.into_view(reach)?;
+        if !view.record.is_sound() && !view.record.state.is_damaged {
+            parts.engine.findings.report_read(group, "");
+            return Err(seal::broken());
+        }
         if let Some(tables) = read_from {
             parts.memory_of(group).offer(&tables, group, Some(&view.record), None);
         }
@@ -104,7 +112,9 @@ impl View {
     /// Refuses a group that is marked as damaged. Only the holder of a group's lock ever gets a view of such a one.
     pub(crate) fn unless_damaged(self) -> Result<View> {
         match self.record.state.is_damaged {
-            true => Err(Error::GroupDamaged("some of its rows were in a bad block".into())),
+            true => Err(Error::GroupDamaged(
+                "some of its rows were in a bad block, or failed their checksums".into(),
+            )),
             false => Ok(self),
         }
     }
@@ -159,6 +169,27 @@ impl View {
         self.scan(row..ALL_KEYS.end, false, visit)
     }
 
+    /// The error for rows that have failed a check. The store then reads the group as it is now, and marks it if that
+    /// fails too. A view without overflow rows cannot ask for that, but the next one of the same record does.
+    fn broken(&self) -> Error {
+        self.overflow.iter().for_each(|overflow| overflow.tables.report(self.group));
+        seal::broken()
+    }
+
+    fn check_record(&self) -> Result<()> {
+        if self.record.is_sound() { Ok(()) } else { Err(self.broken()) }
+    }
+
+    /// The value of an overflow row, with its seal.
+    fn sealed(&self, Overflow { changed, tables }: &Overflow, key: &[u8]) -> Result<Option<Bytes>> {
+        for rows in changed {
+            if let Some(sealed) = rows.get(key).map_err(|_| self.broken())? {
+                return Ok(sealed);
+            }
+        }
+        tables.within(self.reach).get(Family::Rows, &self.key(key), Bytes::copy_from_slice)
+    }
+
     fn key(&self, row: &[u8]) -> Vec<u8> {
         layout::row_key(self.group, self.record.state.generation, row)
     }
@@ -170,11 +201,24 @@ impl View {
         reverse: bool,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.check_record()?;
         let span = self.record.overflow();
         let range = range.start.max(span.start)..range.end.min(span.end);
         match &self.overflow {
             Some(Overflow { changed, tables }) if !range.is_empty() => {
-                self.scan_layers(changed, tables, range, reverse, visit)
+                let is_broken = Cell::new(false);
+                let mut visit = |key: &[u8], sealed: &[u8]| match seal::open(key, sealed) {
+                    Some(value) if !is_broken.get() => visit(key, value),
+                    _ => {
+                        is_broken.set(true);
+                        ControlFlow::Break(())
+                    }
+                };
+                self.scan_layers(changed, tables, range, reverse, &is_broken, &mut visit)?;
+                if is_broken.get() { Err(self.broken()) } else { Ok(()) }
             }
             _ => Ok(()),
         }
@@ -186,6 +230,7 @@ impl View {
         tables: &Tables,
         range: Range<&[u8]>,
         reverse: bool,
+        is_broken: &Cell<bool>,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
         let Some((newest, older)) = changed.split_first() else {
@@ -195,12 +240,12 @@ impl View {
         };
         let below = |visit: &mut Visit<'_>| match newest.is_cleared {
             true => Ok(()),
-            false => self.scan_layers(older, tables, range.clone(), reverse, visit),
+            false => self.scan_layers(older, tables, range.clone(), reverse, is_broken, visit),
         };
         if newest.is_empty() {
             return below(visit);
         }
-        scan_changed(newest.within(range.clone(), reverse), reverse, visit, below)
+        scan_changed(newest.within(range.clone(), reverse, is_broken), reverse, visit, below)
     }
 }
 
@@ -208,17 +253,19 @@ impl Rows for View {
     type Error = Error;
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
+        self.check_record()?;
         match (self.record.get(key), &self.overflow) {
-            (None, Some(Overflow { changed, tables })) if self.record.overflow().contains(&key) => {
-                let stored =
-                    || tables.within(self.reach).get(Family::Rows, &self.key(key), Bytes::copy_from_slice);
-                changed.iter().find_map(|rows| rows.get(key)).map_or_else(stored, Ok)
+            (None, Some(overflow)) if self.record.overflow().contains(&key) => {
+                let Some(mut row) = self.sealed(overflow, key)? else { return Ok(None) };
+                row.truncate(seal::open(key, &row).ok_or_else(|| self.broken())?.len());
+                Ok(Some(row))
             }
             (row, _) => Ok(row),
         }
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
+        self.check_record()?;
         let within = self.record.rows().filter(|(key, _)| range.contains(key));
         let mut in_record: Vec<_> = within.map(|(key, value)| (key, Some(value))).collect();
         if reverse {

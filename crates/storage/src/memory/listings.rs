@@ -59,7 +59,7 @@ pub fn find(parts: &Parts, group: GroupId, read: &Read) -> Option<Reply> {
     read.is_cacheable().then_some(())?;
     let mut memory = parts.memory_of(group);
     let place = memory.listings.0.peek(&group)?.iter().position(|listing| listing.is_for(read))?;
-    let head = memory.with_record(group, |record| record.get(HEAD_ROW))?;
+    let head = memory.with_record(group, |record| record.get(HEAD_ROW).filter(|_| record.is_sound()))?;
     memory.listings.0.get_mut(&group)?[place].reply(head.as_deref())
 }
 

@@ -173,7 +173,7 @@ impl Memory {
             return;
         }
         let acceptor_state = self.acceptor_state(group).or(acceptor_state);
-        if let Some(mut cached) = self.cache.peek_mut(&group) {
+        if let Some(mut cached) = self.cache.peek_mut(&group).filter(|cached| cached.record.is_sound()) {
             cached.acceptor_state = acceptor_state;
             return;
         }

@@ -60,6 +60,7 @@ pub fn replay(parts: &Parts, group: GroupId, page: &Page) -> Result<()> {
 struct Prepared<'a> {
     lock: GroupLock<'a>,
     page: &'a Page,
+    is_broken: bool,
     write: GroupWrite,
     work: Duration,
 }
@@ -70,8 +71,10 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
         Ok(memory.metadata.staged.get(&group).cloned())
     })?;
     let mut buffer = Vec::new();
-    let content =
-        Content::unpack(&page.rows, &mut buffer).ok_or_else(|| refuse("is in an unknown format"))?;
+    // The page was checked when it arrived, so one that fails now has changed in memory. The protocol counts on its
+    // head, so it is installed all the same, as a damaged state that will be replaced in its turn.
+    let content = Content::unpack(&page.rows, &mut buffer);
+    let (is_broken, content) = (content.is_none(), content.unwrap_or_default());
     let State { head, generation: live, is_damaged, .. } = old.record().state;
     if page.next.is_none() && page.head.applied < head.applied {
         return Err(refuse("is older than the stored state"));
@@ -91,18 +94,18 @@ fn prepare<'a>(parts: &'a Parts, group: GroupId, page: &'a Page, source: Source)
         digest: content.digest,
         installed: page.head.applied,
         generation: live,
-        is_damaged: page.from.is_some() && staging.is_some_and(|staging| staging.is_spoiled),
+        is_damaged: is_broken || page.from.is_some() && staging.is_some_and(|staging| staging.is_spoiled),
         ..State::default()
     };
     let is_whole = page.from.is_none() && page.next.is_none();
     if !(is_whole && replace(&old, state, &content, &mut write)?) {
         write.rows[live.spare().index()].extend(&Vec::from_iter(content.changes()));
         if page.next.is_none() {
-            write.rows[live.index()].clear |= !old.record().overflow().is_empty();
+            write.rows[live.index()].clear |= !old.record().overflow().is_empty() || !old.record().is_sound();
             write.record = Some(GroupRecord::bare(State { generation: live.spare(), ..state }));
         }
     }
-    Ok(Prepared { work: lock.held_for(), lock, page, write })
+    Ok(Prepared { work: lock.held_for(), lock, page, is_broken, write })
 }
 
 /// Adds the new record and the rows that differ to `write`, unless there are too many old rows to look through.
@@ -132,7 +135,7 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
 
 impl Prepared<'_> {
     fn commit(self, parts: &Parts, source: Source) -> Result<()> {
-        let Prepared { lock, page, write, work } = self;
+        let Prepared { lock, page, is_broken, write, work } = self;
         let (partition, group) = (lock.partition, lock.group);
         lock.commit(write, (Class::Heavy, work), false, |memory, _| {
             if source == Source::Peer {
@@ -140,7 +143,7 @@ impl Prepared<'_> {
             }
             if page.next.is_some() {
                 let staging = memory.metadata.staged.entry(group).or_default();
-                let is_spoiled = staging.is_spoiled && page.from.is_some();
+                let is_spoiled = is_broken || staging.is_spoiled && page.from.is_some();
                 *staging = Staging { next: page.next.clone(), idle_rounds: 0, is_spoiled };
                 return;
             }

@@ -14,3 +14,13 @@ pub fn validate_page(page: &Page) -> Result<(), Corrupt> {
     let content = Content::unpack(&page.rows, &mut buffer).ok_or(Corrupt("a page"))?;
     content.rows.iter().try_for_each(|(key, value)| validate_row(key, value))
 }
+
+/// The page with each row's value as `change` leaves it, and with a good checksum. Tests plant wrong copies with it.
+pub fn rewrite_page(page: &Page, mut change: impl FnMut(&[u8], &mut Vec<u8>)) -> Result<Page, Corrupt> {
+    let mut buffer = Vec::new();
+    let content = Content::unpack(&page.rows, &mut buffer).ok_or(Corrupt("a page"))?;
+    let mut rows = Vec::from_iter(content.rows.iter().map(|&(key, value)| (key, value.to_vec())));
+    rows.iter_mut().for_each(|(key, value)| change(key, value));
+    let rows = rows.iter().map(|(key, value)| (*key, &value[..])).collect();
+    Ok(Page { rows: Content { rows, ..content }.pack(), ..page.clone() })
+}

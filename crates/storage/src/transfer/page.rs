@@ -1,4 +1,4 @@
-//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a version, a length, and an LZ4 block.
+//! What [`Page::rows`](quorate_protocol::Page::rows) holds: a version, a length, a checksum and an LZ4 block.
 //!
 //! Rows repeat their keys and their text compresses, so a small group packs to about the size of the
 //! entries that it stands in for.
@@ -13,7 +13,7 @@ use crate::engine::layout;
 /// Far more than a page holds. It keeps a spoiled length from taking all memory.
 const MAX_BYTES: usize = 64 << 20;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Content<'a> {
     /// As in [`State`](layout::State).
     pub log_digest: u64,
@@ -29,16 +29,19 @@ impl<'a> Content<'a> {
 
     pub fn pack(&self) -> Bytes {
         let plain = layout::encode(self);
-        [layout::encode(&(layout::VERSION, plain.len())), lz4_flex::block::compress(&plain)].concat().into()
+        let header = (layout::VERSION, plain.len(), layout::chain(0, &plain).to_le_bytes());
+        [layout::encode(&header), lz4_flex::block::compress(&plain)].concat().into()
     }
 
     /// The rows are borrowed from `buffer`.
     pub fn unpack(packed: &[u8], buffer: &'a mut Vec<u8>) -> Option<Content<'a>> {
-        let ((layout::VERSION, length @ ..=MAX_BYTES), block) = postcard::take_from_bytes(packed).ok()?
+        let ((layout::VERSION, length @ ..=MAX_BYTES, checksum), block) =
+            postcard::take_from_bytes(packed).ok()?
         else {
             return None;
         };
         *buffer = lz4_flex::block::decompress(block, length).ok()?;
-        postcard::from_bytes(buffer).ok()
+        (layout::chain(0, buffer) == u64::from_le_bytes(checksum))
+            .then(|| postcard::from_bytes(buffer).ok())?
     }
 }

@@ -36,7 +36,7 @@ fn query(user: i64, kind: Option<&str>, limit: i32) -> pb::Query {
 }
 
 /// Queries of messages that differ only in their limits, one of the root, one of all kinds, and a count.
-fn reads(user: i64) -> Vec<Read> {
+pub fn reads(user: i64) -> Vec<Read> {
     let listings = [(Some("Message"), 3), (Some("Message"), 4), (Some("User"), 3), (None, 20)];
     let listings = listings.map(|(kind, limit)| Read::query(scope(), None, query(user, kind, limit), None));
     let count = pb::aggregation_query::aggregation::Operator::Count(Default::default());
@@ -54,7 +54,7 @@ fn reads(user: i64) -> Vec<Read> {
         .collect()
 }
 
-fn run(view: &View, read: &Read) -> Reply {
+pub fn run(view: &View, read: &Read) -> Reply {
     quorate_entity::read(view, view.head().applied, read).unwrap()
 }
 

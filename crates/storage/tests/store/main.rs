@@ -1,6 +1,7 @@
 //! The store against its contract, on a real disk.
 
 mod bad_blocks;
+mod bad_memory;
 mod checkpoints;
 mod damage;
 mod fixture;

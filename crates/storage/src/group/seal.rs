@@ -1,0 +1,33 @@
+//! The checksum that an overflow row carries from the moment that it is made.
+//!
+//! RocksDB's checksums begin when a table is written and end when a block is read, but a row spends most of its
+//! time in memory before and after that. So each value is *sealed*: it ends with a checksum of itself and of its key.
+//! It keeps that seal in memory, in the tables and in the cache, and every read checks it.
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Error;
+
+/// How much longer a seal makes a value.
+pub const BYTES: usize = 8;
+
+/// What follows the value of this row.
+pub fn of(key: &[u8], value: &[u8]) -> [u8; BYTES] {
+    xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
+}
+
+/// A value with its seal.
+pub fn sealed(key: &[u8], value: &[u8]) -> Vec<u8> {
+    [value, &of(key, value)].concat()
+}
+
+/// The value without its seal, unless either has changed, or the key has.
+pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
+    let (value, seal) = sealed.split_last_chunk()?;
+    (*seal == of(key, value)).then_some(value)
+}
+
+/// The error for rows that have failed a check.
+pub fn broken() -> Error {
+    Error::GroupDamaged("a row no longer matches its checksum, so this machine's memory may be faulty".into())
+}
