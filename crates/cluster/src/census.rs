@@ -44,4 +44,11 @@ impl Census {
         let mut occupants = map.occupants(shard, region).filter(|&node| !map.is_retired(node));
         occupants.any(|node| self.replica(node, shard).is_some_and(|it| it.status == ReplicaStatus::Good))
     }
+
+    /// Whether the region's replica is in good standing, and is a copy of every one of the shard's groups.
+    pub fn is_whole(&self, map: &ClusterMap, shard: Shard, region: RegionId) -> bool {
+        let is_whole = |it: &ReplicaState| it.status == ReplicaStatus::Good && !it.has_damage;
+        let mut occupants = map.occupants(shard, region).filter(|&node| !map.is_retired(node));
+        occupants.any(|node| self.replica(node, shard).is_some_and(is_whole))
+    }
 }

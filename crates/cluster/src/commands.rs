@@ -172,7 +172,8 @@ impl ClusterMap {
     }
 
     /// An acknowledged write is on a majority of the disks. So a node can have the last copy of one only if it
-    /// still counts as its region's replica, and fewer than a majority of the other replicas are known to be in good standing.
+    /// still counts as its region's replica, and fewer than a majority of the other replicas are known to be in good standing
+    /// and free of damage.
     fn validate_retirement(&self, name: &str, census: &Census) -> Result<(), String> {
         let id = self.find(name)?;
         if self.is_retired(id) {
@@ -198,15 +199,15 @@ impl ClusterMap {
                 && (is_named(shard) || census.replicas(shard).any(is_relied_on));
 
             let doubtful: Vec<RegionId> =
-                id.region.others().filter(|&region| !census.is_good(self, shard, region)).collect();
+                id.region.others().filter(|&region| !census.is_whole(self, shard, region)).collect();
             if counts && doubtful.len() >= REGIONS - MAJORITY {
                 let holders =
                     doubtful.iter().filter_map(|region| self.member(self.holders(shard)[region.index()]));
                 let holders: Vec<&str> = holders.map(|member| member.name.as_str()).collect();
                 return Err(format!(
                     "{name} could hold the last copy of a write in shard {}, because the copies of {} are empty, \
-                     recovering, retired or silent. Bring {name} back if you can, or wait until the others are in \
-                     good standing. If its disk really is lost, start it with an empty one: the shard then \
+                     damaged, recovering, retired or silent. Bring {name} back if you can, or wait until the others are \
+                     whole and in good standing. If its disk really is lost, start it with an empty one: the shard then \
                      recovers by itself if it can, and otherwise `quorate cluster salvage` brings it back",
                     shard.0,
                     holders.join(", ")

@@ -128,4 +128,19 @@ mod tests {
         assert_eq!((replace(0, two), replace(1, two), replace(1, two)), (Ok(()), Ok(()), Ok(())));
         assert!(replace(2, &silent[2..]).unwrap_err().contains("last copy"));
     }
+
+    #[test]
+    fn a_replica_with_a_damaged_group_does_not_count_as_a_copy() {
+        let map = cluster(2, 16);
+        let [silent, one, other, ..] = RegionId::ALL.map(|region| NodeId { region, number: 0 });
+        let replace = |damaged: &[NodeId]| {
+            let mut census = healthy_but_for(&map, &[silent]);
+            for node in damaged {
+                census.0.get_mut(node).unwrap().replicas.values_mut().for_each(|it| it.has_damage = true);
+            }
+            map.validate(&Command::Replace { node: name(silent.region, 0), with: None }, &census)
+        };
+        assert_eq!(replace(&[one]), Ok(()));
+        assert!(replace(&[one, other]).unwrap_err().contains("last copy"));
+    }
 }

@@ -38,6 +38,7 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
         is_confirmed: true,
         needs_salvage: false,
         is_obsolete: false,
+        has_damage: false,
     };
     let holdings = |id: NodeId| {
         let held = map.shards().filter(|&shard| map.holders(shard).contains(&id));

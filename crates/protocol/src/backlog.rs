@@ -20,6 +20,8 @@ pub(crate) struct Backlog {
     pub admitted: BTreeMap<GroupId, Slot>,
     /// The admitted groups that a client has asked for. They are fetched at once, outside the budget.
     demanded: BTreeSet<GroupId>,
+    /// The groups that lack decided slots which no peer can send. They take no place among the admitted ones.
+    pub stranded: BTreeSet<GroupId>,
     pub fetched_bytes: u64,
     /// Until this time, more pages are expected of summaries that reads are waiting for. Catch-up holds back
     /// for them.
@@ -61,6 +63,7 @@ impl Backlog {
     pub fn forget(&mut self, is_gone: impl Fn(GroupId) -> bool) {
         self.admitted.retain(|&group, _| !is_gone(group));
         self.demanded.retain(|&group| !is_gone(group));
+        self.stranded.retain(|&group| !is_gone(group));
     }
 
     pub fn item(&mut self, peer: NodeId, item: FetchItem) {

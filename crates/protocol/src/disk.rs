@@ -26,6 +26,44 @@ pub struct AcceptorState {
     /// The batch that last recorded a vote. A summary lists the groups in which this is later than the peer's
     /// cursor.
     pub touched: Seq,
+    /// The log is decided up to here, although this replica may have neither applied those slots nor kept its votes
+    /// in them. It is set by a recovery that no peer could send them to, and stands in for the votes as a head does.
+    pub decided: Option<Landmark>,
+}
+
+impl AcceptorState {
+    /// The head of all that a replica which has applied `head` knows to be decided, and may have no vote in.
+    pub fn decided_beyond(&self, head: Head) -> Head {
+        self.decided
+            .map(|decided| decided.head)
+            .filter(|decided| decided.applied > head.applied)
+            .unwrap_or(head)
+    }
+}
+
+/// A head that some replica has reached, and the hash of the log that led there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Landmark {
+    /// That replica's head.
+    pub head: Head,
+    /// As in [`LogDigest`].
+    pub hash: u64,
+}
+
+impl Landmark {
+    pub(crate) fn digest(self) -> LogDigest {
+        LogDigest { slot: self.head.applied, hash: self.hash }
+    }
+}
+
+/// A running hash of a group's entries alone, up to a slot that has been released. Unlike a [`Digest`], it does not
+/// depend on the rows, so a damaged copy still knows it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogDigest {
+    /// The slot of the last entry that it covers.
+    pub slot: Slot,
+    /// The hash, which only the [`Disk`] can compute.
+    pub hash: u64,
 }
 
 /// How far a group's log has been applied.
@@ -86,6 +124,13 @@ pub struct Stored {
     pub head: Head,
     /// The replica's votes in the slots after `head.applied`, in order.
     pub votes: Vec<Vote>,
+}
+
+impl Stored {
+    /// The last slot that the replica knows to be decided, and in which it may therefore have no vote.
+    pub fn decided(&self) -> Slot {
+        self.acceptor.decided_beyond(self.head).applied
+    }
 }
 
 /// The node that holds a region's replica of a shard, with the incarnation under which it does.
@@ -354,7 +399,8 @@ pub trait Disk {
     /// Saves the group's entities durably where an operator can read them, and nothing deletes them.
     fn keep_aside(&self, group: GroupId) -> Result<(), Self::Error>;
 
-    /// An applied entry, unless it has been trimmed. The log may be trimmed at any time.
+    /// An applied entry, unless it has been trimmed. The log may be trimmed at any time, except for that of a
+    /// group which is known to be damaged.
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Self::Error>;
 
     /// Visits the applied entries of these slots in order, until one has been trimmed. It gives what
@@ -371,6 +417,12 @@ pub trait Disk {
             }
         }
         Ok(())
+    }
+
+    /// The hash of the group's log up to `slot`, with the entries `later` added to it. It is `None` if that slot has
+    /// not been applied, or if the one after it has been trimmed. A disk whose rows are never damaged needs none.
+    fn log_digest(&self, _group: GroupId, _slot: Slot, _later: &[Entry]) -> Result<Option<u64>, Self::Error> {
+        Ok(None)
     }
 
     /// Returns a page of the group's state, of about a megabyte at most: the first page of a new transfer, or

@@ -9,9 +9,9 @@ use crate::divergence::Purpose;
 use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head,
-    History, Instant, Items, ListGroups, Need, NodeId, Page, Shard, ShardMessage, Slot, SlotDigest, Stored,
-    Tenant, TxnId,
+    Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History, Instant,
+    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, RegionSet, Shard, ShardMessage, Slot,
+    SlotDigest, Stored, Tenant, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -62,6 +62,13 @@ pub(crate) enum Work {
         group: GroupId,
         purpose: Purpose,
     },
+    /// Finds out whether these entries, in the slots that follow `after`, give the log that digest.
+    Prove {
+        group: GroupId,
+        after: Slot,
+        entries: Vec<Entry>,
+        hash: u64,
+    },
     Install {
         group: GroupId,
         page: Box<Page>,
@@ -102,10 +109,17 @@ pub(crate) enum Finished {
         purpose: Purpose,
         history: History,
     },
+    /// Has the entries that have proved to be the chosen ones, which may be none.
+    Proved {
+        group: GroupId,
+        after: Slot,
+        entries: Vec<Entry>,
+    },
     FetchAnswered {
         peer: NodeId,
         fetched: Vec<(GroupId, Fetched)>,
-        needs: Vec<Need>,
+        /// The `need` and the `after` of each item.
+        needs: Vec<(Need, Slot)>,
         background: bool,
     },
     GroupsListed {
@@ -243,6 +257,7 @@ impl Job {
             | Work::FetchReply { background, .. } => background,
             Work::Apply { .. } => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
+            Work::Prove { .. } => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
         }
     }
@@ -336,6 +351,14 @@ impl Job {
             Work::ReadHistory { group, purpose } => {
                 Finished::HistoryRead { group, purpose, history: disk.history(group)? }
             }
+            Work::Prove { group, after, mut entries, hash } => {
+                if disk.log_digest(group, after, &entries)? != Some(hash)
+                    && !Rule::VotesMustMatchTheLog.is_off()
+                {
+                    entries.clear();
+                }
+                Finished::Proved { group, after, entries }
+            }
             Work::ApplyInBulk(advances) => {
                 let each = advances.iter().zip(disk.advance_in_bulk(&advances, false)?);
                 Finished::WrittenInBulk(
@@ -347,7 +370,7 @@ impl Job {
                 Finished::Written(Written::installed(group, &page))
             }
             Work::FetchReply { peer, items, background } => {
-                let needs = items.iter().map(|item| item.need).collect();
+                let needs = items.iter().map(|item| (item.need, item.after)).collect();
                 Finished::FetchAnswered { peer, needs, fetched: answer_fetch(disk, items)?, background }
             }
             Work::ListGroups { peer, shard, request, last } => Finished::GroupsListed {
@@ -385,11 +408,11 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
 /// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
-    let Stored { acceptor: AcceptorState { promise, .. }, head: Head { applied, .. }, .. } =
-        disk.load(item.group)?;
+    let Stored { acceptor, head, .. } = disk.load(item.group)?;
+    let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {
-        return Ok(Fetched::Nothing);
+        return report_missing(disk, item, head, decided);
     }
     let limit = if item.need == Need::MoreEntries { LONG_REPLY_BYTES } else { REPLY_BYTES };
     let entries = || {
@@ -417,6 +440,42 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
     }
     match disk.export(item.group, item.page.as_ref())? {
         Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None }),
-        None => Ok(entries()?.unwrap_or(Fetched::Nothing)),
+        None => match entries()? {
+            Some(entries) => Ok(entries),
+            None if takes_entries => report_missing(disk, item, head, decided),
+            None => Ok(Fetched::Nothing),
+        },
     }
+}
+
+/// The answer of a replica that has nothing to send. If it knows that later slots are decided, it says so, with the
+/// digests of the log against which the votes on those slots can be checked.
+fn report_missing<D: Disk>(
+    disk: &D,
+    item: &FetchItem,
+    head: Head,
+    decided: Option<Landmark>,
+) -> Result<Fetched, D::Error> {
+    let hash = |slot| disk.log_digest(item.group, slot, &[]);
+    let own = if head.applied > item.after {
+        hash(head.applied)?.map(|hash| Landmark { head, hash })
+    } else {
+        None
+    };
+    let known = || own.into_iter().chain(decided).filter(|it| it.head.applied > item.after);
+    let (Some(mut nearest), Some(furthest)) =
+        (known().map(Landmark::digest).min(), known().max_by_key(|it| it.head.applied))
+    else {
+        return Ok(Fetched::Nothing);
+    };
+    // The log is trimmed from its beginning, so the first slot that has a digest is found by halving.
+    let mut without = item.after;
+    while own.is_some() && nearest.slot.since(without) > 1 {
+        let slot = Slot(without.0 + nearest.slot.since(without) / 2);
+        match hash(slot)? {
+            Some(hash) => nearest = LogDigest { slot, hash },
+            None => without = slot,
+        }
+    }
+    Ok(Fetched::Missing { nearest, furthest, futile: RegionSet::NONE })
 }

@@ -70,7 +70,7 @@ pub(crate) fn drop_known<D: Disk>(disk: &D, items: Items) -> Result<Items, D::Er
             Items::Summary(keep_news(disk, items, |&slot, _, head| slot > head.applied)?)
         }
         Items::Inventory(items) => Items::Inventory(keep_news(disk, items, |theirs, acceptor, head| {
-            theirs.head.applied > head.applied
+            theirs.decided() > head.applied
                 || theirs.acceptor.promise > acceptor.promise
                 || !theirs.votes.is_empty()
         })?),

@@ -4,8 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, Head, History, Holder, Instant, NodeId, Page, REGIONS,
-    ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, Head, History, Holder, Instant, Landmark, LogDigest,
+    NodeId, Page, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored,
+    Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -164,7 +165,7 @@ pub enum GroupMessage {
     /// Asks for a promise. The sender has released the slots up to `released`, so it needs no votes on them.
     Prepare { ballot: Ballot, released: Slot },
     /// Answers `Prepare`. `votes` are all of the sender's votes after both its `head` and `released`, which is
-    /// copied from the Prepare.
+    /// copied from the Prepare. The head also covers the slots that the sender only knows to be decided.
     Promise { ballot: Ballot, released: Slot, head: Head, votes: Vec<PromisedVote> },
     /// Asks for the entry of a vote that the listener's promise named without it.
     AskEntry { slot: Slot, ballot: Ballot },
@@ -265,6 +266,15 @@ pub enum Fetched {
     },
     /// The sender is no further on, or the transfer has expired.
     Nothing,
+    /// The sender knows that later slots are decided, and can send neither their entries nor a state.
+    Missing {
+        /// The digest of the log at the first of those slots for which the sender has one.
+        nearest: LogDigest,
+        /// The last of them.
+        furthest: Landmark,
+        /// The regions whose replicas the sender has found to have no readable state beyond the listener's.
+        futile: RegionSet,
+    },
     /// The reply was full. Ask again.
     Later,
 }
@@ -290,7 +300,7 @@ impl Fetched {
         24 + match self {
             Fetched::Entries { entries, .. } => entries.iter().map(Entry::size).sum(),
             Fetched::Page { page, .. } => page.rows.len(),
-            Fetched::Nothing | Fetched::Later => 0,
+            Fetched::Nothing | Fetched::Missing { .. } | Fetched::Later => 0,
         }
     }
 }

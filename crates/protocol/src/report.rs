@@ -118,6 +118,8 @@ pub struct ReplicaState {
     pub needs_salvage: bool,
     /// The copy is from before a salvage that it had no part in, and will never be used again.
     pub is_obsolete: bool,
+    /// The replica is no copy of some of the shard's groups: it cannot read them, or no peer can send them to it.
+    pub has_damage: bool,
 }
 
 /// A group that takes many transactions at once.
@@ -193,6 +195,9 @@ events! {
     GroupRepaired "group_repaired",
     GroupDamaged "group_damaged",
     DamageRepaired "damaged_group_repaired",
+    ProvedByDigest "vote_proved_by_digest",
+    LeftMissing "group_left_missing",
+    PeerPassedOver "recovery_passed_over_a_peer",
 }
 
 #[derive(Clone, Debug)]

@@ -107,6 +107,12 @@ rules! {
     HeadNeverFalls,
     /// A replica whose rows are damaged takes no outcome and no digest from the slots that it passes.
     DamagedCopyDecidesNothing,
+    /// Votes stand in for entries that nobody can send only if they give the digest of the log that was applied.
+    VotesMustMatchTheLog,
+    /// A replica that recovers without some decided slots goes on reporting them as decided.
+    MissingSlotsStayDecided,
+    /// A move leaves a group behind only if the old node has no better copy of it than the new one.
+    MoveKeepsTheLastCopy,
 }
 
 #[cfg(feature = "sabotage")]

@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::ControlFlow;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -26,8 +27,10 @@ pub struct Group {
     pub installed: Slot,
     /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
     pub is_damaged: bool,
-    /// The last entries up to the head, each with the digest before it.
-    log: VecDeque<(Entry, Digest)>,
+    /// A running hash of all the entries up to the head.
+    log_digest: u64,
+    /// The last entries up to the head, each with the digest and the log's digest before it.
+    log: VecDeque<(Entry, Digest, u64)>,
 }
 
 /// No two wrong executions are wrong in the same way.
@@ -43,7 +46,7 @@ impl Group {
     }
 
     fn history(&self) -> History {
-        let earlier = self.log.iter().rev().map(|(_, digest)| *digest);
+        let earlier = self.log.iter().rev().map(|(_, digest, _)| *digest);
         let digests = std::iter::once(self.digest())
             .chain(earlier)
             .take(if self.is_damaged { 0 } else { History::MAX_DIGESTS })
@@ -56,13 +59,18 @@ impl Group {
     }
 }
 
+fn chain(log_digest: u64, entry: &Entry) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one((log_digest, entry))
+}
+
 /// One atomic change.
 #[derive(Clone, Debug)]
 pub enum Change {
     Batch(Batch),
     /// With the mistake that it makes in its first entry, if any.
     Apply(GroupId, Vec<Entry>, Head, Option<Mistake>),
-    Install(GroupId, Rows, Head, Mistake),
+    /// With the digest of the state's log.
+    Install(GroupId, Rows, Head, Mistake, u64),
     /// The disk finds that it cannot read some of the group's rows.
     Damage(GroupId),
 }
@@ -92,13 +100,14 @@ impl Image {
                     let decided = decided(group.head, entry);
                     outcomes.extend(decided.iter().map(|txn| Some(group.rows.apply(slot, txn))));
                     outcomes.extend(entry.txns[decided.len()..].iter().map(|_| None));
-                    group.log.push_back((entry.clone(), group.digest()));
+                    group.log.push_back((entry.clone(), group.digest(), group.log_digest));
+                    group.log_digest = chain(group.log_digest, entry);
                     group.mistake = mistake.unwrap_or(group.mistake);
                     group.head = group.head.after(entry);
                 }
                 group.head = *head;
             }
-            Change::Install(group, rows, head, mistake) => {
+            Change::Install(group, rows, head, mistake, log_digest) => {
                 let group = self.groups.entry(*group).or_default();
                 assert!(
                     head.applied >= group.head.applied,
@@ -106,7 +115,7 @@ impl Image {
                 );
                 (group.rows, group.head) = (rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
-                group.is_damaged = false;
+                (group.is_damaged, group.log_digest) = (false, *log_digest);
                 group.log.clear();
             }
             Change::Damage(group) => self.groups.entry(*group).or_default().is_damaged = true,
@@ -151,11 +160,15 @@ impl Image {
         self.groups.get(&group).map_or(Slot(0), |group| group.head.applied)
     }
 
+    /// The last slot that a Prepare would be told is decided.
+    pub fn decided(&self, group: GroupId) -> Slot {
+        self.groups.get(&group).map_or(Slot(0), |group| group.acceptor.decided_beyond(group.head).applied)
+    }
+
     /// Whether a Prepare would find `entry` in `slot` here, or be told that the slot is decided.
     pub fn holds(&self, group: GroupId, slot: Slot, entry: &Entry) -> bool {
-        self.groups.get(&group).is_some_and(|group| {
-            slot <= group.head.applied || group.votes.get(&slot).is_some_and(|vote| vote.entry == *entry)
-        })
+        let vote = self.groups.get(&group).and_then(|group| group.votes.get(&slot));
+        slot <= self.decided(group) || vote.is_some_and(|vote| vote.entry == *entry)
     }
 
     pub fn saved(&self, counter: Option<Stamp>) -> Saved {
@@ -184,7 +197,7 @@ pub struct Drive {
     pub next_mistake: Option<Mistake>,
     /// The copies that were kept aside, by group.
     pub kept: Vec<(GroupId, Mistake)>,
-    exports: BTreeMap<u64, (GroupId, Head, Rows, Mistake)>,
+    exports: BTreeMap<u64, (GroupId, Head, Rows, Mistake, u64)>,
     next_export: u64,
     /// The rows so far, and the `from` that the next page must have.
     staged: BTreeMap<GroupId, (Rows, Option<Bytes>)>,
@@ -220,9 +233,10 @@ impl Drive {
             Drive { pages_installed: self.pages_installed, kept: std::mem::take(&mut self.kept), ..restored };
     }
 
-    /// Keeps only the last `keep` entries of each log.
+    /// Keeps only the last `keep` entries of each log, except in the groups that are known to be damaged.
     pub fn trim(&mut self, keep: usize) {
-        for group in self.visible.groups.values_mut().chain(self.durable.groups.values_mut()) {
+        let groups = self.visible.groups.values_mut().chain(self.durable.groups.values_mut());
+        for group in groups.filter(|group| !group.is_damaged) {
             group.log.drain(..group.log.len().saturating_sub(keep));
         }
     }
@@ -243,11 +257,14 @@ impl Drive {
             None => {
                 let state = self.visible.groups.get(&group).cloned().unwrap_or_default();
                 self.next_export += 1;
-                self.exports.insert(self.next_export, (group, state.head, state.rows, state.mistake));
+                self.exports.insert(
+                    self.next_export,
+                    (group, state.head, state.rows, state.mistake, state.log_digest),
+                );
                 (self.next_export, 0)
             }
         };
-        let (_, head, rows, mistake) =
+        let (_, head, rows, mistake, log_digest) =
             self.exports.get(&export).filter(|(exported, ..)| *exported == group)?;
         let end = rows.0.len().min(start + self.rows_per_page);
         let next = (end < rows.0.len()).then(|| {
@@ -256,7 +273,10 @@ impl Drive {
             next.put_u64(end as u64);
             next.into()
         });
-        let rows = [&mistake.to_be_bytes()[..], &Rows::encode(&rows.0[start..end])].concat().into();
+        let rows =
+            [&mistake.to_be_bytes()[..], &log_digest.to_be_bytes(), &Rows::encode(&rows.0[start..end])]
+                .concat()
+                .into();
         Some(Page { head: *head, from: from.cloned(), next, rows })
     }
 
@@ -265,13 +285,13 @@ impl Drive {
         let (mut rows, expected) = staged.unwrap_or_default();
         assert_eq!(page.from, expected, "disk: a page does not follow the one before it");
         let mut content = &page.rows[..];
-        let mistake = content.get_u32();
+        let (mistake, log_digest) = (content.get_u32(), content.get_u64());
         rows.extend_from(content);
         self.pages_installed += 1;
         if page.next.is_some() {
             self.staged.insert(group, (rows, page.next.clone()));
         } else {
-            self.change(Change::Install(group, rows, page.head, mistake));
+            self.change(Change::Install(group, rows, page.head, mistake, log_digest));
         }
     }
 }
@@ -357,9 +377,17 @@ impl Disk for Lent<'_> {
     fn entry(&self, group: GroupId, slot: Slot) -> Result<Option<Entry>, Infallible> {
         let entry = |group: &Group| {
             let back = group.head.applied.0.checked_sub(slot.0)?;
-            group.log.iter().nth_back(back as usize).map(|(entry, _)| entry.clone())
+            group.log.iter().nth_back(back as usize).map(|(entry, ..)| entry.clone())
         };
         Ok(self.0.borrow().visible.groups.get(&group).and_then(entry))
+    }
+
+    fn log_digest(&self, group: GroupId, slot: Slot, later: &[Entry]) -> Result<Option<u64>, Infallible> {
+        let (drive, nothing) = (self.0.borrow(), Group::default());
+        let group = drive.visible.groups.get(&group).unwrap_or(&nothing);
+        let mut digests = std::iter::once(group.log_digest).chain(group.log.iter().rev().map(|it| it.2));
+        let digest = group.head.applied.0.checked_sub(slot.0).and_then(|back| digests.nth(back as usize));
+        Ok(digest.map(|digest| later.iter().fold(digest, chain)))
     }
 
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>, Infallible> {

@@ -37,6 +37,8 @@ impl Log {
 pub struct Oracle {
     /// The groups in which some replica has executed an entry wrongly. No other group may ever be stopped.
     pub misapplied: FxHashSet<GroupId>,
+    /// The groups of which some copy has been damaged. No other group may ever be lost.
+    pub damaged: FxHashSet<GroupId>,
     pub logs: BTreeMap<GroupId, Log>,
     /// The highest ballot under which anybody has led each group.
     pub leaders: BTreeMap<GroupId, Ballot>,

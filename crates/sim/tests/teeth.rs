@@ -62,6 +62,10 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),
         HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
         DamagedCopyDecidesNothing => ("damage/damage_that_an_apply_finds_gives_no_outcome", Some("outcome")),
+        VotesMustMatchTheLog => ("damage/votes_that_lost_are_not_applied", Some("agreement")),
+        MissingSlotsStayDecided => ("damage/a_lost_group_holds_up_no_recovery", LOST),
+        // The checks allow damage to take a group, so the script can only show that the move goes ahead.
+        MoveKeepsTheLastCopy => ("damage/a_move_keeps_the_last_readable_copy", None),
         StopWhenSuperseded => ("recovery/a_zombie_stops", STALE),
     }
 }

@@ -20,7 +20,7 @@ use quorate_protocol::Shard;
 use rocksdb::WriteBatch;
 
 use crate::damage::mark;
-use crate::engine::layout::{self, Family, Generation};
+use crate::engine::layout::{self, Family, Generation, State};
 use crate::engine::reader::{Reach, Tables};
 use crate::engine::tuning;
 use crate::group::record::GroupRecord;
@@ -118,7 +118,7 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
     }
     let mut groups = Vec::from_iter(changes.groups.iter().map(|(group, changes)| (*group, changes)));
     groups.sort_unstable_by_key(|(group, _)| u128::from_be_bytes(group.0));
-    let (mut buffer, mut small) = (Vec::new(), [0; 128]);
+    let (mut buffer, mut small) = (Vec::new(), [0; 128 + 2 * size_of::<State>()]);
     for (group, changes) in groups {
         match family {
             Family::Groups => {
@@ -127,7 +127,7 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
                     batch.put_cf(handle, layout::acceptor_key(group), value);
                 }
                 if let Some(record) = &changes.record {
-                    let value = postcard::to_slice(&record.state.head, &mut small).expect("a head is small");
+                    let value = postcard::to_slice(&record.state, &mut small).expect("a state is small");
                     batch.put_cf(handle, layout::head_key(group), value);
                 }
             }

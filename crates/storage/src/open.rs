@@ -152,7 +152,8 @@ fn drop_applied_votes(parts: &Parts) -> Result<()> {
         groups.sort_unstable();
         for group in groups {
             let head = memory.with_record(group, |record| record.state.head);
-            let head = head.map_or_else(|| memory.tables.within(Reach::Disk).head(group), Ok)?;
+            let head =
+                head.map_or_else(|| memory.tables.within(Reach::Disk).state(group).map(|it| it.head), Ok)?;
             memory.metadata.drop_votes_through(group, head.applied);
         }
     }

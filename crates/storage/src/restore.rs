@@ -241,7 +241,7 @@ impl Source {
         (record.state.pointers, record.state.last_entry) = Default::default();
         output.put(Family::Records, &group.0, &record.encoded())?;
         output.put(Family::Groups, &layout::acceptor_key(group), &layout::encode(&acceptor_state))?;
-        output.put(Family::Groups, &layout::head_key(group), &layout::encode(&view.head()))?;
+        output.put(Family::Groups, &layout::head_key(group), &layout::encode(&record.state))?;
 
         let (old, mut new) = (self.parts.memory_of(group), output.parts.memory_of(group));
         new.metadata.stopped.extend(old.metadata.stopped.get(&group).map(|stop| (group, *stop)));

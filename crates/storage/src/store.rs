@@ -247,6 +247,11 @@ impl Disk for Store {
         Ok(())
     }
 
+    fn log_digest(&self, group: GroupId, slot: Slot, later: &[Entry]) -> Result<Option<u64>> {
+        let history = self.parts.history(group, load::state(&self.parts, group, Reach::Disk)?);
+        Ok(history.log_digest(slot).map(|digest| later.iter().fold(digest, layout::chain_entry)))
+    }
+
     fn export(&self, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
         match self.parts.exports.page(&self.parts, group, from) {
             Err(Error::GroupDamaged(_)) => Ok(None),

@@ -110,6 +110,7 @@ impl Replicas {
             is_confirmed,
             needs_salvage: false,
             is_obsolete: false,
+            has_damage: false,
         })
     }
 

@@ -59,6 +59,8 @@ struct Dispute {
     /// The replicas that this replica may take a state from, in place of its own.
     sources: RegionSet,
     round: Option<Round>,
+    /// For each replica that answered the last round, how far its readable state goes. It is 0 for a damaged copy.
+    readable: [Option<Slot>; crate::REGIONS],
     /// When the last round began.
     asked: Instant,
     /// A difference has been reported since then, which that round's answers may be too old to show.
@@ -111,6 +113,22 @@ impl Disputes {
     /// How many groups are stopped because their copies here are damaged.
     pub fn count_damaged(&self) -> usize {
         self.open.values().filter(|dispute| dispute.is_damaged).count()
+    }
+
+    /// Whether this replica's copy of any of these groups is damaged.
+    pub fn has_damage(&self, groups: std::ops::RangeInclusive<GroupId>) -> bool {
+        self.open.range(groups).any(|(_, dispute)| dispute.is_damaged)
+    }
+
+    /// If this replica's copy is damaged: the regions that are known to have no readable state beyond that slot.
+    pub fn unreadable_beyond(&self, group: GroupId, slot: Slot) -> Option<RegionSet> {
+        let readable = self.open.get(&group).filter(|dispute| dispute.is_damaged)?.readable;
+        Some(
+            RegionSet::ALL
+                .iter()
+                .filter(|it| readable[it.index()].is_some_and(|last| last <= slot))
+                .collect(),
+        )
     }
 
     /// Whether a crash could not take back the group's stop.
@@ -246,6 +264,10 @@ impl Env {
         let stop = match (dispute.reason(), accounts.refute(own)) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
+                    let last = |it: &Account| {
+                        if it.history.digests.is_empty() { Slot(0) } else { it.history.applied }
+                    };
+                    dispute.readable = accounts.0.each_ref().map(|account| account.as_ref().map(last));
                     let ruling = dispute.stop;
                     let is_allowed =
                         |region| !matches!(ruling, Some(Stop::Overruled(chosen)) if chosen != region);

@@ -37,7 +37,7 @@ impl Group {
             PromisedVote { slot, ballot, entry: (bytes <= cx.env.settings.large_entry).then_some(entry) }
         };
         let votes = votes.into_iter().map(report).collect();
-        let reply = GroupMessage::Promise { ballot, released, head: self.state.head, votes };
+        let reply = GroupMessage::Promise { ballot, released, head: self.decided(), votes };
         cx.env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, Message::Group(self.id, reply)));
     }
 
@@ -93,7 +93,7 @@ impl Group {
     /// no majority.
     pub(super) fn merge_copy(&mut self, cx: &mut Cx, theirs: Stored) {
         let before = self.state.acceptor;
-        self.learner.learn_of(theirs.head.applied);
+        self.learner.learn_of(theirs.decided());
         if !Rule::CopyPromises.is_off() {
             self.hear_ballot(cx, theirs.acceptor.promise);
             self.promise(theirs.acceptor.promise);

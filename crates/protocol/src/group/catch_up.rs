@@ -9,12 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Group;
+use super::missing::Missing;
 use crate::context::Cx;
 use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionSet, Slot, Stop,
+    Entry, FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionSet,
+    Slot, Stop,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -23,10 +25,16 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing to send, fetches are at least this far apart.
 const PAUSE: Duration = Duration::from_millis(200);
+/// A repair may keep a group from being written for this long.
+const GIVE_WAY_AFTER: Duration = Duration::from_secs(6);
 const PEERS: u32 = REGIONS as u32 - 1;
 /// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
 /// state.
 const LAST_RESORT_AFTER: u32 = 4 * PEERS;
+/// After this many, it has asked every peer for any state too. A group that lacks decided slots is then stranded.
+const STRANDED_AFTER: u32 = LAST_RESORT_AFTER + PEERS;
+/// The fetches of a stranded group are at least this far apart.
+const STRANDED_PAUSE: Duration = Duration::from_millis(600);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
@@ -47,6 +55,10 @@ pub(super) struct CatchUp {
     is_disputed: bool,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
+    /// Since when that repair has been in the way of a vote that the group needs.
+    needed_since: Option<Instant>,
+    /// Set once a peer has said that later slots are decided, and that it cannot send them.
+    pub missing: Option<Box<Missing>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +85,11 @@ impl CatchUp {
 
     pub fn is_repairing(&self) -> bool {
         self.repair_sources != RegionSet::NONE
+    }
+
+    /// Whether the group lacks decided slots, and has asked every peer for them several times.
+    pub fn is_stranded(&self) -> bool {
+        self.missing.is_some() && self.misses >= STRANDED_AFTER && !self.is_repairing()
     }
 
     /// Begins, changes or ends a repair. It drops whatever is under way, because a repair takes pages that
@@ -105,6 +122,7 @@ impl Group {
         self.catch_up.misses = 0;
         self.catch_up.mute = RegionSet::NONE;
         self.catch_up.not_before = Instant::default();
+        self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
         let least = self.least_useful_state();
         self.catch_up.transfer.take_if(|transfer| transfer.upto < least);
     }
@@ -123,14 +141,16 @@ impl Group {
 
     /// Whether the group is only part of the backlog, with no client waiting for it.
     pub(super) fn is_background(&self, cx: &Cx) -> bool {
-        !self.has_clients() && cx.env.backlog.admitted.contains_key(&self.id)
+        !self.has_clients() && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded())
     }
 
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
         if self.catch_up.is_repairing() {
             // One bad block can damage hundreds of groups, so their repairs share the budget of catching up.
             let is_damaged = cx.env.disputes.stop(self.id) == Some(Stop::Damaged);
-            return self.fetch(cx, is_damaged || self.catch_up.is_transferring());
+            // One that has begun to cost votes does not, since other replicas of the group may be repairing too.
+            let can_wait = is_damaged || self.catch_up.is_transferring();
+            return self.fetch(cx, can_wait && !self.learner.has_declined());
         }
         if self.learner.heard <= self.learner.released.applied {
             (self.catch_up.asked, self.catch_up.has_more_entries) = (None, false);
@@ -143,7 +163,10 @@ impl Group {
         // like this, so they join the backlog, or they would all fetch at once when there is room again.
         let has_no_room = |share| self.learner.has_declined() || self.learner.ready_bytes > share;
         if cx.env.unapplied_share.is_some_and(has_no_room) && !self.has_clients() {
-            return cx.env.backlog.admit(self.id, self.learner.heard);
+            // A recovery waits for every goal of its shard, so it must have none that only a majority in good standing
+            // could decide. Script: recovery/a_recovery_waits_for_no_undecided_slot
+            let goal = if cx.replica.is_good() { self.learner.heard } else { self.learner.released.applied };
+            return cx.env.backlog.admit(self.id, goal);
         }
         let is_stuck = cx.has_waited(self.progressed, STUCK_AFTER);
         // If only this node's link to a lease region is cut, its peers have released the slot, and can send
@@ -161,10 +184,30 @@ impl Group {
         if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
             cx.env.backlog.admit(self.id, self.learner.heard);
         }
-        // With no replica to spare, nobody can write to the group until this one votes again. So it does not
-        // wait for the budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
-        let is_needed = self.learner.has_declined() && cx.reachable().count() == MAJORITY;
-        self.fetch(cx, !is_needed && (self.is_background(cx) || self.catch_up.is_transferring()));
+        let can_wait = self.is_background(cx) || self.catch_up.is_transferring();
+        self.fetch(cx, can_wait && !self.is_vote_needed(cx));
+    }
+
+    /// Whether a repair holds the released entries back. Otherwise, in a busy group, every state that arrived would be older
+    /// than this replica's own. But a replica that holds too many cannot vote. If that stops the group for long, the
+    /// repair gives way until there is a replica to spare, and ends before then only if the group is calm.
+    /// Script: damage/a_repair_gives_way_to_a_group_that_needs_its_vote
+    pub(super) fn holds_entries_back(&mut self, cx: &Cx) -> bool {
+        if !self.catch_up.is_repairing() {
+            return false;
+        }
+        let is_needed = self.is_vote_needed(cx);
+        let since = &mut self.catch_up.needed_since;
+        let gives_way = since.is_some_and(|since| cx.now().since(since) > GIVE_WAY_AFTER);
+        let goes_on = is_needed || (gives_way && cx.reachable().count() <= MAJORITY);
+        *since = goes_on.then(|| since.unwrap_or(cx.now()));
+        !(gives_way && goes_on)
+    }
+
+    /// With no replica to spare, nobody can write to the group until this one votes again. So it does not wait for the
+    /// budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
+    fn is_vote_needed(&self, cx: &Cx) -> bool {
+        self.learner.has_declined() && cx.reachable().count() == MAJORITY
     }
 
     fn fetch(&mut self, cx: &mut Cx, background: bool) {
@@ -235,16 +278,7 @@ impl Group {
             Fetched::Entries { promise, after, entries, is_partial } => {
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
                 self.adopt_promise(cx, promise);
-                let released = self.learner.released.applied;
-                for entry in
-                    entries.into_iter().skip(released.since(after) as usize).filter(|_| after <= released)
-                {
-                    cx.env.count(Event::EntriesFetched);
-                    self.suspend_silent_lease_regions(cx);
-                    self.learner.push_released(entry);
-                    self.learner.learn_of(self.learner.released.applied);
-                    self.note_progress(cx);
-                }
+                self.take_released(cx, after, entries, Event::EntriesFetched);
             }
             Fetched::Page { promise, page, disputed } => {
                 self.adopt_promise(cx, promise);
@@ -255,9 +289,33 @@ impl Group {
                     self.on_page(cx, peer, page, disputed);
                 }
             }
-            Fetched::Nothing => self.note_miss(cx, was_asked),
+            Fetched::Missing { nearest, furthest, futile } => {
+                self.hear_missing(nearest, furthest, futile);
+                self.on_nothing(cx, peer, was_asked);
+            }
+            Fetched::Nothing => self.on_nothing(cx, peer, was_asked),
             Fetched::Later => {}
         }
+    }
+
+    /// Takes the released entries of the slots that follow `after`, as far as they are news.
+    pub(super) fn take_released(&mut self, cx: &mut Cx, after: Slot, entries: Vec<Entry>, event: Event) {
+        let released = self.learner.released.applied;
+        for entry in entries.into_iter().skip(released.since(after) as usize).filter(|_| after <= released) {
+            cx.env.count(event);
+            self.suspend_silent_lease_regions(cx);
+            self.learner.push_released(entry);
+            self.learner.learn_of(self.learner.released.applied);
+            self.note_progress(cx);
+        }
+    }
+
+    fn on_nothing(&mut self, cx: &mut Cx, peer: NodeId, was_asked: bool) {
+        // A peer whose transfer has expired does have a state to send.
+        if was_asked && self.catch_up.transfer.is_none() && !self.catch_up.is_repairing() {
+            self.try_votes(cx, peer);
+        }
+        self.note_miss(cx, was_asked);
     }
 
     fn note_miss(&mut self, cx: &Cx, was_asked: bool) {
@@ -265,7 +323,8 @@ impl Group {
             let catch_up = &mut self.catch_up;
             (catch_up.transfer, catch_up.has_more_entries) = (None, false);
             catch_up.misses += 1;
-            catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + PAUSE } else { cx.now() };
+            let pause = if catch_up.is_stranded() { STRANDED_PAUSE } else { PAUSE };
+            catch_up.not_before = if catch_up.misses >= PEERS { cx.now() + pause } else { cx.now() };
         }
     }
 
@@ -306,6 +365,7 @@ impl Group {
         if page.next.is_none() {
             cx.env.count(Event::StateInstalled);
             self.learner.leap(page.head);
+            self.catch_up.missing.take_if(|missing| !missing.outlasts(self.learner.released.applied));
             if cx.env.disputes.ruling(self.id).is_some() {
                 return Some(Work::Replace { group: self.id, page });
             }

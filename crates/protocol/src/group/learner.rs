@@ -333,15 +333,14 @@ impl Group {
         }
     }
 
-    /// Starts the next job that changes the group's rows, unless one is running. A repair holds the entries
-    /// back. Otherwise, in a busy group, every state that arrived would be older than this replica's own.
+    /// Starts the next job that changes the group's rows, unless one is running.
     pub(super) fn write_next(&mut self, cx: &mut Cx) {
         if self.learner.is_writing {
             return;
         }
         if let Some(work) = self.take_page(cx) {
             cx.env.start(work);
-        } else if !self.learner.ready.is_empty() && !self.catch_up.is_repairing() {
+        } else if !self.learner.ready.is_empty() && !self.holds_entries_back(cx) {
             self.apply_ready(cx);
         } else {
             return;

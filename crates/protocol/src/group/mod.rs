@@ -3,6 +3,7 @@
 mod acceptor;
 mod catch_up;
 mod learner;
+mod missing;
 mod placement;
 mod proposer;
 mod queue;
@@ -24,10 +25,11 @@ use turns::Turns;
 
 use crate::context::Cx;
 use crate::job::Change;
+use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Ballot, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head, HotGroup,
-    Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
+    AcceptorState, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
+    HotGroup, Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -49,6 +51,8 @@ pub(crate) enum Input {
     /// What a peer holds of the group, for recovery.
     Copy(Stored),
     Fetched(NodeId, Fetched),
+    /// These entries, which follow that slot, have proved to be the chosen ones.
+    Proved(Slot, Vec<Entry>),
     Written(Change),
     /// Time has passed, or a barrier has been passed, so something may have become possible.
     Poll,
@@ -184,6 +188,11 @@ impl Group {
         self.state.head.applied
     }
 
+    /// The head of all that the disk answers for as decided, whether or not it has been applied.
+    pub fn decided(&self) -> Head {
+        self.state.acceptor.decided_beyond(self.state.head)
+    }
+
     pub fn has_clients(&self) -> bool {
         !self.queue.is_empty() || !self.reads.is_empty()
     }
@@ -232,6 +241,7 @@ impl Group {
             Input::Mark(slot) => self.learner.learn_of(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
+            Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
             Input::Message(..) | Input::Copy(_) | Input::Poll => {}
         }
@@ -320,6 +330,7 @@ impl Group {
             self.lead_or_follow(cx, is_poll, is_review);
         }
         self.fetch_if_behind(cx);
+        self.review_stranding(cx);
         if self.learner.heard <= self.learner.released.applied && self.queue.is_empty() {
             self.progressed = cx.now();
         }

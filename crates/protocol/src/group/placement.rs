@@ -258,7 +258,10 @@ impl Group {
         }
         let wanted = self.wanted_lease_regions(cx);
         if wanted != self.planned_lease_regions() {
-            if cx.env.changes_left > 0 && cx.env.is_well() {
+            // A slot that only damaged copies choose leaves every sound copy behind, so a damaged leader adds none
+            // of its own.
+            let is_damaged = cx.env.disputes.stop(self.id) == Some(crate::Stop::Damaged);
+            if cx.env.changes_left > 0 && cx.env.is_well() && !is_damaged {
                 cx.env.changes_left -= 1;
                 cx.env.count(Event::LeaseRegionsChanged);
                 self.proposer.lease_regions = Some(wanted);

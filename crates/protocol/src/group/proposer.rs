@@ -238,6 +238,7 @@ impl Group {
         let Some(mut campaign) = self.proposer.campaign.take() else { return };
         for (promise, incomplete) in campaign.promises.iter_mut().zip(&mut campaign.incomplete) {
             if let Some(promised) = incomplete.take_if(|promised| promised.complete(&self.learner)) {
+                self.catch_up.missing.iter_mut().for_each(|missing| missing.collect(&promised.votes));
                 *promise = Some(promised);
             }
         }
@@ -262,7 +263,7 @@ impl Group {
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
     /// have been chosen.
     fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
-        let mut inherited = self.learner.released;
+        let mut inherited = furthest(self.learner.released, self.decided());
         let mut votes = self.learner.own_votes();
         for promised in campaign.promises.into_iter().flatten() {
             inherited = furthest(inherited, promised.head);

@@ -87,6 +87,11 @@ impl Groups {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
     }
 
+    /// As [`Group::asked_in_vain`].
+    pub fn asked_in_vain(&self, id: GroupId) -> RegionSet {
+        self.busy.get(&id).map_or(RegionSet::NONE, |busy| busy.group.asked_in_vain())
+    }
+
     pub fn uncache(&mut self, is_gone: impl Fn(GroupId) -> bool) {
         self.cache.retain(|id| !is_gone(id));
     }
@@ -146,7 +151,9 @@ impl Host {
         }
         group.advance(cx, is_poll);
         let Cx { env, replica } = cx;
-        env.backlog.note_applied(id, group.applied());
+        // A replica that is moving in must not leave a group behind on the strength of an earlier attempt.
+        env.backlog
+            .note_applied(id, if replica.has_fenced() { group.decided().applied } else { group.applied() });
         if !replica.barriers.is_empty() {
             self.at_barrier.insert(shard);
         }

@@ -235,7 +235,7 @@ impl Host {
         else {
             return Some(Event::Elsewhere);
         };
-        if env.disputes.stop(group).is_some() {
+        if env.disputes.stop(group).is_some() || env.backlog.stranded.contains(&group) {
             return Some(Event::Elsewhere);
         }
         let is_stale = replica.marks.contains(group) || env.backlog.admitted.contains_key(&group);
@@ -292,8 +292,17 @@ impl Host {
             Finished::HistoryRead { group, purpose, history } => {
                 self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
             }
+            Finished::Proved { group, after, entries } => {
+                if self.groups.is_busy(group) {
+                    self.enter(group, Input::Proved(after, entries));
+                }
+            }
             Finished::FetchAnswered { peer, mut fetched, needs, background } => {
-                for ((group, fetched), need) in fetched.iter_mut().zip(needs) {
+                for ((group, fetched), (need, after)) in fetched.iter_mut().zip(needs) {
+                    if let Fetched::Missing { futile, .. } = fetched {
+                        let damaged = self.env.disputes.unreadable_beyond(*group, after);
+                        *futile = damaged.unwrap_or_else(|| self.groups.asked_in_vain(*group));
+                    }
                     fetched.withhold_if_stopped(self.env.disputes.ruling(*group), need);
                 }
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };

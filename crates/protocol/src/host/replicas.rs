@@ -189,10 +189,15 @@ impl Host {
             replica.least_window = 0;
         }
         let least = if replica.is_good() { replica.least_window } else { MIN_WINDOW };
-        if self.env.backlog.admitted.len() >= self.env.settings.catch_up_window.max(least) {
+        let (admitted, window) = (&self.env.backlog.admitted, self.env.settings.catch_up_window.max(least));
+        // Groups keep their places for as long as their shard lacks a majority. So each shard has a few places of its
+        // own. Script: recovery/the_stuck_groups_of_one_shard_hold_up_no_other
+        let own_places = if replica.is_good() { window.min(1) } else { MIN_WINDOW };
+        let (first, last) = shard.bounds(self.env.settings.shards);
+        if admitted.len() >= window && admitted.range(first..=last).take(own_places).count() == own_places {
             None
         } else if let Some((group, stored)) = replica.copies.pop_front() {
-            self.env.backlog.admit(group, stored.head.applied);
+            self.env.backlog.admit(group, stored.decided());
             Some((group, Input::Copy(stored)))
         } else {
             replica.marks.first().map(|group| (group, Input::Poll))

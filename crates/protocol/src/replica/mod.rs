@@ -405,6 +405,11 @@ impl Replica {
         self.marks.len() + self.copies.len() + env.backlog.admitted.range(first..=last).count()
     }
 
+    fn stranded_groups(&self, env: &Env) -> usize {
+        let (first, last) = self.shard.bounds(env.settings.shards);
+        env.backlog.stranded.range(first..=last).count()
+    }
+
     fn has_stale_groups(&self, env: &Env) -> bool {
         let (first, last) = self.shard.bounds(env.settings.shards);
         !self.marks.is_empty()
@@ -420,7 +425,9 @@ impl Replica {
     }
 
     pub fn state(&self, env: &Env) -> ReplicaState {
+        let (first, last) = self.shard.bounds(env.settings.shards);
         ReplicaState {
+            has_damage: env.disputes.has_damage(first..=last) || self.stranded_groups(env) > 0,
             status: self.status,
             handover: self.handover,
             occupant: self.table[env.me.region.index()],
@@ -437,7 +444,7 @@ impl Replica {
             leased: self.is_leased(env),
             gapless: self.gapless().map(|peer| peer.region).collect(),
             good_peers: self.peers().map(|peer| peer.region).collect(),
-            stale_groups: self.stale_groups(env),
+            stale_groups: self.stale_groups(env) + self.stranded_groups(env),
             waiting_for: self
                 .is_obsolete
                 .then(|| salvage::OBSOLETE.into())

@@ -95,6 +95,11 @@ impl Pull {
         self.stage == Stage::Done
     }
 
+    /// The token of the page that the peer has been asked for and has not sent, if there is one.
+    pub fn awaited(&self) -> Option<u64> {
+        if let Stage::Asked { token, .. } = self.stage { Some(token) } else { None }
+    }
+
     /// The length of the next page, measured in first pages.
     fn length(&self) -> usize {
         if self.from.is_some() { FULL_PAGE } else { 1 }

@@ -25,13 +25,24 @@ pub(super) struct Counted {
     pub recorded: Option<Instant>,
     /// The link has been down, so a request or its answer may be lost.
     pub interrupted: bool,
+    /// If the peer holds the attempt up: the token of the answer that it owes, if any, and since when.
+    pub awaited: Option<(Option<u64>, Instant)>,
 }
 
 impl Counted {
     pub fn new(node: NodeId, claim: &Claim) -> Counted {
         let good = claim.status == ReplicaStatus::Good;
         let &Claim { life, handover, .. } = claim;
-        Counted { node, life, good, handover, is_predecessor: false, recorded: None, interrupted: false }
+        Counted {
+            node,
+            life,
+            good,
+            handover,
+            is_predecessor: false,
+            recorded: None,
+            interrupted: false,
+            awaited: None,
+        }
     }
 }
 
@@ -102,7 +113,11 @@ impl Replica {
             Err(Obstacle::MoveLacksPeers { good: good.len() })
         } else if good.len() >= MAJORITY {
             good.sort_by_key(|peer| {
-                (!env.is_healthy(peer.node), env.links.round_trip(env.now, peer.node.region))
+                (
+                    recovery.stalls[peer.node.region.index()],
+                    !env.is_healthy(peer.node),
+                    env.links.round_trip(env.now, peer.node.region),
+                )
             });
             good.truncate(MAJORITY);
             Ok(good)

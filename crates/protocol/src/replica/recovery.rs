@@ -5,6 +5,8 @@
 //! incarnation was part of has a member among them. That member either acted before the record, and
 //! the copy shows it, or after, and then told its listeners first not to count the old incarnation.
 
+use std::time::Duration;
+
 use super::pull::Pull;
 use super::quorum::{Counted, Loss, Obstacle};
 use super::{Mandate, Replica};
@@ -14,9 +16,13 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, NodeId, REGIONS, RegionId, ReplicaStatus,
-    Scope, Seq, ShardMessage,
+    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, REGIONS, RegionId,
+    ReplicaStatus, Scope, Seq, ShardMessage,
 };
+
+/// A peer that holds an attempt up for this long is passed over, if another can take its place. A new attempt lists every
+/// group again, so the time doubles whenever that peer is passed over, and even among slow peers a recovery ends.
+const PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
@@ -27,6 +33,8 @@ pub(super) struct Recovery {
     begins_after: Seq,
     /// Whether the first, long copy has been made, or is not needed.
     warm: bool,
+    /// How often each region's replica has held an attempt up. Those that have done so least are chosen first.
+    pub stalls: [u8; REGIONS],
     /// A random number that names this attempt.
     token: u64,
     /// The peers that this attempt relies on.
@@ -59,6 +67,7 @@ impl Recovery {
             accepted: None,
             begins_after: env.writer.open(),
             warm: false,
+            stalls: [0; REGIONS],
             token: env.random.draw(),
             counted: Vec::new(),
             drawn: None,
@@ -159,6 +168,12 @@ impl Replica {
         self.recovery.as_ref().is_some_and(|recovery| recovery.drawn.is_some())
     }
 
+    /// Whether the replica is yet to fence another node, whose disk counts as a copy until then.
+    pub fn is_about_to_displace(&self, me: NodeId) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.mandate.predecessor().is_some())
+            && self.holder(me.region) != Some(me)
+    }
+
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
         let regions = RegionId::ALL
             .into_iter()
@@ -177,11 +192,13 @@ impl Replica {
         if self.holder(env.me.region).is_some_and(|holder| !recovery.may_replace(holder, env.me)) {
             return self.step_down(env);
         }
-        if !recovery.is_ending() && !self.is_attempt_valid(env, &recovery) {
+        if !recovery.is_ending()
+            && (!self.is_attempt_valid(env, &recovery) || self.is_held_up(env, &mut recovery))
+        {
             env.count(Event::RecoveryRestarted);
             self.drop_goals(env);
-            let Recovery { mandate, accepted, begins_after, warm, .. } = recovery;
-            recovery = Recovery { accepted, begins_after, warm, ..Recovery::new(env, mandate) };
+            let Recovery { mandate, accepted, begins_after, warm, stalls, .. } = recovery;
+            recovery = Recovery { accepted, begins_after, warm, stalls, ..Recovery::new(env, mandate) };
         }
         let was_ending = recovery.is_ending();
         self.step(env, &mut recovery);
@@ -222,7 +239,10 @@ impl Replica {
     }
 
     fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
-        let Some(&node) = self.sources(env).first() else { return };
+        let rank = |node: &NodeId| {
+            (self.claims[node].status != ReplicaStatus::Good, recovery.stalls[node.region.index()])
+        };
+        let Some(node) = self.sources(env).into_iter().min_by_key(rank) else { return };
         let claim = &self.claims[&node];
         if claim.status == ReplicaStatus::Good && self.status == (ReplicaStatus::Recovering { blank: true }) {
             recovery.counted = vec![Counted::new(node, claim)];
@@ -302,6 +322,40 @@ impl Replica {
         };
         recovery.drawn.is_none_or(|drawn| self.table[env.me.region.index()] == Some(drawn))
             && (Rule::PeerKeepsItsLife.is_off() || recovery.counted.iter().all(is_unchanged))
+    }
+
+    /// Whether a counted peer has long owed an answer, or long been unhealthy, while others could do without it. A peer whose
+    /// disk or bulk lane hangs keeps its link and its claim, so nothing else would end the attempt.
+    /// Script: recovery/a_peer_whose_disk_hangs_is_passed_over
+    fn is_held_up(&self, env: &mut Env, recovery: &mut Recovery) -> bool {
+        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
+        let good = candidates.filter(|(_, claim)| claim.status == ReplicaStatus::Good).map(|(node, _)| node);
+        let good: Vec<NodeId> = good.collect();
+        let needed = if recovery.step == Step::Warming { 1 } else { MAJORITY };
+        let mut is_held_up = false;
+        for peer in &mut recovery.counted {
+            let others = good.iter().filter(|&&node| node != peer.node);
+            let owed = match recovery.inventories.iter().find(|pull| pull.peer == peer.node) {
+                _ if recovery.step == Step::Recording && peer.recorded.is_none() => Some(recovery.token),
+                pull => pull.and_then(Pull::awaited),
+            };
+            let lags = !env.is_healthy(peer.node)
+                && others.clone().filter(|&&node| env.is_healthy(node)).count() >= needed;
+            peer.awaited = match peer.awaited {
+                _ if others.count() < needed || (owed.is_none() && !lags) => None,
+                Some((before, since)) if lags || before == owed => Some((owed, since)),
+                _ => Some((owed, env.now)),
+            };
+            let stalls = &mut recovery.stalls[peer.node.region.index()];
+            if peer
+                .awaited
+                .is_some_and(|(_, since)| env.now.since(since) > PATIENCE * (1 << (*stalls).min(20)))
+            {
+                env.count(Event::PeerPassedOver);
+                (*stalls, is_held_up) = (stalls.saturating_add(1), true);
+            }
+        }
+        is_held_up
     }
 
     pub(super) fn recovery_lost_link(&mut self, peer: NodeId) {

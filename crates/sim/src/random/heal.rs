@@ -4,8 +4,8 @@ use std::mem;
 
 use fastrand::Rng;
 use quorate_protocol::{
-    Answer, Freshness, GroupId, LeasePolicy, MAJORITY, REGIONS, RegionId, RegionSet, ReplicaStatus, Report,
-    Settings, Slot,
+    Answer, Freshness, GroupId, Host, LeasePolicy, MAJORITY, REGIONS, RegionId, RegionSet, ReplicaStatus,
+    Report, Settings, Shard, Slot,
 };
 
 use super::Plan;
@@ -64,6 +64,9 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
         random.shuffle(&mut regions);
         healing.majority(regions[..MAJORITY].iter().copied().collect());
     }
+    if random.u8(..3) == 0 {
+        healing.four_regions(&mut random);
+    }
     healing.everything();
 }
 
@@ -77,10 +80,30 @@ impl Healing<'_> {
             let holder = |region| world.host(world.node_for(world.shard_of(group), region));
             unsettled(world, regions).is_some()
                 || regions.iter().filter_map(holder).any(|host| host.stop(group).is_some())
+                || is_lost(world, group, regions)
         };
         if self.serve(regions, excused) {
             self.world.count("run: progress with three regions");
         }
+    }
+
+    /// The fifth region stays as broken as it is, and may get worse. A replica whose three other peers are in good
+    /// standing must recover all the same.
+    fn four_regions(&mut self, random: &mut Rng) {
+        let mut regions = RegionId::ALL;
+        random.shuffle(&mut regions);
+        let four = RegionSet::ALL.without(regions[0]);
+        let (sound, rebooted) = (Nodes::of_regions(four), self.world.node_for(Shard(0), regions[1]).into());
+        self.repair(sound);
+        let worse = [Fault::Stall(!sound), Fault::Congest(!sound), Fault::Slow(!sound, sound, 700)];
+        if let Some(&fault) = worse.get(random.usize(..4)) {
+            self.world.inject(Fault::PowerOff(rebooted));
+            self.world.inject(Fault::Start(rebooted));
+            (0..random.u8(..8)).for_each(|_| self.pass_time());
+            self.world.inject(fault);
+        }
+        self.wait("recovery with four regions", |world| held_up(world, four));
+        self.world.count("run: recovery with four regions");
     }
 
     fn everything(&mut self) {
@@ -101,13 +124,18 @@ impl Healing<'_> {
         if self.world.setup.settings.catch_up_window > 0 {
             self.wait("catch-up", |world| behind(world, &groups));
         }
-        self.serve(RegionSet::ALL, |_, _| false);
+        if !self.serve(RegionSet::ALL, |world, group| is_lost(world, group, RegionSet::ALL)) {
+            self.world.count("run: damage took the last copy");
+        }
         let unrest = |world: &World| {
-            let unequal = || stopped(world).or_else(|| different(world, &groups));
+            let mut left = groups.clone();
+            left.retain(|&group| !is_lost(world, group, RegionSet::ALL));
+            let unequal = || stopped(world, &left).or_else(|| different(world, &left));
+            // The replicas of a lost group never stop looking for it.
             unsettled(world, RegionSet::ALL)
-                .or_else(|| behind(world, &groups))
+                .or_else(|| behind(world, &left))
                 .or_else(unequal)
-                .or_else(|| busy(world))
+                .or_else(|| busy(world).filter(|_| left == groups))
         };
         self.wait("rest", |world| unrest(world).filter(|_| world.last_list_request == settled));
         self.wait("lease", unleased);
@@ -141,31 +169,19 @@ impl Healing<'_> {
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
             let copy = |node: Node| self.world.disk(node).groups.get(&group);
-            // No head may fall, so a sound copy is of no use if it is behind a slot that no log holds any
-            // more.
-            let can_catch_up = |node: Node| {
-                let mut missing = self.world.disk(node).applied(group).0 + 1..=self.world.oracle.end(group).0;
-                missing
-                    .all(|slot| holders.iter().filter_map(|&it| copy(it)).any(|it| it.has_logged(Slot(slot))))
-            };
+            let can_catch_up = |node: Node| can_catch_up(self.world, group, node, &holders);
             let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
-            // Damage is planted without limit, so now and then it does take the last copy of a slot.
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
-            if !holders.iter().any(|&node| is_readable(node) && can_catch_up(node)) {
-                // A replica that is moving has its copy on the old node. A readable copy there is of no use once
-                // that node has been superseded, but peers may still be waiting for a damaged one.
-                let occupants = self.world.last_holders().iter().filter(|&node| {
-                    let status =
-                        self.world.host(node).and_then(|host| host.status(self.world.shard_of(group)));
-                    status.is_some_and(|status| status == ReplicaStatus::Good || !is_readable(node))
+            if is_lost(self.world, group, RegionSet::ALL) {
+                // A move waits for as long as the old node has a better copy than the new one can get, however useless.
+                let keepers = keepers(self.world, group, RegionSet::ALL).into_iter();
+                let last = keepers.filter(|node| !holders.contains(node)).find(|&old| {
+                    let new = holders[old.region().index()];
+                    is_readable(old)
+                        && self.world.disk(old).applied(group) > self.world.disk(new).applied(group)
                 });
-                let furthest =
-                    occupants.chain(holders).max_by_key(|&node| self.world.disk(node).applied(group));
-                if let Some(node) = furthest.filter(|&node| !is_readable(node)) {
-                    self.world.count("run: damage took the last copy");
-                    self.world.put_back_rows(node, group);
-                    continue;
-                }
+                last.into_iter().for_each(|old| _ = self.world.inject(Fault::Wipe(old)));
+                continue;
             }
             let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
@@ -252,6 +268,60 @@ fn unsettled(world: &World, regions: RegionSet) -> Option<String> {
     ))
 }
 
+/// A replica in one of these regions that is still recovering, although those of the three others are in good standing.
+fn held_up(world: &World, regions: RegionSet) -> Option<String> {
+    world.shards().find_map(|shard| {
+        let status = |node: Node| world.host(node)?.status(shard);
+        let mut nodes = regions.iter().map(|region| world.node_for(shard, region));
+        let mut out = nodes.by_ref().filter(|&node| status(node) != Some(ReplicaStatus::Good));
+        let node = out.next().filter(|_| out.next().is_none())?;
+        let report = world.report(node)?.replicas.into_iter().find(|report| report.shard == shard)?;
+        // A move needs all four peers, and it leaves no group behind that the old node may have the last copy of.
+        let is_moving = world.host(node)?.replica(shard)?.occupant.is_some_and(|it| it.node != node.id());
+        let lacks = |&group: &GroupId| {
+            world.shard_of(group) == shard && is_lost(world, group, regions.without(node.region()))
+        };
+        let why = report.waiting_for.filter(|why| !why.starts_with("a move needs"))?;
+        (!(is_moving && world.oracle.logs.keys().any(lacks)))
+            .then(|| format!("{node} waits in {shard:?} for {why}"))
+    })
+}
+
+/// The nodes of these regions whose disks count for the group: those that the map names, and those that they are yet to
+/// take the replica from.
+fn keepers(world: &World, group: GroupId, regions: RegionSet) -> Vec<Node> {
+    let shard = world.shard_of(group);
+    let counts = |&node: &Node| {
+        let status = world.host(node).and_then(|host| host.status(shard));
+        world.node_for(shard, node.region()) == node || status == Some(ReplicaStatus::Good)
+    };
+    ((world.mapped() | world.last_holders()) & Nodes::of_regions(regions)).iter().filter(counts).collect()
+}
+
+/// Whether the sources have the chosen entry of every slot that the node has not applied: in a log, or else in the vote of
+/// the highest ballot.
+fn can_catch_up(world: &World, group: GroupId, node: Node, sources: &[Node]) -> bool {
+    let copies = || sources.iter().filter_map(|&source| world.disk(source).groups.get(&group));
+    let entries = world.oracle.logs.get(&group).into_iter().flat_map(|log| &log.entries);
+    (1..).map(Slot).zip(entries).skip(world.disk(node).applied(group).0 as usize).all(
+        |(slot, (chosen, _))| {
+            let votes = copies().flat_map(|copy| copy.undecided()).filter(|vote| vote.slot == slot);
+            copies().any(|copy| copy.has_logged(slot))
+                || votes.max_by_key(|vote| vote.ballot).is_some_and(|vote| vote.entry == *chosen)
+        },
+    )
+}
+
+/// Whether the disks of these regions lack a readable state of the group, or an entry that was chosen after it. Damage is
+/// planted without limit, so that happens now and then. Every other group must be served, and so must the rest of the shard.
+fn is_lost(world: &World, group: GroupId, regions: RegionSet) -> bool {
+    let keepers = keepers(world, group, regions);
+    world.oracle.damaged.contains(&group)
+        && !keepers
+            .iter()
+            .any(|&node| !world.disk(node).is_damaged(group) && can_catch_up(world, group, node, &keepers))
+}
+
 fn gap(world: &World) -> Option<String> {
     world.mapped().iter().find_map(|node| {
         let mut replicas = world.report(node)?.replicas.into_iter();
@@ -282,15 +352,14 @@ fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
         |group: GroupId| RegionId::ALL.map(|region| (group, world.node_for(world.shard_of(group), region)));
     let is_behind =
         |(group, node): &(GroupId, Node)| world.disk(*node).applied(*group) < world.oracle.end(*group);
-    let (group, node) = groups.iter().copied().flat_map(holders).find(is_behind)?;
+    let left = groups.iter().copied().filter(|&group| !is_lost(world, group, RegionSet::ALL));
+    let (group, node) = left.flat_map(holders).find(is_behind)?;
     Some(format!("{node} is behind in group {}", group_number(group)))
 }
 
-fn stopped(world: &World) -> Option<String> {
-    let node = world
-        .mapped()
-        .iter()
-        .find(|&node| world.report(node).is_some_and(|it| it.stopped_groups + it.damaged_groups > 0))?;
+fn stopped(world: &World, groups: &[GroupId]) -> Option<String> {
+    let has_stopped = |host: &Host| groups.iter().any(|&group| host.stop(group).is_some());
+    let node = world.mapped().iter().find(|&node| world.host(node).is_some_and(has_stopped))?;
     Some(format!("{node} has stopped a group"))
 }
 

@@ -15,7 +15,7 @@ use quorate_protocol::{REGIONS, RegionId, Shard};
 use self::episode::Episode;
 pub use self::plan::Plan;
 use self::users::Users;
-use crate::names::Node;
+use crate::names::{Node, Nodes};
 use crate::world::{Cue, Fault, Micros, World};
 
 /// How a run ended.
@@ -64,7 +64,19 @@ impl Plan {
                 || Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
             (at, (0..nodes).map(|_| Fault::Damage(node().into(), group)).collect())
         };
-        (0..count).map(&mut bad_block).collect()
+        let mut all: BTreeMap<_, _> = (0..count).map(&mut bad_block).collect();
+        // In some of those, most copies of a group go at once, just after the logs.
+        if count > 0 && random.u8(..4) == 0 {
+            let spared: Nodes = (0..random.usize(..3))
+                .map(|_| Node::new(RegionId::ALL[random.usize(..REGIONS)], 0))
+                .collect();
+            let faults = vec![
+                Fault::Trim(Nodes::ALL, random.usize(..2)),
+                Fault::Damage(!spared, random.u8(..self.groups)),
+            ];
+            all.insert(random.u64(..=self.length), faults);
+        }
+        all
     }
 
     /// In one run of four, a few nodes each execute a transaction wrongly.

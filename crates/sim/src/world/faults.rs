@@ -1,6 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{GroupId, Mandate, NodeId, Shard, Slot};
+use quorate_protocol::{Mandate, NodeId, Shard, Slot};
 
 use super::machine::Machine;
 use super::time::Clock;
@@ -38,7 +38,7 @@ pub enum Fault {
     Pace(Nodes),
     /// Ends all three. From now on syncs take this many more milliseconds.
     DiskDelay(Nodes, u64),
-    /// Keeps only so many entries of each log.
+    /// Keeps only so many entries of each log, unless its group is known to be damaged.
     Trim(Nodes, usize),
     /// Forgets the state transfers that these nodes are serving.
     Expire(Nodes),
@@ -95,15 +95,6 @@ impl World {
     /// Takes back every [`Fault::Misapply`] that has not struck yet.
     pub fn stop_misapplying(&mut self) {
         self.machines.iter_mut().for_each(|machine| machine.drive.next_mistake = None);
-    }
-
-    /// Makes a damaged copy readable again, as only a backup could, and restarts its node.
-    pub fn put_back_rows(&mut self, node: Node, group: GroupId) {
-        self.crash(node);
-        let copy = self.disk(node).groups[&group].clone();
-        self.machine(node).drive.change(Change::Install(group, copy.rows, copy.head, copy.mistake));
-        self.machine(node).drive.sync_one();
-        self.start(node);
     }
 
     fn allows(&self, fault: Fault) -> bool {
@@ -206,6 +197,7 @@ impl World {
                 let group = names::group(group);
                 for node in (nodes & self.awake()).iter() {
                     if self.disk(node).applied(group) > Slot(0) {
+                        self.oracle.damaged.insert(group);
                         self.machine(node).drive.change(Change::Damage(group));
                     }
                 }

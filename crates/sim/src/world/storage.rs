@@ -108,7 +108,7 @@ impl World {
             ) => {
                 let promise = durable.groups.get(group).map(|group| group.acceptor.promise);
                 promise >= Some(*ballot)
-                    && durable.applied(*group) >= *applied
+                    && durable.decided(*group) >= *applied
                     && votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot))
             }
             Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(items), .. }) => {

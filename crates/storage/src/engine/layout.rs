@@ -3,7 +3,7 @@
 //! | Family    | Key                        | Value                                                  |
 //! |-----------|----------------------------|--------------------------------------------------------|
 //! | `groups`  | group, 0                   | `AcceptorState`                                        |
-//! | `groups`  | group, 1                   | `Head`, as in the group's record: for scans            |
+//! | `groups`  | group, 1                   | [`State`] again: for scans, and if the record is lost  |
 //! | `records` | group                      | [`State`] and some rows: see `group/record.rs`         |
 //! | `rows`    | group, generation, row key | a row that the record lacks, and its checksum          |
 //! | `meta`    | `format`                   | [`Format`]                                             |
@@ -21,7 +21,7 @@
 
 use std::ops::Range;
 
-use quorate_protocol::{Digest, GroupId, Head, Partition, Shard, Slot};
+use quorate_protocol::{Digest, Entry, GroupId, Head, Partition, Shard, Slot};
 use serde::{Deserialize, Serialize};
 
 use crate::vote_log::record::{Position, SkipPointers};
@@ -107,7 +107,7 @@ impl Generation {
     }
 }
 
-/// What a group's rows are the result of, and where they are.
+/// What a group's rows are the result of, and where they are. The head comes first, because scans read only that.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct State {
     pub head: Head,
@@ -198,6 +198,11 @@ pub fn local_key(name: &str) -> Vec<u8> {
 pub fn field<const N: usize>(key: &[u8], offset: usize) -> Result<[u8; N]> {
     let bytes = key.get(offset..).and_then(<[u8]>::first_chunk);
     bytes.copied().ok_or_else(|| Error::Unreadable(format!("the key {key:02x?} is too short")))
+}
+
+/// The digest of a log once this entry has been added to it.
+pub fn chain_entry(log_digest: u64, entry: &Entry) -> u64 {
+    chain(log_digest, &encode(entry))
 }
 
 /// Extends a running hash.

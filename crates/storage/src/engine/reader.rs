@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_protocol::{AcceptorState, GroupId, Head};
+use quorate_protocol::{AcceptorState, GroupId};
 use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use serde::de::DeserializeOwned;
 
@@ -134,14 +134,12 @@ impl Reader<'_> {
         record.inspect_err(|_| self.tables.report(group))
     }
 
-    /// [`Reader::record`], or else a record that has only the group's head, and says that the group is damaged.
+    /// [`Reader::record`], or else a record that has only the group's state, and says that the group is damaged.
     pub fn record_or_head(self, group: GroupId) -> Result<GroupRecord> {
         match self.record(group) {
-            Err(Error::GroupDamaged(_)) => Ok(GroupRecord::empty(State {
-                head: self.head(group)?,
-                is_damaged: true,
-                ..State::default()
-            })),
+            Err(Error::GroupDamaged(_)) => {
+                Ok(GroupRecord::empty(State { is_damaged: true, ..self.state(group)? }))
+            }
             record => record,
         }
     }
@@ -151,8 +149,8 @@ impl Reader<'_> {
         Ok(self.value(Family::Groups, &layout::acceptor_key(group))?.unwrap_or_default())
     }
 
-    /// How far a group has been applied, without reading its record.
-    pub fn head(self, group: GroupId) -> Result<Head> {
+    /// A group's state, without reading its record.
+    pub fn state(self, group: GroupId) -> Result<State> {
         Ok(self.value(Family::Groups, &layout::head_key(group))?.unwrap_or_default())
     }
 

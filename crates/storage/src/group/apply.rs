@@ -112,7 +112,7 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
             other => other,
         })?;
     assert_eq!(decided.digests_before.len(), 1, "a long apply gets through its first entry");
-    if decided.digests_before[0] != record.digest_before && !decided.before.is_damaged {
+    if decided.digests_before[0].0 != record.digest_before && !decided.before.is_damaged {
         tracing::warn!(%group, slot = slot.0, "executing this group's log again gave another digest than before");
     }
     decided.finish(parts, Class::Heavy, true, |_, state| {
@@ -124,9 +124,9 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
 /// What some entries do to a group, which stays locked until that is committed.
 struct Decided<'a> {
     lock: GroupLock<'a>,
-    /// Those that have been executed, each with the digest before it.
+    /// Those that have been executed, each with the digest and the log's digest before it.
     entries: &'a [Entry],
-    digests_before: Vec<Digest>,
+    digests_before: Vec<(Digest, u64)>,
     before: State,
     /// Its record has the new state, but for the pointers into the log.
     write: GroupWrite,
@@ -177,9 +177,9 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
     let entries = &entries[..applied.effects.len()];
     let (mut state, mut digests_before) = (before, Vec::with_capacity(entries.len()));
     for (entry, effects) in entries.iter().zip(&applied.effects) {
-        digests_before.push(state.digest);
+        digests_before.push((state.digest, state.log_digest));
         state.head = state.head.after(entry);
-        state.log_digest = layout::chain(state.log_digest, &layout::encode(entry));
+        state.log_digest = layout::chain_entry(state.log_digest, entry);
         let words = [state.digest.0, state.log_digest.to_le_bytes(), effects.to_le_bytes()];
         state.digest = Digest(layout::chain(0, words.as_flattened()).to_le_bytes());
     }
@@ -227,7 +227,9 @@ impl Decided<'_> {
         let (first, digests_before) = (self.before.head.applied.next(), self.digests_before.clone());
         let mut records = Vec::with_capacity(2 * entries.len());
         let advanced = self.finish(parts, class, is_in_use, |memory, state| {
-            for ((slot, entry), digest_before) in (first.0..).map(Slot).zip(entries).zip(digests_before) {
+            for ((slot, entry), (digest_before, log_digest_before)) in
+                (first.0..).map(Slot).zip(entries).zip(digests_before)
+            {
                 // This node may have voted for another entry than the one that was chosen. And a restored store
                 // has votes that its log never had.
                 let vote = memory.metadata.vote(group, slot).filter(|it| it.position != Position::default());
@@ -239,6 +241,7 @@ impl Decided<'_> {
                     slot,
                     entry,
                     digest_before,
+                    log_digest_before,
                     earlier: state.pointers,
                 }));
             }
@@ -277,7 +280,7 @@ impl Decided<'_> {
                 after = *state;
                 displaced = window.and_then(|window| memory.windows.keep(group, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
-                    for digest in digests_before {
+                    for (digest, _) in digests_before {
                         cached.earlier_digests = [Some(digest), cached.earlier_digests[0]];
                     }
                 }

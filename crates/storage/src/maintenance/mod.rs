@@ -5,6 +5,7 @@ pub mod deleter;
 pub mod indexer;
 mod segments;
 pub mod space;
+mod spared;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -87,6 +88,7 @@ impl Background {
             blocks,
             cache_bytes,
             space: Space::default(),
+            spared: spared::Spared::default(),
             settings: Vec::new(),
             rounds: 0,
             opened: Instant::now(),
@@ -157,6 +159,7 @@ struct Maintenance {
     blocks: Cache,
     cache_bytes: usize,
     space: Space,
+    spared: spared::Spared,
     /// Those that RocksDB was last given.
     settings: tuning::Settings,
     rounds: u64,

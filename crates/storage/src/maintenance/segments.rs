@@ -1,5 +1,6 @@
 //! Keeping the vote log supplied with segments, and within its limits of age and space.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -17,6 +18,8 @@ const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
 const RECYCLED_WITHIN: Duration = Duration::from_secs(5 * 60);
 /// For peers that are fetching a large state, the log may grow to twice its limit, or by this much if that is more.
 const MIN_TRANSFER_BYTES: u64 = 512 << 20;
+/// The segments that are spared for damaged groups may be a whole log, and this much more.
+const SPARED_MARGIN_BYTES: u64 = 1 << 30;
 const MAX_SEGMENT_BYTES: u64 = 32 << 20;
 /// Frames this large are limited by the disk's bandwidth, of which writing zeros first would take half.
 const LARGE_FRAME_BYTES: u64 = 256 << 10;
@@ -28,20 +31,27 @@ impl Maintenance {
     }
 
     /// Takes the oldest segment out of the log if the log takes more than `most_bytes`, or the segment is too old.
-    fn take_oldest(&self, most_bytes: u64, most_age: Duration) -> Option<PathBuf> {
+    fn take_oldest(&mut self, most_bytes: u64, most_age: Duration) -> Result<Option<PathBuf>> {
+        // Damage is usually repaired long before the log is full, and its entries then need not be looked for.
+        let is_full = self.parts.log.segments.bytes() > most_bytes;
+        let spared = if is_full { self.spared.segments(&self.parts)? } else { BTreeSet::new() };
+        let spared = (&spared, self.log_bytes() + SPARED_MARGIN_BYTES);
         let needed_from = self.parts.exports.needed_from().unwrap_or(u64::MAX);
         // A damaged group's log is all that this node can give a peer that is behind. And after a long power cut, the
         // peers need entries that are old by then, for groups whose damage may not have been found yet.
         let may_expire = || self.opened.elapsed() > most_age && mark::count(&self.parts) == 0;
-        self.parts.log.segments.take_oldest(|oldest, total_bytes| match oldest.end > needed_from {
-            true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
-            false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),
-        })
+        Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
+            match oldest.end > needed_from {
+                true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
+                false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),
+            }
+        }))
     }
 
     /// Adds a segment if the log will soon need one: the oldest, if that is due to go, and otherwise a new one.
     pub(super) fn prepare_segment(&mut self) -> Result<Rest> {
-        let (parts, log) = (&self.parts, &self.parts.log);
+        let parts = self.parts.clone();
+        let log = &parts.log;
         if !log.is_short_of_room() {
             return Ok(Rest::until_woken(Duration::ZERO));
         }
@@ -51,7 +61,7 @@ impl Maintenance {
         log.set_segment_bytes(((log.synced() - self.first_position) / 2).clamp(least, most));
         let size = log.segment_bytes();
 
-        while let Some(path) = self.take_oldest(self.log_bytes().saturating_sub(size), KEPT_FOR) {
+        while let Some(path) = self.take_oldest(self.log_bytes().saturating_sub(size), KEPT_FOR)? {
             // A file that has another name too may be part of a backup.
             let length = fs::metadata(&path).ok().filter(|it| it.nlink() == 1).map_or(0, |it| it.len());
             if length >= size / 2 {
@@ -71,7 +81,7 @@ impl Maintenance {
     /// Deletes the old segments that are not going to be recycled.
     pub(super) fn trim_log(&mut self) -> Result<()> {
         let most = self.log_bytes() + self.parts.log.segment_bytes();
-        while let Some(path) = self.take_oldest(most, KEPT_FOR + RECYCLED_WITHIN) {
+        while let Some(path) = self.take_oldest(most, KEPT_FOR + RECYCLED_WITHIN)? {
             self.deleter.lock().delete(path)?;
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! A peer that finds an entry missing fetches the group's state instead, so a record that has been trimmed or
 //! damaged is only a miss. The history holds only entries that this node has executed itself.
 
+use std::cmp::Ordering;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use quorate_protocol::{Digest, Entry, GroupId, Partition, Slot};
@@ -67,6 +68,22 @@ impl GroupHistory<'_> {
             .then_some(self.state.digest)
             .into_iter()
             .chain(logged.map(|it| it.digest_before))
+    }
+
+    /// The digest of the log up to an applied slot, if it is kept. Damage to the rows does not affect it.
+    pub fn log_digest(self, slot: Slot) -> Option<u64> {
+        match slot.cmp(&self.state.head.applied) {
+            Ordering::Less => Some(self.find(slot.next())?.log_digest_before),
+            Ordering::Equal => Some(self.state.log_digest),
+            Ordering::Greater => None,
+        }
+    }
+
+    /// Where the log has the records and the entries of the slots after `after`, as far back as they are kept.
+    pub fn positions(self, after: Slot) -> impl Iterator<Item = Position> {
+        let records = self.records(self.state.head.applied).take_while(move |record| record.slot > after);
+        let earlier = records.flat_map(|record| [record.entry, record.earlier.0[0]]);
+        std::iter::once(self.state.pointers.0[0]).chain(earlier)
     }
 
     /// The record of each slot from `last` downwards. Each is read only when it is asked for.

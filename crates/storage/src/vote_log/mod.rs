@@ -15,6 +15,7 @@ pub mod segments;
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -239,6 +240,13 @@ impl VoteLog {
             self.segments.read(at.0 + read as u64, &mut bytes[read..]).ok()?;
         }
         Logged::decode(&bytes, self.salt, at)
+    }
+
+    /// The positions that a record takes, as far as its length can be read from the files.
+    pub fn extent(&self, at: Position) -> RangeInclusive<u64> {
+        let mut length = [0; 4];
+        let _ = self.segments.read(at.0, &mut length);
+        at.0..=at.0 + Logged::claimed_size(&length).unwrap_or(1).min(MAX_RECORD_BYTES) as u64 - 1
     }
 
     /// The position up to which the log is durable.

@@ -6,9 +6,10 @@
 //! A segment is filled with zeros before it is used, or else is an old one under a new name. Either way its
 //! blocks are allocated already, so a sync does not have to wait for the file system's journal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -114,6 +115,13 @@ impl SegmentLog {
         list.range(..=position).next_back().map(|(_, it)| it).filter(|it| position < it.end).cloned()
     }
 
+    /// The starts of the segments that hold any of these positions.
+    pub fn starts_within(&self, positions: RangeInclusive<u64>) -> Vec<u64> {
+        let list = self.list.read();
+        let before = list.range(..=*positions.end()).rev().map(|(_, segment)| segment);
+        before.take_while(|segment| segment.end > *positions.start()).map(|segment| segment.start).collect()
+    }
+
     /// The position after the last segment.
     pub fn end(&self) -> u64 {
         self.list.read().last_key_value().map_or(0, |(_, segment)| segment.end)
@@ -201,10 +209,24 @@ impl SegmentLog {
     }
 
     /// Takes the oldest segment out of the log, if no restart needs it, and if `is_due` says so when it is shown that
-    /// segment and the size of the whole log. The caller recycles or deletes the file.
-    pub fn take_oldest(&self, is_due: impl FnOnce(&Segment, u64) -> bool) -> Option<PathBuf> {
-        let oldest = self.list.read().values().find(|segment| segment.is_old)?.clone();
-        is_due(&oldest, self.bytes()).then(|| {
+    /// segment and the size of the log. The caller recycles or deletes the file.
+    ///
+    /// The old segments whose starts are in `spared` are passed over and not counted, up to `most_spared` bytes of them.
+    pub fn take_oldest(
+        &self,
+        (spared, most_spared): (&BTreeSet<u64>, u64),
+        is_due: impl FnOnce(&Segment, u64) -> bool,
+    ) -> Option<PathBuf> {
+        let (mut oldest, mut spared_bytes) = (None, 0);
+        for segment in self.list.read().values().filter(|segment| segment.is_old) {
+            if spared.contains(&segment.start) && spared_bytes < most_spared {
+                spared_bytes += segment.bytes;
+            } else {
+                oldest.get_or_insert_with(|| segment.clone());
+            }
+        }
+        let oldest = oldest?;
+        is_due(&oldest, self.bytes().saturating_sub(spared_bytes)).then(|| {
             self.list.write().remove(&oldest.start);
             self.path(&oldest)
         })

@@ -9,7 +9,7 @@ use quorate_protocol::{Advance, Disk, Effort, Entry, GroupId, Partition, Slot};
 use quorate_storage::{Error, Reach};
 
 use crate::fixture::{
-    Fixture, deletion, delivery, eventually, files, group, has_message, head, tables_of, vote_for,
+    CRAMPED, Fixture, deletion, delivery, eventually, files, group, has_message, head, tables_of, vote_for,
 };
 
 const USERS: i64 = 60;
@@ -177,6 +177,56 @@ fn a_damaged_group_gives_out_nothing_but_keeps_its_votes_and_follows_its_log() {
 
     pair.repair(id);
     assert_eq!(pair.restart().refused(), [0; 0]);
+}
+
+/// A sound copy that is behind can catch up only from these entries, or from votes that it checks against these digests.
+#[test]
+fn a_bad_record_hides_neither_the_entries_of_its_group_nor_the_digest_of_its_log() {
+    let pair = Pair::with_messages(2, 10);
+    let pair = pair.restart_after(|dir| drop(flip_in_the_middle(tables_of(dir, "records").pop())));
+    let refused = pair.refused();
+    assert!(!refused.is_empty());
+    for id in refused.into_iter().map(group) {
+        let (own, peer) = (&pair.own.store, &pair.peer.store);
+        let entries = [1, 2].map(|slot| peer.entry(id, Slot(slot)).unwrap().unwrap());
+        assert_eq!([1, 2].map(|slot| own.entry(id, Slot(slot)).unwrap()), entries.clone().map(Some));
+        let digest = own.log_digest(id, Slot(2), &[]).unwrap();
+        assert!(digest.is_some());
+        assert_eq!(peer.log_digest(id, Slot(1), &entries[1..]).unwrap(), digest);
+        assert_ne!(peer.log_digest(id, Slot(1), &entries[..1]).unwrap(), digest);
+    }
+}
+
+#[test]
+fn the_entries_of_a_damaged_group_outlast_any_other_writes_until_it_is_repaired() {
+    let pair = Pair::with_messages(1, LARGE);
+    let dir = pair.own.close();
+    flip_in_the_middle(files(dir.path(), "blob").pop());
+    let pair = Pair { own: Fixture::open_with(dir, &CRAMPED), ..pair };
+    let [user] = pair.refused()[..] else { panic!("one group has the bad blob") };
+    let write_until_trimmed = || {
+        let (store, other) = (&pair.own.store, USERS + 1);
+        let slot = store.load(group(other)).unwrap().head.applied.next();
+        eventually("the log has been trimmed", || {
+            (0..20).for_each(|_| pair.own.apply(other, delivery(other, 1, 20_000)));
+            store.checkpoint().unwrap();
+            store.entry(group(other), slot).unwrap().is_none()
+        });
+    };
+    // The first entry was executed before the damage, and the others are passed over.
+    for _ in 0..3 {
+        pair.apply(user, delivery(user, 1, 30_000));
+        write_until_trimmed();
+    }
+    for slot in (1..=4).map(Slot) {
+        let [own, peer] = [&pair.own, &pair.peer].map(|it| it.store.entry(group(user), slot).unwrap());
+        assert!(own.is_some() && own == peer, "{slot:?}");
+    }
+
+    let oldest = files(pair.own.path(), "old").remove(0);
+    pair.repair(group(user));
+    write_until_trimmed();
+    assert!(!oldest.exists());
 }
 
 #[test]
