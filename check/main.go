@@ -23,7 +23,7 @@ type options struct {
 	length, storm, patience time.Duration
 	seed                    uint64
 	rate                    float64
-	optimistic, keepGoing   bool
+	keepGoing               bool
 	secure                  bool
 	dir                     string
 
@@ -48,7 +48,6 @@ func parseFlags() options {
 	flag.Uint64Var(&o.seed, "seed", rand.Uint64N(1e9), "draws the load and the faults; timing still varies")
 	flag.Float64Var(&o.rate, "rate", 2000, "client actions a second, in all regions together")
 	flag.BoolVar(&o.keepGoing, "keep-going", false, "go on after a round with a wrong answer, to look for other kinds")
-	flag.BoolVar(&o.optimistic, "optimistic-reads", false, "the store lets transactions read optimistically")
 	flag.StringVar(&o.dir, "dir", os.TempDir(), "where to make the run's folder, which is kept if the check fails")
 	flag.StringVar(&o.binary, "binary", "target/release/quorate", "the program to examine")
 	flag.StringVar(&o.readers, "readers", "adaptive", "the demo's reader policy: adaptive, all or none")

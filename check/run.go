@@ -81,9 +81,6 @@ func (r run) examineDemo(ctx context.Context) error {
 	if r.secure {
 		flags = append(flags, "--secure")
 	}
-	if r.optimistic {
-		flags = append(flags, "--optimistic-reads")
-	}
 	cluster, err := demo.Start(r.binary, filepath.Join(r.folder, "demo"), flags)
 	if err != nil {
 		return err

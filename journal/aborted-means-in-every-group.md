@@ -53,3 +53,7 @@ for B, was lost with the home: B's log and the fence's log have never heard of t
 
 So the guarantees now state the case, and `check/hostile/exception.go` excuses it and nothing else. The same review found that the judge had not
 looked at all at a `Rollback` that succeeded when the commit to the *other* group had applied, and it does now.
+
+## Replaced
+
+Every read-write transaction now records its group, and the exception is gone. See [bug 123](bug-123-a-committed-transaction-is-rolled-back.md).

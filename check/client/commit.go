@@ -5,6 +5,8 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"quorate/check/history"
 )
@@ -102,10 +104,12 @@ func (n *Node) Commit(c *Commit, timeout time.Duration) history.Answer {
 
 // Rollback asks that a transaction of the group's project never commit.
 func (n *Node) Rollback(group string, transaction []byte, timeout time.Duration) history.Answer {
+	var trailer metadata.MD
 	answer := n.call(timeout, func(ctx context.Context) error {
-		_, err := n.api().Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction})
+		_, err := n.api().Rollback(ctx, &pb.RollbackRequest{ProjectId: Project(group), Transaction: transaction}, grpc.Trailer(&trailer))
 		return err
 	})
-	answer.Rollback = true
+	// Every error that a node sends has a content type among its trailers.
+	answer.Rollback, answer.NoReply = true, answer.Code != history.OK && len(trailer) == 0
 	return answer
 }

@@ -7,8 +7,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
-	"sync/atomic"
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
@@ -28,13 +26,7 @@ const connectionsToANode = 4
 // Node is a client of one node of the store. It sends each call on a connection that is chosen at random.
 type Node struct {
 	Name, Region string
-	connections  []*connection
-}
-
-// connection is a gRPC channel, and the count of its attempts to connect.
-type connection struct {
-	*grpc.ClientConn
-	dials atomic.Int64
+	connections  []*grpc.ClientConn
 }
 
 // Dial connects lazily, and reconnects eagerly: a node's first moments after a
@@ -51,14 +43,9 @@ func Dial(name, region, endpoint string) (*Node, error) {
 	return node, nil
 }
 
-func connect(endpoint string) (c *connection, err error) {
+func connect(endpoint string) (*grpc.ClientConn, error) {
 	const window = 16 << 20
-	c = new(connection)
-	c.ClientConn, err = grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			c.dials.Add(1)
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}),
+	return grpc.NewClient("passthrough:///"+endpoint, append(Credentials(),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithInitialWindowSize(window),
@@ -67,23 +54,11 @@ func connect(endpoint string) (c *connection, err error) {
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: 20 * time.Millisecond},
 			MinConnectTimeout: 5 * time.Second,
 		}))...)
-	return c, err
 }
 
-func (n *Node) anyConnection() *connection { return n.connections[rand.IntN(len(n.connections))] }
+func (n *Node) anyConnection() *grpc.ClientConn { return n.connections[rand.IntN(len(n.connections))] }
 
 func (n *Node) api() pb.DatastoreClient { return pb.NewDatastoreClient(n.anyConnection()) }
-
-// Line is a client of a node that uses only one connection, and so can tell whether the node has restarted.
-type Line struct{ *Node }
-
-// Line chooses one of the node's connections.
-func (n *Node) Line() Line {
-	return Line{&Node{Name: n.Name, Region: n.Region, connections: []*connection{n.anyConnection()}}}
-}
-
-// Dials counts the attempts to connect. If it is the same after two answers, the node did not restart between them.
-func (l Line) Dials() int64 { return l.connections[0].dials.Load() }
 
 // Close ends the connections.
 func (n *Node) Close() (err error) {

@@ -36,6 +36,7 @@ const (
 	abortedCommits bug = "a commit is reported as aborted"
 	falseComfort   bug = "a commit is said to have done nothing"
 	appliedTwice   bug = "a commit that is sent again is applied again"
+	rashRollback   bug = "Rollback of a committed transaction gets UNAVAILABLE"
 	lyingRollback  bug = "Rollback always succeeds"
 	internalErrors bug = "a failure is INTERNAL"
 	flippedBits    bug = "a body is damaged"
@@ -312,8 +313,11 @@ func (s *standIn) Rollback(_ context.Context, request *pb.RollbackRequest) (*pb.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.transactions[string(request.Transaction)]
+	if t.result != nil && s.bug == rashRollback {
+		return nil, errUnavailable
+	}
 	if t.result != nil && s.bug != lyingRollback {
-		return nil, status.Error(codes.FailedPrecondition, "it committed")
+		return nil, errCommitted
 	}
 	t.finished = true
 	return &pb.RollbackResponse{}, nil

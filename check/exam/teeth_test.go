@@ -135,6 +135,7 @@ func TestEveryPlantedBugIsCaughtAndNamed(t *testing.T) {
 		falseComfort:   judge.AbortedIsFinal,
 		appliedTwice:   judge.AtMostOnce,
 		lyingRollback:  judge.HonestRollback,
+		rashRollback:   judge.RetryableErrors,
 		internalErrors: judge.RetryableErrors,
 		flippedBits:    judge.IntactData,
 		stuck:          judge.Progress,

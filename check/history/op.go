@@ -81,6 +81,8 @@ type Answer struct {
 	Node string `json:"node,omitempty"`
 	// Rollback marks the reply to a Rollback of the write's transaction.
 	Rollback bool `json:"rollback,omitempty"`
+	// NoReply marks an error of a Rollback that came from the client's own gRPC, and not from a node.
+	NoReply bool `json:"no_reply,omitempty"`
 	// Read marks the reply to a read in the write's transaction.
 	Read    bool   `json:"read,omitempty"`
 	Code    Code   `json:"code"`

@@ -285,5 +285,5 @@ func (t *Trial) expect(c caller, s search, want []note) (*history.Op, *pb.QueryR
 
 // mayLag reports whether the caller may be shown an earlier state of the group.
 func (t *Trial) mayLag(c caller) bool {
-	return c.eventual || c.transaction != nil && t.clients.options.Optimistic
+	return c.eventual
 }

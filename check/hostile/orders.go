@@ -3,7 +3,6 @@ package hostile
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -61,9 +60,6 @@ func callOrders(t *Trial) {
 type misuse struct {
 	*Trial
 	transaction []byte
-	// home is the connection that began the transaction, and had been dialled so many times before that.
-	home  client.Line
-	dials int64
 	// key is the entity that the transaction reads and writes, and that its rival writes.
 	key     *pb.Key
 	write   *history.Op
@@ -81,7 +77,7 @@ type misuse struct {
 func (t *Trial) misuse(id int64, calls []call) {
 	mode := pick(t, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadWrite, client.ReadOnly)
 	home := t.begin(t.anyNode(), mode).excused(history.Irregular)
-	m := &misuse{Trial: t, transaction: home.transaction, home: home.line, dials: home.dials, key: t.key(noteKind, id)}
+	m := &misuse{Trial: t, transaction: home.transaction, key: t.key(noteKind, id)}
 	how := string(mode) + " begun at " + home.node.Name + ": " + strings.Join(each(calls, func(c call) string { return string(c) }), ", ")
 	concurrent := t.chance(0.3)
 	if concurrent {
@@ -150,9 +146,6 @@ func (m *misuse) make(what call, node *client.Node) {
 	case readOther:
 		op, _ := m.lookup(c, nil, keyIn(m.Group.Name+"-other", noteKind, 1))
 		m.keep(&m.otherReads, op)
-		if op.Answers[0].Code == history.Aborted && m.commitSentBy(op.Answers[0].At) && m.homeMayHaveRestarted() {
-			return // docs/guarantees.md makes this exception to promise 8 for a read of another group.
-		}
 		answer, answer.Read = op.Answers[0], true
 	case read:
 		op, reply := m.lookup(c, nil, m.key)
@@ -165,21 +158,6 @@ func (m *misuse) make(what call, node *client.Node) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.write.Answers = append(m.write.Answers, answer)
-}
-
-func (m *misuse) commitSentBy(at int64) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.firstCommit != 0 && m.firstCommit < at
-}
-
-// homeMayHaveRestarted is false if no fault has been active, or if the connection that began the transaction still works.
-func (m *misuse) homeMayHaveRestarted() bool {
-	if m.calm() {
-		return false
-	}
-	op, _ := m.lookup(caller{node: m.home.Node, eventual: true}, nil, m.key)
-	return !succeeded(op) || m.home.Dials() != m.dials
 }
 
 func (m *misuse) keep(list *[]*history.Op, op *history.Op) {
@@ -215,29 +193,16 @@ func (m *misuse) judge(mode client.Mode) {
 	}
 }
 
-// judgeTwoCommits judges a transaction that was also asked to commit to another group. It takes out of the
-// write's record the answers that the exception to promises 8 and 10 allows.
+// judgeTwoCommits judges a transaction that was also asked to commit to another group. Whichever of the two
+// commits applies, no call may have been told that the transaction never commits.
 func (m *misuse) judgeTwoCommits(mode client.Mode, committed bool) {
-	home := homeNode{name: m.home.Name, calm: m.calm(), mayHaveRestarted: sync.OnceValue(m.homeMayHaveRestarted)}
-	var ownCommits, otherCommits []sentCommit
-	for _, answer := range m.write.Answers {
-		if answer.OfCommit() {
-			ownCommits = append(ownCommits, sentCommit{m.firstCommit, answer})
-		}
-	}
-	// Every commit to the other group is a copy of the first, which may be the one that applied.
-	firstOther := int64(math.MaxInt64)
-	for _, other := range m.otherCommits {
-		otherCommits = append(otherCommits, sentCommit{other.Call, other.Answers[0]})
-		firstOther = min(firstOther, other.Call)
-	}
-	isFalse := func(a history.Answer) bool { return home.falselyDenies(a, firstOther, ownCommits) }
+	isFalse := func(a history.Answer) bool { return a.Code == history.Aborted || a.Rollback && a.Code == history.OK }
 	for _, other := range m.otherCommits {
 		answer := other.Answers[0]
 		isAborted := func(copy *history.Op) bool { return copy.Answers[0].Code == history.Aborted }
 		lie, aborted := slices.IndexFunc(m.write.Answers, isFalse), slices.IndexFunc(m.otherCommits, isAborted)
 		switch {
-		case answer.Code == history.Aborted && committed && !home.mayAbortSecond(m.firstCommit, answer):
+		case answer.Code == history.Aborted && committed:
 			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed to another group.", other, m.write)
 		case answer.Code != history.OK:
 		case committed:
@@ -252,9 +217,6 @@ func (m *misuse) judgeTwoCommits(mode client.Mode, committed bool) {
 			m.object(judge.AbortedIsFinal, "A transaction was told ABORTED, and committed to another group.", other, m.write)
 		}
 	}
-	m.write.Answers = slices.DeleteFunc(m.write.Answers, func(a history.Answer) bool {
-		return home.repeatsAbort(a, m.firstCommit, otherCommits)
-	})
 }
 
 // forgedIDs reads and commits with damaged transaction ids. Whatever such a commit

@@ -130,7 +130,7 @@ func (t *Trial) overlapOnce(node *client.Node, s search) {
 		why := "The transaction committed, although its query would by then have given notes " + brief(each(r.window(r.rest(t.notes)), noteID)) + " with their latest contents."
 		t.object(judge.Serializable, why, evidence...)
 	case !overlaps && age < remembered && commit.Answers[0].Code == history.Aborted && t.calm() && !t.mayLag(c):
-		// A fault may abort any transaction, and so may an optimistic read of an earlier state.
+		// A fault may abort any transaction.
 		t.object(judge.NoFalseConflicts, fmt.Sprintf("No fault was active, and none of the %d changes lay in the range of the transaction's query.", age), evidence...)
 	}
 }

@@ -72,11 +72,8 @@ func succeeded(op *history.Op) bool { return op.Success() != nil }
 type caller struct {
 	node        *client.Node
 	transaction []byte
-	// line is the connection that began the transaction, and dials its count of them from before that.
-	line     client.Line
-	dials    int64
-	eventual bool
-	excuse   history.Excuse
+	eventual    bool
+	excuse      history.Excuse
 	// hangUp, if set, is how soon the caller gives up.
 	hangUp time.Duration
 }
@@ -119,14 +116,12 @@ func (t *Trial) probe(c caller, how string, request func(context.Context, pb.Dat
 // begin starts a transaction at the node, or else at another one.
 func (t *Trial) begin(node *client.Node, mode client.Mode) caller {
 	for tries := 1; ; tries++ {
-		line := node.Line()
-		dials := line.Dials()
-		view := client.View{Node: line.Node, Mode: mode, Timeout: load.LongTimeout,
+		view := client.View{Node: node, Mode: mode, Timeout: load.LongTimeout,
 			Op: &history.Op{Group: t.Group.Name, Kind: history.Probe, How: string(mode), Call: history.Now()}}
 		view.Op.Answers = []history.Answer{view.Begin()}
 		t.Group.Record(view.Op)
 		if t.need(succeeded(view.Op) || tries < 3); succeeded(view.Op) {
-			return caller{node: node, transaction: view.Transaction, line: line, dials: dials}
+			return caller{node: node, transaction: view.Transaction}
 		}
 		node = t.anyNode()
 	}

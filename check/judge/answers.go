@@ -19,11 +19,18 @@ func checkConsistentAnswers(op *history.Op) *Violation {
 		if answer.Code == history.Malformed {
 			return broken(IntactData, answer.Message, op)
 		}
+		if answer.Rollback && strings.Contains(answer.Message, "has committed") && slices.ContainsFunc(op.Answers, invitesSecondRun) {
+			return broken(AbortedIsFinal, "Rollback was told that the transaction has committed, and another call that it never does.", op)
+		}
 		if answer.Code == history.OK && answer.OfCommit() && !maps.Equal(answer.Sums, success.Sums) {
 			return broken(AtMostOnce, "The same commit gave two different results.", op)
 		}
 	}
 	return nil
+}
+
+func invitesSecondRun(answer history.Answer) bool {
+	return answer.Code == history.Aborted || answer.Rollback && answer.Code == history.OK
 }
 
 func committedThoughDenied(op *history.Op, witnesses ...*history.Op) *Violation {
@@ -48,7 +55,10 @@ func checkRetryable(op *history.Op) *Violation {
 
 func acceptable(op *history.Op, answer history.Answer, before []history.Answer) bool {
 	if answer.Rollback {
-		return true // Its failure only means "it did commit, or might".
+		// After any other code, some official client runs the transaction again, or reports it as refused.
+		// The last two are what a client makes of a broken connection, and of its own time-out.
+		return answer.Code == history.OK || answer.Code == history.Unknown ||
+			answer.NoReply && (answer.Code == history.Unavailable || answer.Code == history.DeadlineExceeded)
 	}
 	if excused(op.Excuse, answer) {
 		return true
@@ -82,7 +92,7 @@ func excused(excuse history.Excuse, answer history.Answer) bool {
 // explains reports whether an earlier answer accounts for a commit's INVALID_ARGUMENT. A Rollback
 // in doubt may have reached the transaction's node, so it does if the refusal says just that.
 func explains(earlier, refusal history.Answer) bool {
-	inDoubt := slices.Contains([]history.Code{history.FailedPrecondition, history.Unavailable, history.DeadlineExceeded}, earlier.Code)
+	inDoubt := slices.Contains([]history.Code{history.Unknown, history.Unavailable, history.DeadlineExceeded}, earlier.Code)
 	return earlier.Rollback && (earlier.Code == history.OK || inDoubt && strings.Contains(refusal.Message, "rolled back"))
 }
 

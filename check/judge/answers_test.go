@@ -11,7 +11,7 @@ func TestACommitThatIsCalledInvalid(t *testing.T) {
 	invalid := history.Answer{At: 1, Code: history.InvalidArgument, Message: "it has already been rolled back"}
 	acknowledged := history.Answer{At: 2, Code: history.OK}
 	rollback := func(code history.Code) history.Answer { return history.Answer{At: 2, Rollback: true, Code: code} }
-	inDoubt := rollback(history.FailedPrecondition)
+	inDoubt := rollback(history.Unknown)
 	for name, c := range map[string]struct {
 		answers answers
 		seen    int64
@@ -23,6 +23,8 @@ func TestACommitThatIsCalledInvalid(t *testing.T) {
 		"with none":                       {answers: answers{invalid}, breaks: RetryableErrors},
 		"before one":                      {answers: answers{invalid, rollback(history.OK)}, breaks: RetryableErrors},
 		"after one that was refused":      {answers: answers{rollback(history.InvalidArgument), invalid}, breaks: RetryableErrors},
+		"after one that is to come again": {answers: answers{rollback(history.Unavailable), invalid}, breaks: RetryableErrors},
+		"after a broken connection":       {answers: answers{{At: 2, Rollback: true, NoReply: true, Code: history.Unavailable}, invalid}},
 		"and is then acknowledged":        {answers: answers{inDoubt, invalid, acknowledged}, seen: 1, breaks: AbortedIsFinal},
 		"and takes effect without a word": {answers: answers{inDoubt, invalid}, seen: 1, breaks: Serializable},
 	} {

@@ -26,9 +26,6 @@ type Options struct {
 	Seed uint64
 	// Rate is actions a second. An action is one to three operations.
 	Rate float64
-	// Optimistic says that the store may serve a read-write transaction from a
-	// snapshot, so that its reads are current only if it commits.
-	Optimistic bool
 }
 
 // Load is the clients, and the groups that they are using.

@@ -54,7 +54,7 @@ func (a action) node(anywhere float64) *client.Node {
 
 func (a action) view(node *client.Node, mode client.Mode) *client.View {
 	kind := history.Read
-	if mode == client.Eventual || mode == client.ReadWrite && a.load.options.Optimistic {
+	if mode == client.Eventual {
 		kind = history.Snapshot
 	}
 	return &client.View{Node: node, Mode: mode, Timeout: a.timeout(), Op: a.group.newRead(kind, string(mode))}

@@ -80,8 +80,7 @@ async fn find_or_start(
             folder.insert(made.context("cannot make a folder here; choose one with --dir")?).path().into();
         options.port.get_or_insert(0);
     } else if let Ok(running) = Cluster::attach(&options.dir).await {
-        let set_up =
-            options.readers.is_some() || options.optimistic_reads || options.nodes_per_region.is_some();
+        let set_up = options.readers.is_some() || options.nodes_per_region.is_some();
         ensure!(
             !set_up && options.settings.is_empty() && site.server.is_none(),
             "that demo is running already, so its server and its settings cannot change"

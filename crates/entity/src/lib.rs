@@ -81,4 +81,4 @@ pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
 pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;
-pub use write::{Applied, Commit, Committed, Mutation, Outcome, Window, apply};
+pub use write::{Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply};

@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use bytes::Bytes;
 use quorate_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ use crate::query::{Order, Probe, Query, Searcher};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::write::{Budget, Changed, Interrupt, KEPT_CHANGES, Outcome, Window, Work};
-use crate::{Invalid, Rows, layout};
+use crate::{Invalid, Rows, codec, layout};
 
 /// The largest read set. It crosses the WAN with the commit, and every replica may have to check it.
 const MAX_BYTES: usize = 4 << 20;
@@ -37,8 +38,9 @@ pub struct ReadSet {
     since: Option<Slot>,
     /// The version of each entity that was looked up, by the key of its row.
     entities: BTreeMap<ShortBytes, u64>,
-    /// Each query that was run, with its results.
-    queries: Vec<(Query, Results)>,
+    /// Each [`Query`] that was run, with its [`Results`]. They are encoded, because an open transaction holds them for
+    /// minutes, and a decoded query can take sixteen times as much memory.
+    queries: Vec<Bytes>,
     /// The sizes of all that was merged into it, so that a long transaction is not measured again and again.
     #[serde(skip)]
     merged: Option<usize>,
@@ -110,7 +112,7 @@ impl ReadSet {
             hashes.dedup();
             Results::Listed(hashes)
         };
-        self.queries.push((query, results));
+        self.queries.push(codec::with_encoded(&(query, results), Bytes::copy_from_slice));
         Ok(())
     }
 
@@ -136,7 +138,16 @@ impl ReadSet {
         Ok(())
     }
 
-    /// About how many bytes it holds.
+    /// The most memory that it holds, which is more than its [`size`](ReadSet::size).
+    pub fn memory(&self) -> usize {
+        // The nodes of a tree have room for eleven entries, and may hold five. The last term is the allocator's own.
+        let places = if self.entities.is_empty() { 0 } else { 11 + self.entities.len() * 5 / 2 };
+        self.size()
+            + places * size_of::<(ShortBytes, u64)>()
+            + self.queries.capacity() * (size_of::<Bytes>() + 16)
+    }
+
+    /// About how many bytes it takes in a commit.
     pub fn size(&self) -> usize {
         self.merged.or_else(|| postcard::experimental::serialized_size(self).ok()).unwrap_or(MAX_BYTES)
     }
@@ -171,8 +182,11 @@ impl ReadSet {
         if self.queries.is_empty() {
             return Ok(());
         }
-        let mut probes = Vec::with_capacity(self.queries.len());
-        for (query, _) in &self.queries {
+        let queries = self.queries.iter().map(|encoded| postcard::from_bytes(encoded));
+        let queries: Vec<(Query, Results)> =
+            queries.collect::<Result<_, _>>().map_err(|_| Interrupt::Refused(Outcome::garbled()))?;
+        let mut probes = Vec::with_capacity(queries.len());
+        for (query, _) in &queries {
             budget.compare(Probe::work_to_make(query))?;
             probes.push(Probe::new(query, window));
         }
@@ -182,7 +196,7 @@ impl ReadSet {
                  transaction ran a query, so the query can no longer be checked"
             ));
         };
-        for (mut probe, (_, results)) in probes.into_iter().zip(&self.queries) {
+        for (mut probe, (_, results)) in probes.into_iter().zip(&queries) {
             if results.may_include(&probe, &changed, budget)?
                 || finds_any(&mut probe, rows, &mut changed, budget)?
             {

@@ -65,9 +65,7 @@ fn flags(options: &DemoOptions) -> Vec<OsString> {
     ];
     let settings = options.settings.iter().map(|setting| ("--set", Some(setting.into())));
     let valued = valued.into_iter().chain(settings).filter_map(|(flag, value)| Some([flag.into(), value?]));
-    let switches = [("--optimistic-reads", options.optimistic_reads), ("--secure", options.secure)];
-    let switches = switches.into_iter().filter(|&(_, is_on)| is_on).map(|(flag, _)| flag.into());
-    valued.flatten().chain(switches).collect()
+    valued.flatten().chain(options.secure.then(|| "--secure".into())).collect()
 }
 
 impl Deref for ChildDemo {

@@ -28,7 +28,6 @@ impl Template {
             indexes = (layout.indexes().display().to_string())
             counter_dir = (layout.counter_dir()?.display().to_string())
             demo_control = (control.display().to_string())
-            optimistic_reads = (options.optimistic_reads)
             [cluster]
             id = (saved.cluster_id.as_str())
             regions = (Region::ALL.map(Region::name).to_vec())

@@ -22,9 +22,6 @@ pub struct DemoOptions {
     /// Which regions may answer a group's current reads without a WAN message [default: adaptive]
     #[arg(long, value_name = "POLICY", value_parser = ["adaptive", "all", "none"])]
     pub readers: Option<String>,
-    /// Let read-write transactions read local state and rely on validation at commit
-    #[arg(long)]
-    pub optimistic_reads: bool,
     /// TLS between nodes, and TLS and tokens for clients, who find what they need in DIR/certs/ca.pem and
     /// DIR/root.token. It stays on for this DIR
     #[arg(long)]

@@ -33,9 +33,6 @@ pub struct Config {
     /// Which regions may answer a group's current reads under a lease.
     #[serde(default)]
     pub readers: LeasePolicy,
-    /// Whether the reads of read-write transactions skip the barrier, and leave the proof to the commit.
-    #[serde(default)]
-    pub optimistic_reads: bool,
     /// What the node may fetch in the background, in Mbit/s.
     #[serde(default = "number::<600>")]
     pub catch_up_mbit: usize,
@@ -225,7 +222,6 @@ impl Config {
                 demand_window: protocol.demand_window,
             },
             protocol,
-            optimistic_reads: self.optimistic_reads,
             copies: self.stream_copies,
             batch_window: shortest..=longest,
         }

@@ -68,7 +68,6 @@ impl Worker {
         }
         let freshness = match consistency {
             Consistency::Current => Some(Freshness::Current),
-            Consistency::ForUpdate if self.options().optimistic_reads => Some(Freshness::Optimistic),
             Consistency::ForUpdate => Some(Freshness::ForUpdate),
             Consistency::Snapshot => None,
         };
@@ -105,7 +104,6 @@ impl Worker {
                 node: self.options().me,
                 partition,
                 number: self.snapshots.borrow_mut().keep(view, tenant),
-                is_optimistic: freshness == Some(Freshness::Optimistic),
             });
             Ok((reply, kept))
         };

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 pub enum Consistency {
     /// It reflects every write that was acknowledged before it began.
     Current,
-    /// The same, in a transaction that means to write, unless `optimistic_reads` is set.
+    /// The same, in a transaction that means to write.
     ForUpdate,
     /// It shows some committed prefix of the group's log.
     Snapshot,
@@ -23,8 +23,6 @@ pub struct SnapshotId {
     pub node: NodeId,
     pub(crate) partition: Partition,
     pub(crate) number: u64,
-    /// Whether it was taken with no barrier, so that only a commit can prove it current.
-    pub is_optimistic: bool,
 }
 
 /// What a read has to do with a transaction's snapshot.

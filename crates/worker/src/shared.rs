@@ -30,8 +30,6 @@ pub struct Options {
     pub protocol: Settings,
     /// The settings of admission control. They include the number of workers, which is at most `partitions`.
     pub admission: quorate_admission::Settings,
-    /// Whether the reads of read-write transactions skip the barrier.
-    pub optimistic_reads: bool,
     /// When links send copies of their votes.
     pub copies: Copies,
     /// The shortest and the longest batch window.

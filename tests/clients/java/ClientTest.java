@@ -9,12 +9,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 
@@ -29,7 +30,13 @@ public class ClientTest {
     Key key = newCounter(client);
     expect("a conflict is retried", List.of(2L, 11L), increment(client, key, () -> client.put(counter(key, 10))));
     expect("a query is paged", List.of(List.of(4L, 3L), List.of(2L, 1L), List.of(0L)), pages(client));
-    droppedAnswerAppliesOnce();
+    droppedAnswersApplyOnce();
+    noUpdateIsLost("runInTransaction", client, counter -> increment(client, counter, () -> {}));
+    noUpdateIsLost("newTransaction", client, counter -> {
+      Transaction transaction = client.newTransaction();
+      transaction.put(counter(counter, transaction.get(counter).getLong("n") + 1));
+      transaction.commit();
+    });
   }
 
   static void expect(String claim, Object expected, Object got) {
@@ -39,6 +46,9 @@ public class ClientTest {
 
   static Datastore connect(String host) {
     var options = DatastoreOptions.newBuilder().setProjectId("demo").setHost(host);
+    // The client's rules for trying again are its defaults, but its pauses are shorter.
+    options.setRetrySettings(DatastoreOptions.getDefaultRetrySettings().toBuilder()
+        .setInitialRetryDelayDuration(Duration.ofMillis(50)).build());
     return options.setCredentials(NoCredentials.getInstance()).build().getService();
   }
 
@@ -61,6 +71,28 @@ public class ClientTest {
     return List.of(runs.get(), client.get(key).getLong("n"));
   }
 
+  static void noUpdateIsLost(String way, Datastore client, Consumer<Key> increment) throws InterruptedException {
+    Key key = newCounter(client);
+    var acknowledged = new AtomicLong();
+    List<Thread> racers = new ArrayList<>();
+    while (racers.size() < 4) {
+      racers.add(new Thread(() -> {
+        for (int tries = 0; tries < 3; tries++) {
+          try {
+            increment.accept(key);
+            acknowledged.incrementAndGet();
+          } catch (DatastoreException conflict) {
+            // An error that has hidden a commit shows in the count.
+          }
+        }
+      }));
+    }
+    racers.forEach(Thread::start);
+    for (Thread racer : racers) racer.join();
+    expect("with " + way + ", some racer commits", true, acknowledged.get() > 0);
+    expect("with " + way + ", no update is lost", acknowledged.get(), client.get(key).getLong("n"));
+  }
+
   static List<List<Long>> pages(Datastore client) {
     Key parent = newCounter(client);
     for (long n = 0; n < 5; n++) {
@@ -79,29 +111,40 @@ public class ClientTest {
     return pages;
   }
 
-  /** A proxy passes one commit on, and then says UNAVAILABLE as a load balancer that lost the answer would. */
-  static void droppedAnswerAppliesOnce() throws IOException {
-    var armed = new AtomicBoolean();
+  /** A proxy passes commits on, and then says UNAVAILABLE as a load balancer that lost the answer would. */
+  static void droppedAnswersApplyOnce() throws IOException {
+    var toDrop = new AtomicLong();
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext("/", exchange -> relay(exchange, armed));
+    proxy.createContext("/", exchange -> relay(exchange, toDrop));
     proxy.start();
     try {
       Datastore client = connect("http://127.0.0.1:" + proxy.getAddress().getPort());
-      List<Long> outcome = increment(client, newCounter(client), () -> armed.set(true));
-      expect("an answer was dropped", false, armed.get());
+      List<Long> outcome = increment(client, newCounter(client), () -> toDrop.set(1));
+      expect("an answer was dropped", 0L, toDrop.get());
       expect("a commit whose answer was dropped applies once", List.of(1L, 1L), outcome);
+
+      // The client gives up on the commit, and throws the error of its Rollback.
+      Key key = newCounter(client);
+      String reason = "none";
+      try {
+        increment(client, key, () -> toDrop.set(Long.MAX_VALUE));
+      } catch (DatastoreException error) {
+        reason = error.getReason();
+      }
+      expect("a commit whose every answer was dropped is left in doubt", "UNKNOWN", reason);
+      expect("and it has applied once", 1L, client.get(key).getLong("n"));
     } finally {
       proxy.stop(0);
     }
   }
 
-  static void relay(HttpExchange exchange, AtomicBoolean armed) throws IOException {
+  static void relay(HttpExchange exchange, AtomicLong toDrop) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
     var body = HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
     var request = HttpRequest.newBuilder(URI.create(NODE + path)).header("Content-Type", PROTOBUF).POST(body);
     var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     var answer = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
-    boolean drop = path.endsWith(":commit") && answer.statusCode() == 200 && armed.getAndSet(false);
+    boolean drop = path.endsWith(":commit") && answer.statusCode() == 200 && toDrop.getAndUpdate(n -> Math.max(n - 1, 0)) > 0;
     var unavailable = com.google.rpc.Status.newBuilder().setCode(com.google.rpc.Code.UNAVAILABLE_VALUE).build();
     exchange.getResponseHeaders().set("Content-Type", PROTOBUF);
     exchange.sendResponseHeaders(drop ? 503 : answer.statusCode(), 0);

@@ -46,3 +46,34 @@ test("a query is paged by cursors", async () => {
     query.start(endCursor);
   }
 });
+
+// A counter must equal its acknowledged commits, or else that way of beginning a transaction must be refused with advice.
+const firstReads = {
+  "a get": async (transaction, key) => (await transaction.get(key))[0].n,
+  "two gets at once": async (transaction, key) =>
+    (await Promise.all([transaction.get(key), transaction.get(client.key([...key.path, "Item", 1]))]))[0][0].n,
+  "a query of several batches": async (transaction, key) =>
+    (await transaction.runQuery(transaction.createQuery().hasAncestor(key)))[0][0].n,
+};
+
+for (const [name, read] of Object.entries(firstReads)) {
+  test(`no update is lost if the first read is ${name}`, async () => {
+    const key = await newCounter();
+    const item = (_, place) => ({ key: client.key([...key.path, "Item", place + 1]), data: {} });
+    await client.save(Array.from({ length: 1100 }, item));
+    await assert.rejects(read(client.transaction(), key), /Begin the transaction first/);
+
+    let acknowledged = 0;
+    const racer = async () => {
+      for (let tries = 0; tries < 3; tries++) {
+        const transaction = client.transaction();
+        await transaction.run();
+        transaction.save({ key, data: { n: (await read(transaction, key)) + 1 } });
+        await transaction.commit().then(() => acknowledged++, (error) => assert.equal(error.code, ABORTED));
+      }
+    };
+    await Promise.all([racer(), racer(), racer(), racer()]);
+    assert(acknowledged > 0);
+    assert.equal((await client.get(key))[0].n, acknowledged);
+  });
+}

@@ -1,19 +1,20 @@
 //! Commits: of a transaction that was begun earlier, of one in a single call, and of none.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
-use quorate_entity::{Commit, Committed, Mutation, Outcome, ReadSet, pb};
-use quorate_node::Error;
+use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
+use quorate_node::{Error, Router};
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::Status;
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
-use super::{Call, MAX_INLINE_WEIGHT, errors, fence, in_slices};
+use super::{Call, MAX_INLINE_WEIGHT, errors, in_slices};
 use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
@@ -22,13 +23,23 @@ const GROUPS_AT_ONCE: usize = 256;
 const FREE_GROUPS: usize = 16;
 /// A commit is compressed after its token has been checked for the last time, so it must not wait for long.
 const MAX_WAIT_TO_COMPRESS: Duration = Duration::from_secs(3);
+/// The longest reply that all official clients accept.
+const MAX_REPLY_BYTES: usize = 4 << 20;
+/// What a reply has beside its results, which is the time of the commit.
+const REPLY_TIME_BYTES: usize = 14;
+/// For so long the node tries to learn the outcome of a commit without an id, since its client cannot ask again.
+const PATIENCE_WITHOUT_ID: Duration = Duration::from_secs(10);
+/// The router has not run out of time if it fails sooner than this. It has had no room to wait.
+const WHOLE_ATTEMPT: Duration = Duration::from_secs(4);
 
-/// Whether a commit has waited for admission at its replica.
+/// Where a commit comes from.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Admitted {
-    NotYet,
-    /// Its transaction has, with a read for update.
-    Already,
+enum Source {
+    /// A transaction that has waited for admission at its replica already, with a read for update.
+    TransactionThatRead,
+    TransactionThatDidNotRead,
+    /// A call that names no transaction.
+    SingleCall,
 }
 
 /// For each group of a commit that has several, its mutations and their places in the request.
@@ -39,13 +50,6 @@ enum Destination {
     /// All are in this group, or there are none.
     One(Option<GroupId>, Vec<Mutation>),
     Several(Groups),
-}
-
-/// What the reply to a commit needs to know of its mutations.
-struct Shape {
-    /// For each, the key that it was given if its own was incomplete, and how many transforms it has.
-    allocated: Vec<Option<pb::Key>>,
-    transforms: Vec<usize>,
 }
 
 /// What a commit is to write.
@@ -76,28 +80,37 @@ pub fn check_mode(request: &pb::CommitRequest, handle: Option<Handle>, writes: b
     Ok(true)
 }
 
-/// A transaction that takes no more reads, and no other commit.
-struct Sealed {
-    open: Open,
-    /// The group whose log must decide it, if any.
-    group: Option<GroupId>,
-    /// Whether it is old enough for another node to have fenced it off.
-    is_old: bool,
+/// Refuses a commit whose client would reject the reply, and so take it for failed although it had applied.
+pub fn check_reply_size(mutations: &[Mutation]) -> Result<(), Status> {
+    if REPLY_TIME_BYTES + mutations.iter().map(Mutation::max_result_bytes).sum::<usize>() > MAX_REPLY_BYTES {
+        return Err(Status::invalid_argument(
+            "the reply to this commit could exceed the limit of 4 MiB that clients accept. It has about 40 bytes for \
+             each mutation, 20 for each transform, and every key that was incomplete. Nothing was written. Split it up.",
+        ));
+    }
+    Ok(())
 }
 
 impl Call<'_> {
     /// `size` is about how many bytes the mutations hold.
     pub(super) async fn commit(&self, writes: Writes, size: usize) -> Result<Message, Status> {
         let Writes { id, transactional, mutations } = writes;
-        let paid = self.router.worker().pay_for_commit(self.tenant, size, self.deadline).await;
-        paid.map_err(|why| self.refusal(why))?;
-        let (destination, Shape { allocated, transforms }) =
-            self.in_proportion(size, || sort(mutations)).await;
+        // The commit of a transaction that is not open here sends no mutations, so it has nothing to pay for. And it
+        // must never be told that it did nothing: this very call may have reached the home, and lost the answer.
+        if self.handle.is_none_or(|handle| self.is_open(handle)) {
+            let paid = self.router.worker().pay_for_commit(self.tenant, size, self.deadline).await;
+            paid.map_err(|why| self.refusal(why))?;
+        }
+        let (destination, allocated) = self.in_proportion(size, || sort(mutations)).await;
         let (mut results, committed) = match (destination, self.handle) {
             (Destination::Several(_), _) if transactional => return Err(errors::several_groups()),
             (Destination::Several(groups), _) => (self.commit_groups(groups, allocated.len()).await?, None),
+            (Destination::One(..), Some(handle)) if handle.read_only => {
+                self.end_read_only(handle)?;
+                (Vec::new(), None)
+            }
             (Destination::One(group, mutations), Some(handle)) => {
-                (Vec::new(), self.commit_transaction(handle, group, mutations).await?)
+                (Vec::new(), Some(self.commit_transaction(handle, group, mutations, size).await?))
             }
             (Destination::One(Some(group), mutations), None) => {
                 (Vec::new(), Some(self.commit_blind(id, group, mutations).await?))
@@ -106,7 +119,7 @@ impl Call<'_> {
         };
         let version = committed.as_ref().map_or_else(|| self.node.stamp(), |committed| committed.version);
         let reply = move || {
-            results.extend(committed.iter().flat_map(|committed| results_of(committed, &transforms)));
+            results.extend(committed.iter().flat_map(Committed::each_result));
             results.iter_mut().zip(allocated).for_each(|(result, key)| result.key = key);
             let commit_time = transactional.then(|| quorate_entity::timestamp(version));
             Message::of(&pb::CommitResponse { mutation_results: results, index_updates: 0, commit_time })
@@ -114,13 +127,17 @@ impl Call<'_> {
         Ok(self.in_proportion(size, reply).await)
     }
 
+    fn is_open(&self, handle: Handle) -> bool {
+        self.transactions.borrow_mut().touch(handle.id, uptime()).is_some()
+    }
+
     /// Encodes and compresses a commit that holds about `bytes`, and sends it to its group.
-    pub(super) async fn send(
+    async fn send(
         &self,
         group: GroupId,
         commit: Commit,
         bytes: usize,
-        admitted: Admitted,
+        source: Source,
     ) -> Result<Outcome, Error> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
         let sending = async move {
@@ -132,11 +149,26 @@ impl Call<'_> {
             } else {
                 commit.into_txn()
             };
-            let (txn, is_prepaid) = (Txn { tenant, ..txn }, admitted == Admitted::Already);
-            router.commit(CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes }, deadline).await
+            let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::TransactionThatRead);
+            let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
+            match source {
+                Source::SingleCall => commit_patiently(&router, request, deadline).await,
+                _ => router.commit(request, deadline).await,
+            }
         };
         let is_large = bytes > self.router.worker().options().protocol.large_entry;
         if is_large { Box::pin(in_own_task(sending)).await } else { sending.await }
+    }
+
+    /// A read-only transaction has no effect, and all that it was shown was one state. So its commit succeeds also
+    /// where nothing is known of it, as an earlier copy may have.
+    fn end_read_only(&self, handle: Handle) -> Result<(), Status> {
+        self.close(handle, TxnStatus::Committed);
+        match self.status(handle) {
+            Some(TxnStatus::RolledBack) => Err(errors::ended("rolled back")),
+            Some(TxnStatus::Abandoned) => Err(errors::not_open()),
+            _ => Ok(()),
+        }
     }
 
     /// Only the first commit of a transaction sends its mutations. Any later one asks what became of them.
@@ -145,85 +177,72 @@ impl Call<'_> {
         handle: Handle,
         written: Option<GroupId>,
         mutations: Vec<Mutation>,
-    ) -> Result<Option<Committed>, Status> {
-        // Only an open transaction that writes needs a confirmed time, and it stays open if there is none.
-        let is_open = self.transactions.borrow_mut().touch(handle.id, uptime()).is_some();
-        let now = if is_open && !handle.read_only { self.stamp().await? } else { self.node.stamp() };
-        let Some(Sealed { open, group, is_old }) = self.seal(handle, written)? else {
-            return self.commit_again(handle, written, mutations.iter().map(Mutation::size).sum()).await;
+        size: usize,
+    ) -> Result<Committed, Status> {
+        // A transaction stays open if the node has no confirmed time for it.
+        if self.is_open(handle) {
+            self.stamp().await?;
+        }
+        let Some(open) = self.seal(handle, written)? else {
+            return self.commit_again(handle, written, mutations, size).await;
         };
         self.drop_snapshot(&open);
-        if is_old {
-            self.check_not_fenced(handle, now, group.is_none()).await?;
-        }
-        let Some(group) = group else { return Ok(None) };
-        let admitted = if open.snapshot.is_some() { Admitted::Already } else { Admitted::NotYet };
-        let bytes = open.observed.size() + mutations.iter().map(Mutation::size).sum::<usize>();
-        let commit = Commit::new(handle.id, handle.begun, now, open.observed, mutations);
-        match self.send(group, commit, bytes, admitted).await {
+        let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
+        let group = match written.or(open.group) {
+            Some(group) => {
+                self.pass_fence(handle, group, open.referral).await.inspect_err(|_| abandon())?;
+                group
+            }
+            None => self.fence_group(handle),
+        };
+        let now = self.stamp().await.inspect_err(|_| abandon())?;
+        let source = match open.snapshot {
+            Some(_) => Source::TransactionThatRead,
+            None => Source::TransactionThatDidNotRead,
+        };
+        // Reads of one current state need no check, unless something is written because of them.
+        let observed = if mutations.is_empty() { ReadSet::default() } else { open.observed };
+        let bytes = observed.size() + size;
+        let commit = Commit::new(handle.id, handle.begun, now, observed, mutations);
+        match self.send(group, commit, bytes, source).await {
             Ok(outcome) => {
-                self.learn(handle, group, &outcome);
-                errors::verdict(outcome).map(Some)
+                self.learn(handle, &outcome);
+                errors::verdict(outcome)
             }
             Err(error) if error.may_take_effect() => Err(errors::failed(error, MAY_STILL_COMMIT)),
             Err(error) => {
-                self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
+                abandon();
                 Err(errors::failed(error, "Nothing was written. Run the transaction again."))
             }
         }
     }
 
-    /// Fails if another node has answered `ABORTED` for the transaction, or may have. If it `is_empty`,
-    /// passing the fence is its whole commit.
-    async fn check_not_fenced(&self, handle: Handle, now: u64, is_empty: bool) -> Result<(), Status> {
-        let refusal = match self.pass_fence(handle, now).await {
-            Ok(Outcome::Committed(_)) => return Ok(()),
-            Ok(_) => errors::aborted("the transaction was cancelled while its node was out of reach"),
-            Err(error) if is_empty => return Err(errors::failed(error, MAY_STILL_COMMIT)),
-            Err(error) => errors::failed(error, "Nothing was written. Run the transaction again."),
-        };
-        self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        Err(refusal)
-    }
-
-    /// Closes the transaction if it is open here.
-    fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Sealed>, Status> {
+    /// Closes the transaction if it is open here. It then takes no more reads, and no other commit.
+    fn seal(&self, handle: Handle, written: Option<GroupId>) -> Result<Option<Open>, Status> {
         let mut transactions = self.transactions.borrow_mut();
         let Some(open) = transactions.touch(handle.id, uptime()) else { return Ok(None) };
         if written.zip(open.group).is_some_and(|(written, read)| written != read) {
             return Err(errors::several_groups());
         }
-        // Reads of one current state need no check. Optimistic ones may have been stale.
-        let group =
-            written.or(open.group.filter(|_| open.snapshot.is_some_and(|snapshot| snapshot.is_optimistic)));
-        let is_old = !handle.read_only && !open.is_younger_than(fence::UNCHECKED_AGE, uptime());
-        let status =
-            group.or(is_old.then(|| self.fence_group(handle))).map_or(TxnStatus::Finished, TxnStatus::Sent);
-        Ok(transactions.close(handle.id, status).map(|open| Sealed { open, group, is_old }))
+        Ok(transactions.close(handle.id, TxnStatus::Sent))
     }
 
     async fn commit_again(
         &self,
         handle: Handle,
         written: Option<GroupId>,
-        bytes: usize,
-    ) -> Result<Option<Committed>, Status> {
-        match (self.status(handle), written) {
-            (Some(TxnStatus::Sent(group)), Some(written)) if group != written => {
-                Err(errors::ended("asked to commit"))
-            }
-            (Some(TxnStatus::Sent(group) | TxnStatus::Refused(group)), None)
-            | (Some(TxnStatus::Sent(_) | TxnStatus::Refused(_)) | None, Some(group)) => {
-                errors::verdict(self.settle(handle, group, bytes).await?).map(Some)
-            }
-            (Some(TxnStatus::Finished), None) => Ok(None),
-            (Some(TxnStatus::Finished), Some(_)) => Err(errors::ended("committed")),
-            (Some(TxnStatus::RolledBack), _) => Err(errors::ended("rolled back")),
-            (Some(TxnStatus::Abandoned), _) => Err(errors::not_open()),
-            (None, None) => {
-                self.raise_fence(handle).await?;
-                Err(errors::not_open())
-            }
+        mutations: Vec<Mutation>,
+        size: usize,
+    ) -> Result<Committed, Status> {
+        match self.status(handle) {
+            Some(TxnStatus::RolledBack) => return Err(errors::ended("rolled back")),
+            Some(TxnStatus::Abandoned) => return Err(errors::not_open()),
+            Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
+        }
+        let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
+        match errors::verdict(self.settle(handle, written, size).await?)? {
+            committed if committed.fingerprint == fingerprint => Ok(committed),
+            _ => Err(errors::another_commit()),
         }
     }
 
@@ -234,20 +253,31 @@ impl Call<'_> {
         group: GroupId,
         mutations: Vec<Mutation>,
     ) -> Result<Committed, Status> {
-        let now = self.stamp().await?;
+        self.try_blind(id, group, mutations).await.map_err(|failure| failure.status)
+    }
+
+    async fn try_blind(
+        &self,
+        id: TxnId,
+        group: GroupId,
+        mutations: Vec<Mutation>,
+    ) -> Result<Committed, Failure> {
+        let now = self.stamp().await.map_err(Failure::certain)?;
         let bytes = mutations.iter().map(Mutation::size).sum();
         let commit = Commit::new(id, now, now, ReadSet::default(), mutations);
-        match self.send(group, commit, bytes, Admitted::NotYet).await {
-            Ok(outcome) => errors::verdict(outcome),
-            Err(error) if error.may_take_effect() => Err(errors::failed(
-                error,
-                "The write may still commit, and if you send it again it may apply twice.",
-            )),
-            Err(error) => Err(errors::failed_harmlessly(error)),
+        match self.send(group, commit, bytes, Source::SingleCall).await {
+            Ok(Outcome::Forgotten) => Err(Failure { status: errors::forgotten(), may_apply: true }),
+            Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),
+            Err(error) if error.may_take_effect() => {
+                let advice = "The write may still commit, and if you send it again it may apply twice.";
+                Err(Failure { status: errors::in_doubt(errors::failed(error, advice)), may_apply: true })
+            }
+            Err(error) => Err(Failure::certain(errors::failed_harmlessly(error))),
         }
     }
 
-    /// Each group commits or fails on its own. After a failure, no more are begun.
+    /// Each group commits or fails on its own. After a failure, no more are begun. Those that have been are awaited,
+    /// because the error depends on whether any of them may apply.
     async fn commit_groups(
         &self,
         groups: Groups,
@@ -255,8 +285,10 @@ impl Call<'_> {
     ) -> Result<Vec<pb::MutationResult>, Status> {
         let mut results = vec![pb::MutationResult::default(); mutations];
         let (at_once, is_wide) = (self.widen(groups.len().min(GROUPS_AT_ONCE)), groups.len() > FREE_GROUPS);
+        let has_failed = &Cell::new(false);
+        let groups = in_slices(groups.into_iter().take_while(|_| !has_failed.get()));
         // Only the next group waits for the project's share. Thousands that did would keep waking each other.
-        let paid = StreamExt::boxed_local(in_slices(groups).then(|group| async move {
+        let paid = StreamExt::boxed_local(groups.then(|group| async move {
             let paid = if is_wide {
                 self.router.worker().pay_for_group(self.tenant, self.deadline).await
             } else {
@@ -265,44 +297,81 @@ impl Call<'_> {
             (paid, group)
         }));
         let commits = paid.map(|(paid, (group, (places, mutations)))| async move {
-            paid.map_err(|why| self.refusal(why))?;
-            self.commit_blind(TxnId(unguessable()), group, mutations)
-                .await
-                .map(|committed| (places, committed))
+            paid.map_err(|why| Failure::certain(self.refusal(why)))?;
+            self.try_blind(TxnId(unguessable()), group, mutations).await.map(|committed| (places, committed))
         });
-        let mut commits = commits.buffer_unordered(at_once);
-        while let Some((places, committed)) = commits.next().await.transpose().map_err(partly_done)? {
-            places.into_iter().zip(committed.results()).for_each(|(place, result)| results[place] = result);
+        let (mut commits, mut first_failure, mut any_may_apply) =
+            (commits.buffer_unordered(at_once), None, false);
+        while let Some(ended) = commits.next().await {
+            match ended {
+                Ok((places, committed)) => {
+                    places
+                        .into_iter()
+                        .zip(committed.results())
+                        .for_each(|(place, result)| results[place] = result);
+                    any_may_apply = true;
+                }
+                Err(Failure { status, may_apply }) => {
+                    has_failed.set(true);
+                    first_failure.get_or_insert(status);
+                    any_may_apply |= may_apply;
+                }
+            }
         }
-        Ok(results)
+        match first_failure {
+            None => Ok(results),
+            Some(failure) if any_may_apply => Err(errors::partly_done(failure)),
+            Some(failure) => Err(failure),
+        }
     }
 }
 
-fn sort(mutations: Vec<Mutation>) -> (Destination, Shape) {
+/// How a commit without an id has failed in one group.
+struct Failure {
+    status: Status,
+    /// Whether it may have applied all the same, or still may.
+    may_apply: bool,
+}
+
+impl Failure {
+    fn certain(status: Status) -> Failure {
+        Failure { status, may_apply: false }
+    }
+}
+
+/// Sends a commit again while its outcome is in doubt. All copies have one id, so they apply once.
+async fn commit_patiently(
+    router: &Router,
+    request: CommitRequest,
+    deadline: Instant,
+) -> Result<Outcome, Error> {
+    let (deadline, mut doubt) = (deadline.min(Instant::now() + PATIENCE_WITHOUT_ID), None);
+    loop {
+        let began = Instant::now();
+        let error = match router.commit(request.clone(), deadline).await {
+            Ok(outcome) => return Ok(outcome),
+            Err(error) => error,
+        };
+        let goes_on = error.may_take_effect() && began.elapsed() >= WHOLE_ATTEMPT;
+        // The first error is the one that counts: a later copy that did nothing does not take the first one back.
+        let first = doubt.take().unwrap_or(error);
+        if !goes_on {
+            return Err(first);
+        }
+        doubt = Some(first);
+    }
+}
+
+/// Also returns, for each mutation, the key that it was given if its own was incomplete.
+fn sort(mutations: Vec<Mutation>) -> (Destination, Vec<Option<pb::Key>>) {
     let allocated = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
-    let shape = Shape { allocated, transforms: mutations.iter().map(Mutation::transforms).collect() };
     let first = mutations.first().map(|mutation| mutation.group);
     if mutations.iter().all(|mutation| Some(mutation.group) == first) {
-        return (Destination::One(first, mutations), shape);
+        return (Destination::One(first, mutations), allocated);
     }
     let mut groups = Groups::new();
     for (place, mutation) in mutations.into_iter().enumerate() {
         groups.entry(mutation.group).or_default().extend([(place, mutation)]);
     }
-    (Destination::Several(groups), shape)
-}
-
-/// The results for a request whose mutations have so many `transforms` each. A transaction's second commit
-/// need not repeat its first, and a tiny one must not get megabytes of results.
-fn results_of(committed: &Committed, transforms: &[usize]) -> impl Iterator<Item = pb::MutationResult> {
-    let results = transforms.iter().zip(committed.each_result());
-    results.take_while(|(asked, result)| result.transform_results.len() <= **asked).map(|(_, result)| result)
-}
-
-fn partly_done(failure: Status) -> Status {
-    let message = format!(
-        "this commit spans entity groups, and the others may have been written, or still may be. In one of them: {}",
-        failure.message()
-    );
-    Status::new(failure.code(), message)
+    (Destination::Several(groups), allocated)
 }

@@ -2,6 +2,8 @@
 //!
 //! They run a transaction again on `ABORTED`, so that is only for one that certainly never commits.
 //! They send a call again on `UNAVAILABLE`, and not on `RESOURCE_EXHAUSTED`, so shed load is the former.
+//! A commit without a transaction id applies each time that it is sent, so one that may have applied gets
+//! `DEADLINE_EXCEEDED`, which is retryable too, but which all of them except Java's leave to the program.
 
 use quorate_entity::{Committed, Invalid, Outcome};
 use quorate_node::Error;
@@ -89,9 +91,52 @@ pub fn verdict(outcome: Outcome) -> Result<Committed, Status> {
             "{key} is not at the version that the mutation names. Nothing was written. Read it again."
         )),
         Outcome::Invalid(why) => invalid(why),
-        Outcome::Forgotten => Status::unknown(
-            "the transaction is too old for its outcome to be known. It may have committed earlier, \
-             and cannot any more. Read the entities to find out.",
-        ),
+        // Only a fence refers, and that is followed before anybody asks for a verdict.
+        Outcome::Forgotten | Outcome::Referred(_) => forgotten(),
     })
+}
+
+/// The error of a transaction whose outcome the logs no longer keep.
+pub fn forgotten() -> Status {
+    Status::unknown(
+        "the transaction is too old for its outcome to be known. It may have committed earlier, \
+         and cannot any more. Read the entities to find out.",
+    )
+}
+
+/// The error of a commit that differs from the one that its transaction has committed.
+pub fn another_commit() -> Status {
+    Status::invalid_argument(
+        "the transaction has already committed other mutations, and those of this call were not written. \
+         Begin a new transaction for them.",
+    )
+}
+
+/// The error of a read that may not begin a transaction.
+pub fn begin_first(why: &str) -> Status {
+    Status::invalid_argument(format!(
+        "this read cannot begin a transaction, because {why}. Nothing was read. Begin the transaction first: \
+         leave out begin_later in Python and BeginLater in Go, call run() in Node, or call BeginTransaction."
+    ))
+}
+
+/// The error of a commit without a transaction id, of which some or all may have applied, or still may.
+pub fn in_doubt(failure: Status) -> Status {
+    match failure.code() {
+        Code::Unavailable => Status::deadline_exceeded(failure.message()),
+        _ => failure,
+    }
+}
+
+/// The error of a commit over several groups, of which one has met `failure`, and others may have been written.
+/// It must not have the words by which a program knows that a commit has had no effect.
+pub fn partly_done(failure: Status) -> Status {
+    let mut why = failure.message().to_owned();
+    for words in ["Nothing was written", "nothing was written", "This call did nothing"] {
+        why = why.replace(words, "That group is unchanged");
+    }
+    let message = format!(
+        "this commit spans entity groups, and the others may have been written, or still may be. In one of them: {why}"
+    );
+    in_doubt(Status::new(failure.code(), message))
 }

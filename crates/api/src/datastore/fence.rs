@@ -1,67 +1,133 @@
-//! Makes sure that a transaction's home sends no commit after another node has answered `ABORTED`.
+//! Lets any node settle a transaction for good, without its home.
 //!
-//! A cancellation in one group's log says nothing about other groups, and a transaction's id does not
-//! name the group that it will write. So a node that cannot reach the home first asks other regions to
-//! reach it. If none can, it raises a *fence*: it cancels the transaction in a hidden group that the id
-//! determines, and waits for longer than [`UNCHECKED_AGE`]. A home commits a younger transaction at once,
-//! and an older one only after passing through that hidden group, whose ledger lets either the home or the
-//! fence win. See journal/aborted-means-in-every-group.md.
+//! A cancellation in one group's log says nothing about other groups, and a transaction's id does not name the group
+//! that it will write. So each read-write transaction has a *fence*, which is a hidden group that its id determines.
+//! The first record of the transaction in that group's log is final, and is one of three:
+//!
+//! - The home's *referral*, which names the one group whose log decides the transaction. The home sends its commit
+//!   only to that group, and only once it knows that the referral came first.
+//! - The home's commit itself, if the transaction has neither read nor written any group.
+//! - Anybody's cancellation, after which the transaction commits nowhere.
+//!
+//! See journal/bug-123-a-committed-transaction-is-rolled-back.md.
 
 use std::time::{Duration, Instant};
 
-use quorate_entity::{Commit, Outcome, ReadSet};
+use quorate_entity::{Commit, Outcome};
 use quorate_node::Error;
-use quorate_protocol::GroupId;
+use quorate_protocol::{GroupId, Txn};
+use quorate_worker::CommitRequest;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use super::commit::Admitted;
+use super::lifecycle::MAY_STILL_COMMIT;
 use super::{Call, errors};
-use crate::transaction::Handle;
+use crate::transaction::{Handle, Referral, TxnStatus};
 
-/// Up to this age a transaction commits without looking for a fence.
-pub const UNCHECKED_AGE: Duration = Duration::from_millis(1500);
-/// The same time, on a clock that may run 5% faster than the home's.
-const FENCE_TAKES: Duration = Duration::from_millis(1600);
+/// How many hidden groups hold the fences of one project at one home. Homes share none, so each is led from nearby.
+const GROUPS: u8 = 8;
 
-/// How many hidden groups a project's fences are spread over.
-const GROUPS: u8 = 64;
+/// How far ahead of ours another node's stamps may be, in microseconds. A stamp from the far future
+/// would make a group forget the outcomes that it keeps.
+const MAX_SKEW: u64 = 60_000_000;
+
+/// A referral can outlive the call that has sent it. The router gives up before this time is over.
+const REFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Call<'_> {
     /// The hidden group that holds a transaction's fence. Projects share none, and no key hashes to one.
     pub(super) fn fence_group(&self, handle: Handle) -> GroupId {
         let (mut hasher, mut id) = (blake3::Hasher::new_derive_key("quorate fence"), [0; 16]);
         hasher
-            .update(&[handle.id.0[0] % GROUPS])
+            .update(&[handle.id.0[0] % GROUPS, handle.home.region.index() as u8])
+            .update(&u64::from(handle.home.number).to_le_bytes())
             .update(self.database[0].as_bytes())
             .finalize_xof()
             .fill(&mut id);
         GroupId(id)
     }
 
-    /// The home's side. After any outcome but `Committed`, the home must not send the transaction's mutations.
-    pub(super) async fn pass_fence(&self, handle: Handle, now: u64) -> Result<Outcome, Error> {
-        let nothing = Commit::new(handle.id, handle.begun, now, ReadSet::default(), Vec::new());
-        self.send(self.fence_group(handle), nothing, 0, Admitted::Already).await
+    /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so the
+    /// commit seldom has to wait, and other writers get no more time to come between the two.
+    pub(super) fn refer(&self, handle: Handle, group: GroupId) -> Referral {
+        let txn = Txn { tenant: self.tenant, ..Commit::refer(handle.id, handle.begun, group).into_txn() };
+        let request =
+            CommitRequest { group: self.fence_group(handle), txn, is_prepaid: true, max_result_bytes: 0 };
+        let (router, deadline) = (self.router.clone(), Instant::now() + REFERRAL_TIMEOUT);
+        AbortOnDropHandle::new(tokio::task::spawn_local(
+            async move { router.commit(request, deadline).await },
+        ))
     }
 
-    /// Any other node's side. When it succeeds, the home takes no commit of the transaction from now on.
-    pub(super) async fn raise_fence(&self, handle: Handle) -> Result<(), Status> {
-        // A transaction that is not open at its home never opens again.
-        if handle.home == self.node.id() || handle.read_only {
-            return Ok(());
+    /// The home's side. Unless this succeeds, the home must never send the transaction's commit.
+    pub(super) async fn pass_fence(
+        &self,
+        handle: Handle,
+        group: GroupId,
+        earlier: Option<Referral>,
+    ) -> Result<(), Status> {
+        let outcome = async {
+            if let Some(earlier) = earlier {
+                // A failure of some time ago says nothing about now.
+                let is_old = earlier.is_finished();
+                match earlier.await.expect("only dropping a referral ends it") {
+                    Err(_) if is_old => {}
+                    answer => return answer,
+                }
+            }
+            self.refer(handle, group).await.expect("only dropping a referral ends it")
+        };
+        let outcome = tokio::time::timeout_at(self.deadline.into(), outcome).await;
+        match outcome.unwrap_or(Err(Error::Deadline { sent: false })) {
+            Ok(Outcome::Referred(to)) if to == group => Ok(()),
+            Ok(_) => Err(errors::aborted("the transaction was cancelled while its node was out of reach")),
+            Err(error) => Err(errors::failed(error, "Nothing was written. Run the transaction again.")),
         }
-        if let Outcome::Committed(_) = self.cancel(handle, self.fence_group(handle), 0).await? {
-            // The home has taken its one commit already.
-            return Ok(());
+    }
+
+    /// Any node's side. Decides for good a transaction that is not open here: unless its commit has reached its log
+    /// already, it never will. `written` is the group for which the caller's commit is, and `results` is how many
+    /// bytes of its results are wanted.
+    pub(super) async fn settle(
+        &self,
+        handle: Handle,
+        written: Option<GroupId>,
+        results: usize,
+    ) -> Result<Outcome, Status> {
+        let outcome = match (self.cancel(handle, self.fence_group(handle), 0).await?, written) {
+            (Outcome::Referred(group), _) => self.cancel(handle, group, results).await?,
+            // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
+            // may have committed in another group.
+            (Outcome::Forgotten, Some(group)) => match self.cancel(handle, group, results).await? {
+                Outcome::Cancelled => Outcome::Forgotten,
+                outcome => outcome,
+            },
+            (outcome, _) => outcome,
+        };
+        self.learn(handle, &outcome);
+        Ok(outcome)
+    }
+
+    /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
+    async fn cancel(&self, handle: Handle, group: GroupId, results: usize) -> Result<Outcome, Status> {
+        let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
+        if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MAX_SKEW {
+            let why = "by this node's clock, the transaction has not begun yet".into();
+            return Err(unknown(Error::Unavailable { why, sent: true }));
         }
-        // The transaction began before this call did, so it is then too old to commit unchecked.
-        let raised = self.began + FENCE_TAKES;
-        tokio::time::sleep_until(raised.min(self.deadline).into()).await;
-        if Instant::now() < raised {
-            let advice =
-                "The node that held the transaction is out of reach. Send this call again, and allow it 2 s.";
-            return Err(errors::failed(Error::Deadline { sent: true }, advice));
-        }
-        Ok(())
+        let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
+        let request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
+        self.router.commit(request, self.deadline).await.map_err(unknown)
+    }
+
+    /// Records what the log that decides the transaction has said.
+    pub(super) fn learn(&self, handle: Handle, outcome: &Outcome) {
+        let status = match outcome {
+            Outcome::Forgotten | Outcome::Referred(_) => return,
+            Outcome::Committed(_) => TxnStatus::Committed,
+            Outcome::Cancelled => TxnStatus::Abandoned,
+            _ => TxnStatus::Refused,
+        };
+        self.transactions.borrow_mut().record(handle.id, status);
     }
 }

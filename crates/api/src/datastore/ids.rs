@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
+use tokio::sync::Mutex;
 use tonic::Status;
 
 use super::{Call, invalid};
@@ -28,9 +30,11 @@ const BLOCK: i64 = 1 << 20;
 const COUNTER: GroupId = GroupId(*b"quorate id count");
 /// How long to wait behind a call that is fetching a block.
 const MAX_WAIT_FOR_BLOCK: Duration = Duration::from_secs(1);
+/// How long fetching a block may take.
+const MAX_FETCH_TIME: Duration = Duration::from_secs(5);
 
 /// What is left of one worker's block.
-pub type Stock = tokio::sync::Mutex<Range<i64>>;
+pub type Stock = Arc<Mutex<Range<i64>>>;
 
 /// The id for the mutation at `place` of a transaction.
 pub fn derive(transaction: TxnId, place: usize) -> i64 {
@@ -46,15 +50,7 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 
 impl Call<'_> {
     pub(super) async fn allocate_ids(&self, mut keys: Vec<pb::Key>, size: usize) -> Result<Message, Status> {
-        let stock = tokio::time::timeout(MAX_WAIT_FOR_BLOCK, self.ids.lock()).await;
-        let mut stock =
-            stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
-        if stock.end - stock.start < keys.len() as i64 {
-            *stock = self.take_block().await?;
-        }
-        let ids = stock.start..stock.end.min(stock.start + keys.len() as i64);
-        stock.start = ids.end;
-        drop(stock);
+        let ids = self.take_ids(keys.len() as i64).await?;
         let reply = move || {
             for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(ids) {
                 last.id_type = Some(IdType::Id(id));
@@ -62,6 +58,28 @@ impl Call<'_> {
             Message::of(&pb::AllocateIdsResponse { keys })
         };
         Ok(self.in_proportion(size, reply).await)
+    }
+
+    /// A block is fetched by a task of its own, which fills the stock whether or not this call has been cancelled.
+    /// Otherwise each cancelled call would waste a block.
+    async fn take_ids(&self, count: i64) -> Result<Range<i64>, Status> {
+        let stock = tokio::time::timeout(MAX_WAIT_FOR_BLOCK, self.datastore.ids.clone().lock_owned()).await;
+        let mut stock =
+            stock.map_err(|_| Status::unavailable("this node is waiting for more ids. Try again."))?;
+        let take = move |stock: &mut Range<i64>| {
+            stock.start += count;
+            stock.start - count..stock.start
+        };
+        if stock.end - stock.start >= count {
+            return Ok(take(&mut stock));
+        }
+        let (datastore, tenant) = (self.datastore.clone(), self.tenant);
+        let fetching = tokio::task::spawn_local(async move {
+            *stock =
+                datastore.own_call([""; 2], tenant, Instant::now() + MAX_FETCH_TIME).take_block().await?;
+            Ok(take(&mut stock))
+        });
+        fetching.await.expect("nobody ends that task")
     }
 
     async fn take_block(&self) -> Result<Range<i64>, Status> {
@@ -75,12 +93,20 @@ impl Call<'_> {
         let Some(ValueType::IntegerValue(count)) = count else {
             return Err(Status::internal("the counter of ids is damaged."));
         };
-        // Each cluster starts somewhere else, so that data can be moved from one to another.
-        let blocks = COUNTED / BLOCK;
-        let first = COUNTED
-            + (scatter(&[self.node.config().cluster.id.as_bytes()]) % blocks + count) % blocks * BLOCK;
-        Ok(first..first + BLOCK)
+        block(self.node.config().cluster.id.as_bytes(), count).ok_or_else(|| {
+            Status::failed_precondition(
+                "this cluster has allocated all of its ids. Use incomplete keys in commits.",
+            )
+        })
     }
+}
+
+/// The ids of the block that a cluster takes as its `count`th. There is none once it has taken them all.
+fn block(cluster: &[u8], count: i64) -> Option<Range<i64>> {
+    let blocks = COUNTED / BLOCK;
+    // Each cluster starts somewhere else, so that data can be moved from one to another.
+    let first = COUNTED + (scatter(&[cluster]) % blocks + count % blocks) % blocks * BLOCK;
+    (1..=blocks).contains(&count).then_some(first..first + BLOCK)
 }
 
 fn increment() -> pb::Mutation {
@@ -93,5 +119,17 @@ fn increment() -> pb::Mutation {
         property_mask: Some(pb::PropertyMask::default()),
         property_transforms: vec![pb::PropertyTransform { property: "taken".into(), transform_type }],
         ..Default::default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_counter_of_ids_ends_instead_of_beginning_again() {
+        let last = COUNTED / BLOCK;
+        assert_ne!(block(b"cluster", last).unwrap(), block(b"cluster", 1).unwrap());
+        assert_eq!(block(b"cluster", last + 1), None);
     }
 }

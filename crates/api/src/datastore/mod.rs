@@ -6,6 +6,7 @@ mod errors;
 mod fence;
 mod forward;
 mod ids;
+mod library;
 mod lifecycle;
 mod lookup;
 mod prepare;
@@ -33,6 +34,7 @@ use crate::metrics::{CallKind, Stopwatch};
 use crate::transaction::{Handle, Table};
 use envelope::{Envelope, Part};
 pub use errors::{failed_harmlessly, invalid};
+pub use library::Library;
 use prepare::{Action, Prepared, prepare};
 pub use request::{Method, PROJECT_FIELD};
 
@@ -48,6 +50,9 @@ const GROUPS_PER_SLICE: usize = 8;
 
 /// Time for a refusal to reach a client before it gives up by itself.
 const DELIVERY: Duration = Duration::from_millis(30);
+/// A read in a transaction ends after this time, whatever it has waited for. It is a little over the router's limit,
+/// so that the router's account of a failure comes first.
+const MAX_READ_TIME: Duration = Duration::from_millis(4600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
 
 /// One worker's part of the Datastore service.
@@ -66,7 +71,8 @@ struct Call<'a> {
     node: &'a Node,
     router: &'a Rc<Router>,
     transactions: &'a RefCell<Table>,
-    ids: &'a ids::Stock,
+    /// The worker's part of the service, for work that outlives the call.
+    datastore: &'a Rc<Datastore>,
     /// The project and the database.
     database: [&'a str; 2],
     tenant: Tenant,
@@ -74,7 +80,6 @@ struct Call<'a> {
     handle: Option<Handle>,
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
-    began: Instant,
     /// Its place among the calls in progress, unless that is with the worker that has its connection.
     permit: Option<RefCell<Permit>>,
     deadline: Instant,
@@ -83,6 +88,7 @@ struct Call<'a> {
 /// A call as it came from its client.
 struct Incoming {
     method: Method,
+    library: Library,
     bytes: Bytes,
     tenant: Tenant,
     deadline: Instant,
@@ -117,8 +123,9 @@ impl Datastore {
 
     /// Admits a call, and answers it. With no `pass`, the caller may do anything.
     pub async fn call(
-        &self,
+        self: &Rc<Self>,
         method: Method,
+        library: Library,
         bytes: Bytes,
         pass: Option<&Pass>,
         priority: Priority,
@@ -144,19 +151,19 @@ impl Datastore {
                 .await
                 .map_err(|why| refusal(&self.router, why))?;
             self.node.check_open().map_err(failed_harmlessly)?;
-            Box::pin(self.serve(Incoming { method, bytes, tenant, deadline }, pass, permit)).await
+            Box::pin(self.serve(Incoming { method, library, bytes, tenant, deadline }, pass, permit)).await
         };
         watch.stop(answer.await)
     }
 
     /// Decodes an admitted call, and has it answered on the right worker.
     async fn serve(
-        &self,
+        self: &Rc<Self>,
         call: Incoming,
         pass: Option<&Pass>,
         mut permit: Permit,
     ) -> Result<Message, Status> {
-        let (&Incoming { method, ref bytes, tenant, deadline }, worker) = (&call, self.router.worker());
+        let (&Incoming { method, ref bytes, tenant, deadline, .. }, worker) = (&call, self.router.worker());
         let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
             let (router, bytes) = (self.router.clone(), bytes.clone());
             let grant = pass.map(|pass| pass.grant.clone());
@@ -199,31 +206,49 @@ impl Datastore {
 
     /// Answers a call, or passes it to the node that holds its transaction.
     async fn execute(
-        &self,
-        Incoming { method, bytes, tenant, deadline }: Incoming,
+        self: &Rc<Self>,
+        Incoming { method, library, bytes, tenant, deadline }: Incoming,
         Prepared { database, handle, action, size, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
+        let begins = action.begins_with_a_read();
+        if begins {
+            library.may_begin_with(method)?;
+        }
+        let database = database.each_ref().map(String::as_str);
         let call = Call {
-            node: &self.node,
-            router: &self.router,
-            transactions: &self.transactions,
-            ids: &self.ids,
-            database: database.each_ref().map(String::as_str),
-            tenant,
             handle,
             pass,
-            began: Instant::now(),
             permit: permit.map(RefCell::new),
-            deadline,
+            ..self.own_call(database, tenant, deadline)
         };
-        if let Some(home) = call.distant_home()
-            && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
-        {
-            return answer;
+        let answer = async {
+            if let Some(home) = call.distant_home()
+                && let Some(answer) = Box::pin(call.forward(home, method, bytes)).await
+            {
+                return answer;
+            }
+            call.answer(action, size).await
+        };
+        if !(method.reads() && (begins || handle.is_some())) {
+            return answer.await;
         }
-        call.answer(action, size).await
+        tokio::time::timeout(MAX_READ_TIME, answer).await.unwrap_or_else(|_| {
+            Err(Status::unavailable("no region could serve this read in time. Nothing was read. Try again."))
+        })
+    }
+
+    /// A call that has no transaction, no token and no permit.
+    fn own_call<'a>(
+        self: &'a Rc<Self>,
+        database: [&'a str; 2],
+        tenant: Tenant,
+        deadline: Instant,
+    ) -> Call<'a> {
+        let Datastore { node, router, transactions, .. } = &**self;
+        let (handle, pass, permit) = (None, None, None);
+        Call { node, router, transactions, datastore: self, database, tenant, handle, pass, permit, deadline }
     }
 }
 

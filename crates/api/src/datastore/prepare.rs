@@ -12,7 +12,7 @@ use quorate_protocol::{GroupId, TxnId};
 use smallvec::SmallVec;
 use tonic::Status;
 
-use super::commit::{Writes, check_mode};
+use super::commit::{Writes, check_mode, check_reply_size};
 use super::envelope::{Part, next_field};
 use super::request::{Method, Request};
 use super::{errors, ids, invalid};
@@ -21,6 +21,9 @@ use crate::transaction::{Handle, unguessable};
 
 /// The most memory that decoding one mutation, or any other request, may take.
 const MAX_DECODED_BYTES: usize = 64 << 20;
+/// The number of `read_options` in all three reads, and that of `transaction` in those options.
+const READ_OPTIONS_FIELD: u32 = 1;
+const TRANSACTION_FIELD: u32 = 2;
 
 /// A valid request that its caller may make.
 pub struct Prepared {
@@ -62,16 +65,37 @@ pub fn prepare(method: Method, bytes: &Bytes, grant: Option<&Grant>) -> Result<P
     if method != Method::Commit {
         check_weight(Part::Request(method), bytes)?;
     }
-    match prepare_encoded(method, bytes, grant) {
+    let named = method.reads().then(|| named_transaction(bytes)).flatten();
+    match prepare_encoded(method, bytes, named, grant) {
         // The bytes may be malformed, or valid but in an unusual encoding. Only decoding them can tell.
         Err(_) if matches!(method, Method::Lookup | Method::RunQuery) => {
-            prepare_encoded(method, &Request::encode_again(method, bytes)?, grant)
+            prepare_encoded(method, &Request::encode_again(method, bytes)?, named, grant)
         }
         prepared => prepared,
     }
 }
 
-fn prepare_encoded(method: Method, bytes: &[u8], grant: Option<&Grant>) -> Result<Prepared, Status> {
+/// The transaction that a read's options name. It must be found in the bytes, because Node's client sends
+/// `new_transaction` after it, and decoding would keep only the last of the two.
+fn named_transaction(mut request: &[u8]) -> Option<&[u8]> {
+    let mut named = None;
+    while !request.is_empty() {
+        let (READ_OPTIONS_FIELD, Some(mut options)) = next_field(&mut request)? else { continue };
+        while !options.is_empty() {
+            if let (TRANSACTION_FIELD, Some(id @ [_, ..])) = next_field(&mut options)? {
+                named = Some(id);
+            }
+        }
+    }
+    named
+}
+
+fn prepare_encoded(
+    method: Method,
+    bytes: &[u8],
+    named: Option<&[u8]>,
+    grant: Option<&Grant>,
+) -> Result<Prepared, Status> {
     let (mut others, mut bulk) = (SmallVec::new(), Bulk::new());
     let others = match method.bulk_field() {
         Some(number) => {
@@ -84,7 +108,8 @@ fn prepare_encoded(method: Method, bytes: &[u8], grant: Option<&Grant>) -> Resul
     if method == Method::Commit {
         check_weight(Part::Request(method), others)?;
     }
-    let (request, database) = Request::decode(method, others)?;
+    let (mut request, database) = Request::decode(method, others)?;
+    named.into_iter().for_each(|id| request.stay_in(id));
     let check = |access| grant.map_or(Ok(()), |grant| grant.check(access, Some(&database[0])));
     // A commit of nothing is how a reader's transaction ends.
     let writes = (method == Method::Commit && !bulk.is_empty())
@@ -114,6 +139,12 @@ fn prepare_encoded(method: Method, bytes: &[u8], grant: Option<&Grant>) -> Resul
 }
 
 impl Action {
+    /// Whether it is a read that begins a transaction.
+    pub fn begins_with_a_read(&self) -> bool {
+        let Action::Read(_, Some(options)) = self else { return false };
+        matches!(options.consistency_type, Some(pb::read_options::ConsistencyType::NewTransaction(_)))
+    }
+
     fn size(&self) -> usize {
         match self {
             // A lookup's groups share their mask, but each sends a copy to its node.
@@ -172,7 +203,7 @@ fn commit(
     let mutations = Mutation::parse_commit(scope, light, transactional, |place| ids::derive(id, place));
     all_are_light?;
     match mutations {
-        Ok(mutations) => Ok(Writes { id, transactional, mutations }),
+        Ok(mutations) => check_reply_size(&mutations).map(|()| Writes { id, transactional, mutations }),
         Err(ParseError::Malformed(error)) => Err(Method::Commit.malformed(error)),
         Err(ParseError::Invalid(why)) => Err(invalid(why)),
     }

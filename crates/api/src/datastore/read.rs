@@ -39,9 +39,9 @@ impl Call<'_> {
             }
             Some(ConsistencyType::NewTransaction(options)) => {
                 let (handle, name) = self.begin(options).await?;
-                let body = Box::pin(self.read_within(handle, reads)).await;
-                // The client never learns of this transaction, so nobody else would end it.
-                let body = body.inspect_err(|_| _ = self.close(handle, TxnStatus::Abandoned))?;
+                let unannounced = Unannounced(self, handle);
+                let body = Box::pin(self.read_within(handle, reads)).await?;
+                std::mem::forget(unannounced);
                 return Ok(splice(&body, Some(&name)));
             }
         };
@@ -68,9 +68,13 @@ impl Call<'_> {
     async fn read_within(&self, handle: Handle, mut reads: Reads) -> Result<Bytes, Status> {
         let Some((group, read)) = reads.pop() else { return Ok(Bytes::new()) };
         let open = self.transactions.borrow_mut().touch(handle.id, uptime()).map(|open| {
-            (reads.is_empty() && *open.group.get_or_insert(group) == group).then(|| open.first_read.clone())
+            if reads.is_empty() && open.group.is_none() {
+                open.group = Some(group);
+                open.referral = (!handle.read_only).then(|| self.refer(handle, group));
+            }
+            (reads.is_empty() && open.group == Some(group)).then(|| open.first_read.clone())
         });
-        let Some(first_read) = open else { return Err(self.refuse_read(handle, group).await) };
+        let Some(first_read) = open else { return Err(self.refuse_read(handle).await) };
         let first_read = first_read.ok_or_else(errors::several_groups)?;
         let lock = first_read.lock().await;
         let snapshot =
@@ -87,7 +91,7 @@ impl Call<'_> {
         let (reply, taken) = match self.router.read(request, self.deadline).await {
             Ok((reply, taken)) => (reply, taken.filter(|_| snapshot.is_none())),
             Err(Error::SnapshotLost) if !self.close(handle, TxnStatus::Abandoned) => {
-                return Err(self.refuse_read(handle, group).await);
+                return Err(self.refuse_read(handle).await);
             }
             Err(error) => return Err(errors::failed_harmlessly(error)),
         };
@@ -101,7 +105,17 @@ impl Call<'_> {
         }
         // It ended meanwhile. Its commit did not check this read, so the client must not see it.
         taken.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
-        Err(self.refuse_read(handle, group).await)
+        Err(self.refuse_read(handle).await)
+    }
+}
+
+/// A transaction whose id its client has not been told. Nobody else would end it, so dropping this does, whether its
+/// read has failed or its caller has left.
+struct Unannounced<'a>(&'a Call<'a>, Handle);
+
+impl Drop for Unannounced<'_> {
+    fn drop(&mut self) {
+        self.0.close(self.1, TxnStatus::Abandoned);
     }
 }
 

@@ -8,7 +8,7 @@ use quorate_entity::pb;
 use quorate_entity::pb::commit_request::TransactionSelector;
 use quorate_entity::pb::read_options::{ConsistencyType, ReadConsistency};
 use serde::{Deserialize, Serialize};
-use tonic::Status;
+use tonic::{Code, Status};
 
 /// The number of `project_id`, in every request.
 pub const PROJECT_FIELD: u32 = 8;
@@ -60,6 +60,24 @@ impl Method {
             Method::Lookup | Method::RunQuery => Some(3),
             Method::Commit => Some(MUTATIONS_FIELD),
             _ => None,
+        }
+    }
+
+    /// The error that the caller of this method gets for a failure, wherever that has arisen.
+    ///
+    /// After a commit has failed, Java's client and ndb call `Rollback`, and take its error for the commit's. Java's
+    /// runs the transaction again after `UNAVAILABLE`, and ndb after any code that it takes for lasting. Both leave the
+    /// outcome open only after `UNKNOWN`. A bad id or a bad token keeps its code, since it would fail a second run too.
+    pub fn failure(self, failure: Status) -> Status {
+        match (self, failure.code()) {
+            (_, Code::Unknown | Code::InvalidArgument | Code::Unauthenticated | Code::PermissionDenied) => {
+                failure
+            }
+            (Method::Rollback, _) => Status::unknown(format!(
+                "the transaction was not rolled back, and if its commit has been sent, that may apply. The cause: {}",
+                failure.message()
+            )),
+            _ => failure,
         }
     }
 
@@ -129,6 +147,20 @@ impl Request {
                 ConsistencyType::Transaction(bytes) => Some(bytes),
                 _ => None,
             },
+        }
+    }
+
+    /// Makes a read that would begin a transaction a part of the one with this id.
+    pub fn stay_in(&mut self, id: &[u8]) {
+        if let Request::Lookup(pb::LookupRequest { read_options: Some(options), .. })
+        | Request::RunQuery(pb::RunQueryRequest { read_options: Some(options), .. })
+        | Request::RunAggregationQuery(pb::RunAggregationQueryRequest {
+            read_options: Some(options),
+            ..
+        }) = self
+            && let Some(consistency @ ConsistencyType::NewTransaction(_)) = &mut options.consistency_type
+        {
+            *consistency = ConsistencyType::Transaction(Bytes::copy_from_slice(id));
         }
     }
 

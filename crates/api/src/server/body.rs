@@ -93,7 +93,8 @@ async fn await_admission(
 }
 
 async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
-    let broken = || Status::cancelled("the request stopped arriving. Nothing was written. Send it again.");
+    let broken =
+        || Status::unavailable("the request stopped arriving. This call did nothing. Send it again.");
     match tokio::time::timeout(SILENCE, body.frame()).await.map_err(|_| broken())? {
         Some(frame) => Ok(frame.map_err(|_| broken())?.into_data().ok()),
         None => Ok(None),

@@ -29,7 +29,7 @@ use super::credit::Credit;
 use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
-use crate::datastore::{Datastore, Method, PROJECT_FIELD, failed_harmlessly};
+use crate::datastore::{Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly};
 use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -81,6 +81,11 @@ impl Dispatcher {
 
     /// Answers one gRPC call, with a message that is ready to be sent.
     pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
+        let failure = failure_of(request.uri().path());
+        self.answer_grpc(request).await.map_err(failure)
+    }
+
+    async fn answer_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
@@ -104,7 +109,7 @@ impl Dispatcher {
             Instant::now() + grpc::timeout(&head.headers).unwrap_or(MAX_CALL_TIME).min(MAX_CALL_TIME);
         let project =
             grpc::project(&head.headers).filter(|it| it.len() <= MAX_PROJECT_BYTES).map(str::to_owned);
-        let pass = self.guard().for_grpc(&head.headers);
+        let (library, pass) = (Library::of(&head.headers), self.guard().for_grpc(&head.headers));
         drop(head);
         let allowed = pass.await.and_then(|pass| Ok((pass, method?)));
         let is_nonsense = |status: &Status| status.code() != Code::Unavailable;
@@ -117,12 +122,13 @@ impl Dispatcher {
         let request = grpc::unframe(
             body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?,
         )?;
-        deliver(method, self.call(method, request, pass, deadline).await?, charge)
+        deliver(method, self.call(method, library, request, pass, deadline).await?, charge)
     }
 
     async fn call(
         &self,
         method: Method,
+        library: Library,
         request: Bytes,
         pass: Option<Pass>,
         deadline: Instant,
@@ -130,7 +136,8 @@ impl Dispatcher {
         self.credit.note_call();
         let deadline = if method.writes() { self.deadline_of_write(deadline)? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let answer = self.services.datastore.call(method, request, pass.as_ref(), priority, deadline).await;
+        let answer =
+            self.services.datastore.call(method, library, request, pass.as_ref(), priority, deadline).await;
         match answer.as_ref().map_err(Status::code) {
             Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
             Ok(_) => self.credit.note_success(),
@@ -159,7 +166,8 @@ impl Dispatcher {
     /// Answers one request over HTTP/1.1.
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
-            return rest::respond(self.over_rest(request).await);
+            let failure = failure_of(request.uri().path());
+            return rest::respond(self.over_rest(request).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal =
@@ -185,11 +193,8 @@ impl Dispatcher {
             Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
-        deliver(
-            method,
-            self.call(method, request.into(), pass, Instant::now() + MAX_CALL_TIME).await?,
-            charge,
-        )
+        let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
+        deliver(method, self.call(method, library, request.into(), pass, deadline).await?, charge)
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {
@@ -230,6 +235,16 @@ impl Dispatcher {
         // Otherwise another site could show the console in a frame, and trick a click out of its visitor.
         response.headers_mut().insert(X_FRAME_OPTIONS, HeaderValue::from_static("DENY"));
         Ok(response)
+    }
+}
+
+/// What turns a failure into the error for a call to this path, over either protocol. Every refusal of a call must go
+/// through it, also one that comes before the call has been looked at.
+pub fn failure_of(path: &str) -> impl Fn(Status) -> Status + use<> {
+    let method = path.rsplit(['/', ':']).next().and_then(|name| Method::named(name).ok());
+    move |failure| match method {
+        Some(method) => method.failure(failure),
+        None => failure,
     }
 }
 

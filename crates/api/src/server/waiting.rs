@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
+use super::dispatch::failure_of;
 use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest};
 use crate::auth::Security;
 use crate::tls;
@@ -71,8 +72,8 @@ async fn answer_grpc(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) -> 
     let mut http2 = h2::server::Builder::new();
     http2.max_header_list_size(MAX_HEADER_BYTES as u32).max_concurrent_streams(MAX_CALLS);
     let mut connection = http2.handshake(socket).await?;
-    while let Some((_, stream)) = connection.accept().await.transpose()? {
-        grpc::respond(Err(Status::unavailable(why)), stream)?;
+    while let Some((request, stream)) = connection.accept().await.transpose()? {
+        grpc::respond(Err(failure_of(request.uri().path())(Status::unavailable(why))), stream)?;
         connection.graceful_shutdown();
     }
     Ok(())
@@ -82,7 +83,9 @@ async fn answer_http(socket: impl AsyncRead + AsyncWrite + Unpin, why: &str) {
     let service = service_fn(async |request: Request<_>| {
         Ok::<_, Infallible>(match request.uri().path() {
             "/livez" => "alive\n".into_response(),
-            path if path.starts_with(rest::PREFIX) => rest::respond(Err(Status::unavailable(why))),
+            path if path.starts_with(rest::PREFIX) => {
+                rest::respond(Err(failure_of(path)(Status::unavailable(why))))
+            }
             _ => (StatusCode::SERVICE_UNAVAILABLE, format!("{why}\n")).into_response(),
         })
     });

@@ -5,7 +5,7 @@ use quorate_protocol::{NodeId, Partition, TxnId};
 use serde::{Deserialize, Serialize};
 use tonic::Status;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const CHECK_BYTES: usize = 8;
 
 /// What the bytes say: all that another node needs to find the home, or to do without it.

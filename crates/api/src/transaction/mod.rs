@@ -8,4 +8,4 @@ mod handle;
 mod table;
 
 pub use handle::{Handle, unguessable};
-pub use table::{Open, Table, TxnStatus};
+pub use table::{Open, Referral, Table, TxnStatus};

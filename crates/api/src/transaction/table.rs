@@ -1,17 +1,17 @@
 //! The open transactions, and how the latest others ended.
 //!
-//! When the table is full, the project that holds most of it gives way: its own calls are refused,
-//! and for any other project's call some of its transactions are abandoned.
+//! When the table is full, the project that holds most of it gives way, and its idlest transactions are abandoned.
+//! Only its own reads are refused instead, while it holds most of the memory for what has been read.
 
 use std::mem;
 use std::rc::Rc;
-use std::time::Duration;
 
-use quorate_entity::{Invalid, ReadSet};
+use quorate_entity::{Invalid, Outcome, ReadSet};
+use quorate_node::Error;
 use quorate_protocol::{GroupId, Instant, Tenant, TxnId};
 use quorate_worker::SnapshotId;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 /// Datastore's limits, in microseconds.
@@ -21,32 +21,30 @@ const IDLE: u64 = 60_000_000;
 /// The most open transactions at one worker.
 const MAX_OPEN: usize = 100_000;
 /// The memory for what open transactions have read. The workers divide the first figure among them, but each gets
-/// the second at least, which is enough for several of the largest read sets.
+/// the second at least, which is enough for a transaction that has looked up 150,000 keys.
 const OBSERVED_BYTES_OF_NODE: usize = 256 << 20;
 const MIN_OBSERVED_BYTES: usize = 32 << 20;
-/// At least this many statuses are kept, and at most twice as many. Without its status, a resent commit
-/// still learns the truth from the log; only a late Rollback has to say that it cannot tell.
+/// At least this many statuses are kept, and at most twice as many. Without its status, any call about a
+/// transaction still learns the truth from the logs.
 const MIN_STATUSES: usize = 100_000;
 
-/// A transaction that may still read, and has sent nothing to any log.
+/// A transaction that may still read, and has sent no mutations to any log.
 pub struct Open {
     tenant: Tenant,
     begun: Instant,
     used: Instant,
     /// Fixed by its first read.
     pub group: Option<GroupId>,
+    /// The referral to that group, which the first read has sent to the transaction's fence.
+    pub referral: Option<Referral>,
     pub snapshot: Option<SnapshotId>,
     /// Held by the read that takes the snapshot, so that reads made at the same time see one state.
     pub first_read: Rc<tokio::sync::Mutex<()>>,
     pub observed: ReadSet,
 }
 
-impl Open {
-    /// False also if the clock has jumped backwards, since the age is then unknown.
-    pub fn is_younger_than(&self, age: Duration, now: Instant) -> bool {
-        now.0.checked_sub(self.begun.0).is_some_and(|actual| Duration::from_micros(actual) < age)
-    }
-}
+/// A referral on its way, and then what the fence has made of it.
+pub type Referral = AbortOnDropHandle<Result<Outcome, Error>>;
 
 /// What the table has only so much of.
 #[derive(Clone, Copy)]
@@ -59,24 +57,24 @@ impl Resource {
     fn held_by(self, open: &Open) -> usize {
         match self {
             Resource::Places => 1,
-            Resource::ObservedBytes => open.observed.size(),
+            Resource::ObservedBytes => open.observed.memory(),
         }
     }
 }
 
 /// How a transaction that is no longer open has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TxnStatus {
-    /// It has committed or still may. This group's log knows.
-    Sent(GroupId),
-    /// It never commits, and this group's log says why.
-    Refused(GroupId),
-    /// It never commits: it expired, lost its snapshot, or was shed.
+    /// It has committed or still may. The logs know.
+    Sent,
+    /// It has committed.
+    Committed,
+    /// It never commits, and its group's log says why.
+    Refused,
+    /// It never commits: it expired, lost its snapshot, or was shed or cancelled.
     Abandoned,
     /// Its client has rolled it back.
     RolledBack,
-    /// It committed with nothing to write.
-    Finished,
 }
 
 /// One worker's open transactions, and the statuses of those that have ended lately.
@@ -100,27 +98,30 @@ impl Table {
         Table { max_observed_bytes, ..Table::default() }
     }
 
-    /// Opens a transaction. It fails if the table is full, and this project holds most of it.
-    pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) -> Result<(), Status> {
-        while self.open.len() >= MAX_OPEN {
-            self.make_room(Resource::Places, tenant, 1)?;
+    /// Opens a transaction. It never refuses, because a table can fill with transactions that nobody will end: their
+    /// clients have hung up before they learnt the ids.
+    pub fn begin(&mut self, id: TxnId, tenant: Tenant, now: Instant) {
+        if self.open.len() >= MAX_OPEN
+            && let Some((tenant, held)) = self.largest_share(Resource::Places)
+        {
+            self.make_room(Resource::Places, tenant, held);
         }
-        let (first_read, observed) = Default::default();
-        let open = Open { tenant, begun: now, used: now, group: None, snapshot: None, first_read, observed };
-        self.observed_bytes += open.observed.size();
+        let (group, referral, snapshot, first_read, observed) = Default::default();
+        let open = Open { tenant, begun: now, used: now, group, referral, snapshot, first_read, observed };
+        self.observed_bytes += open.observed.memory();
         let share = self.shares.entry(tenant).or_default();
-        *share = [share[0] + 1, share[1] + open.observed.size()];
+        *share = [share[0] + 1, share[1] + open.observed.memory()];
         self.open.insert(id, open);
-        Ok(())
     }
 
-    /// Abandons the idlest transactions of the project that holds most, until it holds an eighth less.
-    /// Fails if `asker` would itself hold most with the `wanted` amount.
-    fn make_room(&mut self, resource: Resource, asker: Tenant, wanted: usize) -> Result<(), Status> {
-        let asker_holds = self.shares.get(&asker).map_or(0, |share| share[resource as usize]);
+    /// The project that holds most of a resource, and how much that is.
+    fn largest_share(&self, resource: Resource) -> Option<(Tenant, usize)> {
         let shares = self.shares.iter().map(|(&tenant, share)| (tenant, share[resource as usize]));
-        let largest = shares.max_by_key(|&(_, held)| held).filter(|&(_, held)| held > asker_holds + wanted);
-        let (tenant, held) = largest.ok_or_else(full)?;
+        shares.max_by_key(|&(_, held)| held)
+    }
+
+    /// Abandons the idlest transactions of a project that has `held` so much, until it holds an eighth less.
+    fn make_room(&mut self, resource: Resource, tenant: Tenant, held: usize) {
         let theirs = self.open.iter().filter(|(_, open)| open.tenant == tenant && resource.held_by(open) > 0);
         let mut theirs: Vec<_> = theirs.map(|(&id, open)| (open.used, id)).collect();
         theirs.sort_unstable_by_key(|&(used, _)| used);
@@ -133,7 +134,6 @@ impl Table {
                 break;
             }
         }
-        Ok(())
     }
 
     /// Finds an open transaction, which counts as using it.
@@ -147,15 +147,19 @@ impl Table {
     /// one that the transaction has read too much. After either, the read must not be shown.
     pub fn observe(&mut self, id: TxnId, observed: ReadSet) -> Result<Result<(), Invalid>, Status> {
         let Some(tenant) = self.open.get(&id).map(|open| open.tenant) else { return Ok(Ok(())) };
-        while self.observed_bytes + observed.size() > self.max_observed_bytes {
-            self.make_room(Resource::ObservedBytes, tenant, observed.size())?;
+        let wanted = observed.memory();
+        while self.observed_bytes + wanted > self.max_observed_bytes {
+            let would_hold = self.shares[&tenant][Resource::ObservedBytes as usize] + wanted;
+            let largest = self.largest_share(Resource::ObservedBytes).filter(|&(_, held)| held > would_hold);
+            let (other, held) = largest.ok_or_else(full)?;
+            self.make_room(Resource::ObservedBytes, other, held);
         }
         let open = self.open.get_mut(&id).expect("only other projects give way");
-        let before = open.observed.size();
+        let before = open.observed.memory();
         let merged = open.observed.merge(observed);
         let share = &mut self.shares.entry(tenant).or_default()[Resource::ObservedBytes as usize];
         for bytes in [&mut self.observed_bytes, share] {
-            *bytes = *bytes + open.observed.size() - before;
+            *bytes = *bytes + open.observed.memory() - before;
         }
         Ok(merged)
     }
@@ -163,9 +167,9 @@ impl Table {
     /// Ends a transaction, if it is open. The caller lets go of its snapshot.
     pub fn close(&mut self, id: TxnId, status: TxnStatus) -> Option<Open> {
         let open = self.open.remove(&id)?;
-        self.observed_bytes -= open.observed.size();
+        self.observed_bytes -= open.observed.memory();
         let share = self.shares.entry(open.tenant).or_default();
-        *share = [share[0] - 1, share[1] - open.observed.size()];
+        *share = [share[0] - 1, share[1] - open.observed.memory()];
         if share[Resource::Places as usize] == 0 {
             self.shares.remove(&open.tenant);
         }
@@ -216,8 +220,8 @@ mod tests {
     #[test]
     fn use_postpones_idleness_but_not_old_age() {
         let mut table = Table::new(1);
-        table.begin(id(1), Tenant(1), Instant(0)).unwrap();
-        table.begin(id(2), Tenant(1), Instant(0)).unwrap();
+        table.begin(id(1), Tenant(1), Instant(0));
+        table.begin(id(2), Tenant(1), Instant(0));
         for now in (IDLE..=LIFETIME).step_by(IDLE as usize / 2) {
             table.expire(Instant(now));
             assert!(table.touch(id(1), Instant(now)).is_some());
@@ -231,24 +235,32 @@ mod tests {
     #[test]
     fn open_transactions_are_bounded_and_old_statuses_make_room() {
         let mut table = Table::new(1);
-        (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)).unwrap());
-        assert!(table.begin(id(MAX_OPEN), Tenant(1), Instant(0)).is_err());
+        (0..MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(0)));
         for number in 0..=2 * MIN_STATUSES {
-            assert!(table.close(id(number), TxnStatus::Finished).is_some());
-            table.begin(id(MAX_OPEN + number), Tenant(1), Instant(0)).unwrap();
+            assert!(table.close(id(number), TxnStatus::Committed).is_some());
+            table.begin(id(MAX_OPEN + number), Tenant(1), Instant(0));
         }
         assert_eq!(table.status(id(MIN_STATUSES - 1)), None);
-        assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Finished));
+        assert_eq!(table.status(id(MIN_STATUSES)), Some(TxnStatus::Committed));
+    }
+
+    #[test]
+    fn transactions_that_nobody_ends_give_way_to_their_projects_new_ones() {
+        let mut table = Table::new(1);
+        (0..=MAX_OPEN).for_each(|number| table.begin(id(number), Tenant(1), Instant(number as u64)));
+        assert!(table.open.len() <= MAX_OPEN && table.touch(id(MAX_OPEN), Instant(0)).is_some());
+        assert_eq!(
+            [0, MAX_OPEN - 1].map(|number| table.status(id(number))),
+            [Some(TxnStatus::Abandoned), None]
+        );
     }
 
     #[test]
     fn a_project_that_fills_the_table_gives_way_to_the_others() {
         let (mut table, modest, greedy) = (Table::new(1), Tenant(1), Tenant(2));
-        table.begin(id(0), modest, Instant(0)).unwrap();
-        (1..MAX_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)).unwrap());
-        assert!(table.begin(id(MAX_OPEN), greedy, Instant(0)).is_err());
-
-        table.begin(id(MAX_OPEN), modest, Instant(0)).unwrap();
+        table.begin(id(0), modest, Instant(0));
+        (1..MAX_OPEN).for_each(|number| table.begin(id(number), greedy, Instant(number as u64)));
+        table.begin(id(MAX_OPEN), modest, Instant(0));
         assert_eq!(
             [0, 1, MAX_OPEN - 1].map(|number| table.status(id(number))),
             [None, Some(TxnStatus::Abandoned), None]

@@ -135,7 +135,6 @@ impl Mailer {
             history.add(write, item, sent, Access::Modify(read.total()), answer.as_ref().err());
         }
         answer?;
-        // Only now, because with optimistic reads a transaction that fails may have seen old state.
         self.judge(user, origin, verdict);
         self.amend(user, |ledger| {
             ledger.counter_mut(item).acknowledge(origin, read.plus_one(origin));

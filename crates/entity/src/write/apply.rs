@@ -123,7 +123,7 @@ impl<R: Rows> Group<'_, R> {
                 self.head.dedup.expire(&mut self.rows, proposal.now).map_err(Interrupt::Failed)?;
                 match self.decide(&proposal) {
                     Err(Interrupt::Refused(outcome)) => outcome,
-                    decided => Outcome::Committed(decided?),
+                    decided => decided?,
                 }
             }
         };
@@ -132,15 +132,21 @@ impl<R: Rows> Group<'_, R> {
         Ok(Some(outcome))
     }
 
-    fn decide(&mut self, proposal: &Proposal) -> Step<Committed, R> {
+    fn decide(&mut self, proposal: &Proposal) -> Step<Outcome, R> {
+        if let Some(group) = proposal.referral {
+            return Ok(Outcome::Referred(group));
+        }
         ReadSet::check(proposal.read_set, &self.rows, &self.head, &mut self.window, &mut self.budget)?;
         let mut draft = Draft::new(&self.head, proposal.now);
-        let mut committed = Committed::new(draft.version);
+        let mut committed = Committed::new(draft.version, proposal.fingerprint);
         for change in &proposal.changes {
             committed.push(&draft.add(&self.rows, &self.head, change, &mut self.budget)?);
         }
-        self.adopt(draft, proposal.now)?;
-        Ok(committed)
+        // A commit without mutations leaves only its outcome, and no new version of the group.
+        if !proposal.changes.is_empty() {
+            self.adopt(draft, proposal.now)?;
+        }
+        Ok(Outcome::Committed(committed))
     }
 
     /// The transaction has committed, so nothing in here may refuse it.

@@ -1,15 +1,15 @@
 //! A transaction as the log holds it: what it read and what it wants to write, not yet decided.
 
-use quorate_protocol::{Footprint, Tenant, Txn, TxnId};
+use quorate_protocol::{Footprint, GroupId, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
-use super::mutation::{Change, Mutation};
+use super::mutation::{Change, Fingerprint, Mutation};
 use super::packing::pack;
 use crate::{ReadSet, codec, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
 /// while an older release is in the cluster, or the two would decide differently.
-const FORMAT: u8 = 3;
+const FORMAT: u8 = 4;
 
 /// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are
 /// microseconds since 1970.
@@ -20,6 +20,7 @@ pub struct Commit {
     begun: u64,
     /// The stamp of the commit. A cancellation has none.
     now: Option<u64>,
+    referral: Option<GroupId>,
     read_set: ReadSet,
     changes: Vec<Change<'static>>,
 }
@@ -39,6 +40,10 @@ pub struct Body<'a> {
 pub struct Proposal<'a> {
     /// The stamp of the commit.
     pub now: u64,
+    /// If this is set, the group decides nothing. It only records that this other group decides the transaction.
+    pub referral: Option<GroupId>,
+    /// The fingerprint of the changes, which is kept with their outcome.
+    pub fingerprint: Fingerprint,
     /// The encoded [`ReadSet`]. It is decoded only if the group has been written since the transaction read it.
     #[serde(serialize_with = "codec::as_bytes")]
     pub read_set: &'a [u8],
@@ -53,27 +58,37 @@ impl Commit {
     pub fn new(id: TxnId, begun: u64, now: u64, read_set: ReadSet, mutations: Vec<Mutation>) -> Commit {
         let tenant = mutations.first().map(|mutation| mutation.tenant).unwrap_or_default();
         let changes = mutations.into_iter().map(|mutation| mutation.change).collect();
-        Commit { id, tenant, begun, now: Some(now), read_set, changes }
+        Commit { id, tenant, begun, now: Some(now), referral: None, read_set, changes }
+    }
+
+    /// Records that the log of `group` decides the transaction, unless a cancellation comes first. Only the node that
+    /// has stamped `begun` may send this, because it expires outcomes by that stamp.
+    pub fn refer(id: TxnId, begun: u64, group: GroupId) -> Commit {
+        Commit { now: Some(begun), referral: Some(group), ..Commit::cancel(id, begun) }
     }
 
     /// Makes sure that the transaction never commits, or else learns its outcome.
     pub fn cancel(id: TxnId, begun: u64) -> Commit {
         let (tenant, read_set, changes) = Default::default();
-        Commit { id, tenant, begun, now: None, read_set, changes }
+        Commit { id, tenant, begun, now: None, referral: None, read_set, changes }
     }
 
     /// Encodes and compresses the transaction for the log.
     pub fn into_txn(self) -> Txn {
-        let Commit { id, tenant, begun, now, read_set, changes } = self;
+        let Commit { id, tenant, begun, now, referral, read_set, changes } = self;
         let mut touched = Vec::with_capacity(2 * changes.len());
         for change in &changes {
             let kind = layout::split_entity_row(&change.row).map_or(&[][..], |(kind, _)| kind);
             touched.extend([layout::footprint(&change.row), layout::footprint(kind)]);
         }
         let size = changes.iter().map(|change| change.row.len() + change.size() + 32).sum::<usize>();
+        let fingerprint = Fingerprint::of_changes(changes.iter());
         let plain = codec::with_encoded(&read_set, |read_set| {
-            let body = Body { begun, proposal: now.map(|now| Proposal { now, read_set, changes }) };
-            let buffer = Vec::with_capacity(size + read_set.len() + 32);
+            let body = Body {
+                begun,
+                proposal: now.map(|now| Proposal { now, referral, fingerprint, read_set, changes }),
+            };
+            let buffer = Vec::with_capacity(size + read_set.len() + 64);
             postcard::to_io(&(FORMAT, body), buffer).expect("a vector takes any value")
         });
         Txn { id, tenant, writes: Footprint::of(touched), body: pack(&plain) }

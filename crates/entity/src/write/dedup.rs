@@ -14,8 +14,9 @@ use crate::rows::{continue_if, try_scan};
 use crate::{Rows, layout};
 
 const MINUTE: u64 = 60_000_000;
-/// How long an outcome is kept. A transaction lives for 270 s, and its commit may be sent again after that.
-const KEEP: u64 = 10 * MINUTE;
+/// How long an outcome is kept, from its transaction's beginning. A transaction lives for 270 s, so its commit may
+/// be sent again for 25 minutes, which outlasts a partition of 20.
+const KEEP: u64 = 30 * MINUTE;
 /// Outcomes that have rows of their own are kept this much longer, so that one scan deletes several.
 const SLACK: u64 = 2 * MINUTE;
 /// The most rows that one transaction deletes.

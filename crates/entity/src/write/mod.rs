@@ -19,7 +19,7 @@ pub use budget::{Budget, Interrupt, Work};
 pub use commit::Commit;
 pub use dedup::DedupTable;
 pub use editor::{Editor, decode_property};
-pub use mutation::Mutation;
+pub use mutation::{Fingerprint, Mutation};
 pub use outcome::{Committed, Outcome};
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
 pub use window::{Changed, NameId, Window};

@@ -6,6 +6,7 @@ use prost::Message;
 use quorate_protocol::{GroupId, Tenant};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::transform::Transform;
 use crate::error::{refuse, require};
@@ -20,6 +21,10 @@ const MAX_TRANSFORMS: usize = 500;
 /// A request's keys may leave out their project and database, and filling those in can make it twenty
 /// times as large. This bounds what it becomes, which is what every replica must hold and write.
 const MAX_COMMIT_BYTES: usize = 16 << 20;
+/// A result has a version of 9 bytes, two times of 14 each, and a flag of 2. That is so until the year 4253.
+const PLAIN_RESULT_BYTES: usize = 39;
+/// The longest result of a transform is a time, with the flag that keeps it out of indexes.
+const TRANSFORM_RESULT_BYTES: usize = 19;
 
 // The fields of a `Mutation`.
 const INSERT: u32 = 4;
@@ -63,6 +68,23 @@ pub struct Change<'a> {
     pub transforms: Vec<Transform>,
     /// The mutation applies only if this holds.
     pub precondition: Option<Precondition>,
+}
+
+/// A hash of a commit's mutations, which tells a copy of that commit from another commit under the same id. It is
+/// taken of their normal forms, so the order in which a client has encoded an entity's properties does not matter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fingerprint([u8; 8]);
+
+impl Fingerprint {
+    /// The fingerprint of a commit that has these mutations.
+    pub fn of(mutations: &[Mutation]) -> Fingerprint {
+        Fingerprint::of_changes(mutations.iter().map(|mutation| &mutation.change))
+    }
+
+    pub(super) fn of_changes<'a>(changes: impl Iterator<Item = &'a Change<'static>>) -> Fingerprint {
+        let add = |hash, change| codec::with_encoded(change, |encoded| xxh3_64_with_seed(encoded, hash));
+        Fingerprint(changes.fold(0, add).to_le_bytes())
+    }
 }
 
 /// What a mutation does to its entity.
@@ -257,9 +279,12 @@ impl Mutation {
         size_of::<Mutation>() + self.change.row.len() + self.change.size()
     }
 
-    /// How many transforms it has. Each gives one value of its result.
-    pub fn transforms(&self) -> usize {
-        self.change.transforms.len()
+    /// The most bytes that its result can take in the reply to a commit.
+    pub fn max_result_bytes(&self) -> usize {
+        let key = self.allocated.as_ref().map_or(0, |key| 3 + key.encoded_len());
+        let transforms = self.change.transforms.len() * TRANSFORM_RESULT_BYTES;
+        let content = key + PLAIN_RESULT_BYTES + transforms;
+        1 + wire::varint_size(content as u64) + content
     }
 
     /// Applies Datastore's rules for several mutations of one entity in one request.

@@ -2,15 +2,17 @@
 
 use bytes::Bytes;
 use prost::Message;
+use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::Fingerprint;
 use crate::short_bytes::ShortBytes;
 use crate::{Corrupt, Invalid, codec, pb, timestamp};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
-/// What the log decided about a transaction. All but `Committed` and `Forgotten` mean that the transaction
-/// never had any effect, and never will.
+/// What the log decided about a transaction. All but `Committed`, `Forgotten` and `Referred` mean that the
+/// transaction never had any effect, and never will.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The transaction took effect.
@@ -42,6 +44,8 @@ pub enum Outcome {
     /// The transaction is older than the outcomes that the group keeps. This copy had no effect, but an earlier
     /// one may have had.
     Forgotten,
+    /// The log of this other group decides the transaction.
+    Referred(GroupId),
 }
 
 impl Outcome {
@@ -56,11 +60,12 @@ impl Outcome {
         /// The first variant of an outcome, which borrows its results instead of copying them.
         #[derive(Deserialize)]
         enum Borrowed<'a> {
-            Committed { version: u64, effects: &'a [u8] },
+            Committed { version: u64, fingerprint: Fingerprint, effects: &'a [u8] },
         }
-        let Borrowed::Committed { version, effects } = codec::decode(FORMAT, encoded, "an outcome").ok()?;
+        let Borrowed::Committed { version, fingerprint, effects } =
+            codec::decode(FORMAT, encoded, "an outcome").ok()?;
         let effects = (effects.len() > room).then(|| effects[..room].into())?;
-        Some(Outcome::Committed(Committed { version, effects }).encode())
+        Some(Outcome::Committed(Committed { version, fingerprint, effects }).encode())
     }
 
     /// The outcome of a transaction whose bytes make no sense, which only a faulty node sends.
@@ -81,6 +86,8 @@ impl Outcome {
 pub struct Committed {
     /// The version of the entities that it wrote, which is also the commit's time, in microseconds since 1970.
     pub version: u64,
+    /// The fingerprint of the mutations that took effect.
+    pub fingerprint: Fingerprint,
     /// One encoded [`Effect`] after another. There can be megabytes of them, and a rollback needs none.
     effects: ShortBytes,
 }
@@ -98,8 +105,8 @@ pub(super) struct Effect {
 
 impl Committed {
     /// A commit with no results yet.
-    pub(super) fn new(version: u64) -> Committed {
-        Committed { version, effects: ShortBytes::new() }
+    pub(super) fn new(version: u64, fingerprint: Fingerprint) -> Committed {
+        Committed { version, fingerprint, effects: ShortBytes::new() }
     }
 
     /// Adds what the next mutation did.

@@ -10,6 +10,7 @@ mod generate;
 mod histories;
 mod indexes;
 mod limits;
+mod memory;
 mod mutations;
 mod naive;
 mod once;

@@ -173,3 +173,24 @@ fn a_transform_cannot_grow_an_entity_past_the_limit() {
         transform(ADA, "list", AppendMissingElements(pb::ArrayValue { values: vec![filler(100_000)] }));
     assert!(matches!(replica.commit(ReadSet::default(), vec![append]), Outcome::Invalid(_)));
 }
+
+#[test]
+fn no_result_is_longer_than_its_mutation_allows_for() {
+    use pb::property_transform::ServerValue;
+    let mut replica = Replica::default();
+    replica.write([upsert("User/ada", &[("n", filler(1)), ("at", filler(1))])]);
+    for given in [
+        upsert("User/ada/Mail", &[]),
+        based_on(5, upsert("User/ada", &[])),
+        transform("User/ada", "n", Increment(int(-1))),
+        transform("User/ada", "at", SetToServerValue(ServerValue::RequestTime as i32)),
+    ] {
+        let mutation = Mutation::new(scope(), given.clone(), || 77).unwrap();
+        let result = pb::MutationResult {
+            key: mutation.allocated.clone(),
+            ..replica.write([given]).results().remove(0)
+        };
+        let reply = pb::CommitResponse { mutation_results: vec![result], ..Default::default() };
+        assert!(prost::Message::encoded_len(&reply) <= mutation.max_result_bytes(), "{reply:?}");
+    }
+}

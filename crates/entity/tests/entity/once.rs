@@ -1,7 +1,7 @@
 //! A transaction takes effect at most once, whatever the clocks say.
 
 use quorate_entity::{Commit, Outcome, ReadSet};
-use quorate_protocol::{Effort, Entry, Slot, Txn};
+use quorate_protocol::{Effort, Entry, GroupId, Slot, Txn};
 
 use crate::build::*;
 use crate::cost::{BY_FOLDER, mailbox, message, newest};
@@ -50,10 +50,31 @@ fn old_outcomes_are_deleted_and_their_copies_have_no_effect() {
     for second in 0..5000 {
         replica.apply(&[count(second, second)]);
     }
-    assert!((600..800).contains(&replica.rows.0.len()), "{} rows", replica.rows.0.len());
+    assert!((1800..2000).contains(&replica.rows.0.len()), "{} rows", replica.rows.0.len());
     assert_eq!(replica.apply(&[count(7, 7)]), [Outcome::Forgotten]);
-    assert!(matches!(replica.apply(&[count(4400, 4400)])[0], Outcome::Committed(_)));
+    assert!(matches!(replica.apply(&[count(3200, 3200)])[0], Outcome::Committed(_)));
     assert_eq!(total(&replica), Some(int(5000)));
+}
+
+#[test]
+fn a_transaction_that_commits_at_the_end_of_its_life_is_remembered_for_25_minutes() {
+    let mut replica = Replica::default();
+    let copy = [Commit::new(id(0), START, START + 270 * SECOND, ReadSet::default(), Vec::new()).into_txn()];
+    let first = replica.apply(&copy);
+    replica.apply(&[count(1, 270 + 25 * 60)]);
+    assert_eq!(replica.apply(&copy), first);
+}
+
+#[test]
+fn a_referral_and_a_cancellation_keep_each_other_out() {
+    let (mut replica, group) = (Replica::default(), GroupId([7; 16]));
+    let [refer, cancel] =
+        [|n| Commit::refer(id(n), START, GroupId([7; 16])), |n| Commit::cancel(id(n), START)];
+    let outcomes = replica.apply(&[refer(1), cancel(1), cancel(2), refer(2)].map(Commit::into_txn));
+    assert_eq!(
+        outcomes,
+        [Outcome::Referred(group), Outcome::Referred(group), Outcome::Cancelled, Outcome::Cancelled]
+    );
 }
 
 #[test]

@@ -57,11 +57,11 @@ async fn endless_query(client: &Client) -> pb::Query {
     }
 }
 
-/// Asks again while the node says that it is too busy, as the official clients do.
+/// Asks again while the node says that it is too busy, or could not learn an outcome in time.
 async fn patiently<T>(call: impl AsyncFn() -> Result<T, Status>) -> Result<T, Status> {
     for _ in 0..20 {
         match call().await {
-            Err(status) if status.code() == Code::Unavailable => {}
+            Err(status) if matches!(status.code(), Code::Unavailable | Code::DeadlineExceeded) => {}
             answer => return answer,
         }
     }

@@ -1,8 +1,11 @@
 //! The client port of real nodes, as a client sees it.
 
 mod calls;
+mod commits;
 mod expensive;
+mod first_reads;
 mod hostile;
+mod over_http;
 mod revocation;
 mod security;
 mod stolen_key;

@@ -1,10 +1,14 @@
 //! A commit applies at most once, and every answer about it is true, whichever node is asked.
 
-use quorate_lab::Fault;
+use std::time::{Duration, Instant};
+
+use quorate_lab::{ChildDemo, DemoOptions, Fault};
+use tokio::task::JoinSet;
 use tonic::Code;
 
-use crate::Running;
 use crate::calls::{Client, add, code};
+use crate::over_http::{field, post, post_part};
+use crate::{BINARY, Running};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn transactions_tell_the_truth_at_any_node() {
@@ -57,14 +61,10 @@ async fn resends_change_nothing(home: &Client, other: &Client) {
     assert!(first.mutation_results[1].key.is_some());
     for node in [home, other] {
         assert_eq!(node.commit(Some(transaction), &mutations).await.unwrap(), first);
-        let shorter = node.commit(Some(transaction), &mutations[..1]).await.unwrap();
-        assert_eq!(
-            shorter.mutation_results,
-            first.mutation_results[..1],
-            "a reply is no longer than its request"
-        );
-        assert_ne!(code(node.commit(Some(transaction), &[add("elsewhere", 5)]).await), Code::Aborted);
-        assert_eq!(code(node.rollback(transaction).await), Code::InvalidArgument);
+        for another in [&mutations[..1], &[add("resent", 5)], &[add("elsewhere", 5)], &[]] {
+            assert_eq!(code(node.commit(Some(transaction), another).await), Code::InvalidArgument);
+        }
+        assert_eq!(code(node.rollback(transaction).await), Code::Unknown);
     }
     assert_eq!(home.get(None, "resent").await.unwrap(), 1);
     assert_eq!(home.get(None, "elsewhere").await.unwrap(), 0);
@@ -119,14 +119,14 @@ async fn the_log_decides_once_the_home_is_gone(running: &Running, home: &Client,
     let first = home.commit(Some(done), &mutations).await.unwrap();
     running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
 
-    assert_eq!(code(other.rollback(done).await), Code::FailedPrecondition);
+    assert_eq!(code(other.rollback(done).await), Code::Unknown);
     assert_eq!(other.commit(Some(done), &mutations).await.unwrap(), first);
     assert_eq!(code(other.commit(Some(open), &[add("orphan", 1)]).await), Code::Aborted);
     other.rollback(open).await.unwrap();
 
     // The home was only cut off, and still holds the transaction open.
     running.demo.inject(Fault::Heal).await.unwrap();
-    running.demo.ready(std::time::Duration::from_secs(60)).await.unwrap();
+    running.demo.ready(Duration::from_secs(60)).await.unwrap();
     assert_eq!(code(home.commit(Some(open), &[add("orphan", 1)]).await), Code::Aborted);
     assert_eq!(other.get(None, "orphan").await.unwrap(), 0);
 }
@@ -138,7 +138,7 @@ async fn what_was_aborted_without_its_home_commits_in_no_group() {
     let (a, b) = (running.nodes[0].region, running.nodes[4].region);
     let heal = async || {
         running.demo.inject(Fault::Heal).await.unwrap();
-        running.demo.ready(std::time::Duration::from_secs(60)).await.unwrap();
+        running.demo.ready(Duration::from_secs(60)).await.unwrap();
     };
     for fault in [Fault::Cut { a, b, one_way: false }, Fault::Dark { region: a }] {
         let done = &home.begin().await.unwrap();
@@ -167,19 +167,98 @@ async fn what_was_aborted_without_its_home_commits_in_no_group() {
     }
 }
 
-/// The node that aborts the second commit may be wrong about the first, as the guarantees say. No other node
-/// follows it, and it corrects itself when it is sent the first commit.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_second_commit_for_another_group_never_hides_the_result_of_the_first() {
+async fn a_transaction_that_has_committed_is_never_called_aborted_after_its_home_is_lost() {
     let running = Running::start(|_| {}).await;
     let [home, other, third] = &[0, 1, 2].map(|node| Client::plain(&running.nodes[node]));
-    let transaction = &home.begin().await.unwrap();
-    home.commit(Some(transaction), &[add("first", 1)]).await.unwrap();
+    let [wrote, read, idle] =
+        &[home.begin().await, home.begin().await, home.begin().await].map(Result::unwrap);
+    let first = [add("first", 1)];
+    home.get(Some(read), "first").await.unwrap();
+    let commits = [(wrote, &first[..]), (read, &[]), (idle, &[])];
+    for (transaction, mutations) in commits {
+        home.commit(Some(transaction), mutations).await.unwrap();
+    }
+    let ask = async |node: &Client| {
+        for (transaction, mutations) in commits {
+            assert_eq!(
+                code(node.commit(Some(transaction), &[add("second", 1)]).await),
+                Code::InvalidArgument
+            );
+            assert_eq!(code(node.get(Some(transaction), "second").await), Code::InvalidArgument);
+            assert_eq!(code(node.rollback(transaction).await), Code::Unknown);
+            node.commit(Some(transaction), mutations).await.unwrap();
+        }
+    };
     running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
-
-    assert_ne!(code(other.commit(Some(transaction), &[add("second", 1)]).await), Code::Ok);
-    assert_eq!(code(third.rollback(transaction).await), Code::FailedPrecondition);
-    other.commit(Some(transaction), &[add("first", 1)]).await.unwrap();
-    assert_ne!(code(other.rollback(transaction).await), Code::Ok);
+    assert_eq!(code(third.rollback(wrote).await), Code::Unknown);
+    ask(other).await;
+    running.demo.inject(Fault::Start { node: running.nodes[0].name.clone() }).await.unwrap();
+    running.demo.ready(Duration::from_secs(60)).await.unwrap();
+    ask(&Client::plain(&running.nodes[0])).await;
     assert_eq!((other.get(None, "first").await.unwrap(), other.get(None, "second").await.unwrap()), (1, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_whose_home_is_dark_can_be_rolled_back_anywhere() {
+    let running = Running::start(|_| {}).await;
+    let [home, other, third] = &[0, 1, 2].map(|node| Client::plain(&running.nodes[node]));
+    let [idle, read, reading] =
+        &[home.begin().await, home.begin().await, home.begin().await].map(Result::unwrap);
+    home.get(Some(read), "counter").await.unwrap();
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+
+    assert_eq!(code(other.get(Some(reading), "counter").await), Code::Aborted);
+    for transaction in [idle, read, reading] {
+        third.rollback(transaction).await.unwrap();
+    }
+    running.demo.inject(Fault::Heal).await.unwrap();
+    running.demo.ready(Duration::from_secs(60)).await.unwrap();
+    for transaction in [idle, read, reading] {
+        assert_eq!(code(home.commit(Some(transaction), &[add("counter", 1)]).await), Code::Aborted);
+    }
+}
+
+/// After any other code, Java's client or ndb would run the transaction again, or report it as refused.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_that_does_not_succeed_gets_unknown() {
+    let running = Running::start(|_| {}).await;
+    let (home, other) = (Client::plain(&running.nodes[0]), &running.nodes[1]);
+    let transaction = &home.begin().await.unwrap();
+    home.commit(Some(transaction), &[add("counter", 1)]).await.unwrap();
+    assert_eq!(code(home.rollback(transaction).await), Code::Unknown);
+
+    running.demo.inject(Fault::Dark { region: other.region }).await.unwrap();
+    let (request, client) = (field(1, transaction), Client::plain(other));
+    let (without_majority, over_http, before_admission) = tokio::join!(
+        client.rollback(transaction),
+        post(other, "rollback", "", &request),
+        post_part(other, "rollback", "", &request, 1000),
+    );
+    assert_eq!([code(without_majority), code(over_http), code(before_admission)], [Code::Unknown; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transactions_reads_do_not_fail_one_after_another() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let transaction = client.begin().await.unwrap();
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+    let began = Instant::now();
+    let reads = (0..8).map(|_| (client.clone(), transaction.clone()));
+    let reads =
+        reads.map(|(client, transaction)| async move { client.get(Some(&transaction), "counter").await });
+    for answer in JoinSet::from_iter(reads).join_all().await {
+        assert_eq!(code(answer), Code::Unavailable);
+    }
+    // Each takes 4.5 s.
+    assert!(began.elapsed() < Duration::from_secs(18), "the last failed after {:?}", began.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_setting_lets_a_transaction_read_without_a_majority() {
+    let dir = tempfile::tempdir().unwrap();
+    let options =
+        DemoOptions { settings: vec!["optimistic_reads=true".into()], ..DemoOptions::new(dir.path()) };
+    assert!(ChildDemo::start(BINARY.as_ref(), &options).await.is_err());
 }

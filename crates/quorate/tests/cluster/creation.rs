@@ -30,6 +30,7 @@ async fn creation_needs_every_founder_and_their_agreement() {
     }
     let status = nodes[0].client().count(1).await.unwrap_err();
     assert!(status.code() == Code::Unavailable && status.message().contains(WAITING), "{status}");
+    assert_eq!(nodes[0].client().rollback("any".into()).await.unwrap_err().code(), Code::Unknown);
     assert!(nodes[1].create(0).await.unwrap_err().contains("eu-east-1"));
 
     nodes[4].founders.push(("eu-east-2".into(), "127.0.0.1:1".into()));

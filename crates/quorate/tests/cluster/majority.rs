@@ -5,7 +5,7 @@ use std::time::Instant;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use tokio::task::JoinSet;
-use tonic::Code;
+use tonic::{Code, Status};
 
 use crate::client::pb::read_options::ReadConsistency;
 use crate::client::put_noise;
@@ -14,6 +14,16 @@ use crate::rig::{Rig, eventually};
 
 /// A tally that the load leaves alone.
 const QUIET: i64 = 1000;
+
+/// A write without a transaction is told to come again only if it certainly has not applied.
+fn assert_refused(refusal: &Status) {
+    let is_harmless = refusal.message().contains("This call did nothing");
+    assert_eq!(
+        refusal.code(),
+        if is_harmless { Code::Unavailable } else { Code::DeadlineExceeded },
+        "{refusal}"
+    );
+}
 
 fn killed(rig: &Rig, region: Region) -> Fault {
     Fault::Kill { node: rig.name(region) }
@@ -61,7 +71,7 @@ async fn two_refuse(fault: fn(&Rig, Region) -> Fault) {
     }
     let refuses = async |region: Region| {
         let (client, began) = (rig.client(region), Instant::now());
-        assert_eq!(client.mark(QUIET + 1, 1).await.unwrap_err().code(), Code::Unavailable);
+        assert_refused(&client.mark(QUIET + 1, 1).await.unwrap_err());
         println!("{region} refused a write after {:?}", began.elapsed());
         // By now any lease has run out. Until then, a current read was rightly answered.
         let began = Instant::now();
@@ -93,7 +103,7 @@ async fn with_three_dark_large_commits_do_not_wait_for_room() {
     for region in [UsCentral, UsWest, EuWest] {
         rig.inject(dark(&rig, region)).await;
     }
-    assert_eq!(client.mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
+    assert_refused(&client.mark(QUIET, 2).await.unwrap_err());
     let mut commits = JoinSet::new();
     for group in 1..=40 {
         let (client, put, began) = (client.clone(), put_noise(group, 1, 1_000_000), Instant::now());
@@ -103,7 +113,8 @@ async fn with_three_dark_large_commits_do_not_wait_for_room() {
     println!("the last was refused after {:?}", refusals.iter().map(|(_, took)| took).max());
     for (refusal, _) in refusals {
         let says_why = ["regions answered", "no majority"].iter().any(|why| refusal.message().contains(why));
-        assert!(refusal.code() == Code::Unavailable && says_why, "{refusal}");
+        assert!(says_why, "{refusal}");
+        assert_refused(&refusal);
     }
 }
 
@@ -116,7 +127,7 @@ async fn with_three_dark_a_large_commit_that_finds_no_room_is_told_that_there_is
     for region in [UsCentral, UsWest, EuWest] {
         rig.inject(dark(&rig, region)).await;
     }
-    assert_eq!(client.mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
+    assert_refused(&client.mark(QUIET, 2).await.unwrap_err());
     let commit = |group| {
         let (client, put) = (client.clone(), put_noise(group, 1, 1_000_000));
         async move { client.commit(None, vec![put]).await.unwrap_err() }
@@ -126,7 +137,8 @@ async fn with_three_dark_a_large_commit_that_finds_no_room_is_told_that_there_is
     abandoned.shutdown().await;
     for refusal in JoinSet::from_iter((17..=20).map(commit)).join_all().await {
         let says_why = ["regions answered", "no majority"].iter().any(|why| refusal.message().contains(why));
-        assert!(refusal.code() == Code::Unavailable && says_why, "{refusal}");
+        assert!(says_why, "{refusal}");
+        assert_refused(&refusal);
     }
 }
 
@@ -166,7 +178,7 @@ async fn a_stalled_disk_does_not_count_towards_a_majority() {
     load.progress_in(&[UsEast, UsWest, EuWest, EuEast]).await;
     rig.inject(Fault::Dark { region: EuWest }).await;
     rig.inject(Fault::Dark { region: EuEast }).await;
-    assert_eq!(rig.client(UsEast).mark(QUIET, 1).await.unwrap_err().code(), Code::Unavailable);
+    assert_refused(&rig.client(UsEast).mark(QUIET, 1).await.unwrap_err());
     quorate_lab::get(&rig.node(UsCentral).endpoint, "/livez").await.unwrap();
     rig.inject(Fault::Resume { node: rig.name(UsCentral) }).await;
     load.progress_in(&[UsEast, UsCentral, UsWest]).await;
@@ -182,7 +194,7 @@ async fn a_vote_waits_for_its_sync() {
     rig.inject(Fault::Dark { region: EuEast }).await;
     rig.client(UsEast).mark(QUIET, 1).await.unwrap();
     rig.inject(Fault::Stall { node: rig.name(UsCentral) }).await;
-    assert_eq!(rig.client(UsEast).mark(QUIET, 2).await.unwrap_err().code(), Code::Unavailable);
+    assert_refused(&rig.client(UsEast).mark(QUIET, 2).await.unwrap_err());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

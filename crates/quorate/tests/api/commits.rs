@@ -1,0 +1,187 @@
+//! What a commit is told must not make a client apply it twice, or take it for failed when it has applied.
+
+use std::time::{Duration, Instant};
+
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::pb::key::path_element::IdType;
+use quorate_entity::pb::mutation::Operation;
+use quorate_lab::Fault;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tonic::{Code, Status};
+
+use crate::Running;
+use crate::calls::{Client, add, code, key};
+use crate::over_http::{field, post, post_part};
+
+fn insert(path: &str) -> pb::Mutation {
+    let entity = pb::Entity { key: Some(key(path)), ..Default::default() };
+    pb::Mutation { operation: Some(Operation::Insert(entity)), ..Default::default() }
+}
+
+fn deletes(root: &str, count: usize) -> Vec<pb::Mutation> {
+    let delete = |number| Some(Operation::Delete(key(&format!("{root}/{number}"))));
+    (0..count).map(|number| pb::Mutation { operation: delete(number), ..Default::default() }).collect()
+}
+
+fn says_nothing_happened(refusal: &Status) -> bool {
+    ["Nothing was written", "This call did nothing"].iter().any(|words| refusal.message().contains(words))
+}
+
+/// Go's and Java's clients would send it again after `UNAVAILABLE`, and the copy would be another commit.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_come_again() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    client.commit(None, &[add("mailbox", 1)]).await.unwrap();
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+    let (began, one, several) = (Instant::now(), [insert("mailbox/?")], [insert("a/?"), insert("b/?")]);
+    let (one, several) = tokio::join!(client.commit(None, &one), client.commit(None, &several));
+    assert_eq!([code(one), code(several)], [Code::DeadlineExceeded; 2]);
+    assert!(began.elapsed() > Duration::from_secs(8), "it gave up after {:?}", began.elapsed());
+}
+
+/// A client sends a commit again when its connection breaks, and nothing tells the copy from a new commit.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 135:")]
+async fn known_issue_135_a_commit_without_an_id_whose_answer_is_lost_applies_twice() {
+    let running = Running::start(|_| {}).await;
+    for _connection in 0..2 {
+        Client::plain(&running.nodes[0]).commit(None, &[add("unread", 1)]).await.unwrap();
+    }
+    let count = Client::plain(&running.nodes[0]).get(None, "unread").await.unwrap();
+    assert_eq!(count, 1, "known issue 135: the copy has applied too");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 307:")]
+async fn known_issue_307_an_insert_whose_answer_is_lost_meets_its_own_first_copy() {
+    let running = Running::start(|_| {}).await;
+    Client::plain(&running.nodes[0]).commit(None, &[insert("lock")]).await.unwrap();
+    let copy = Client::plain(&running.nodes[0]).commit(None, &[insert("lock")]).await;
+    assert_ne!(
+        code(copy),
+        Code::AlreadyExists,
+        "known issue 307: it is told that somebody else has the lock"
+    );
+}
+
+/// Java's client runs a transaction again if its `Rollback` keeps getting `UNAVAILABLE`, as a dead node makes it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 305:")]
+async fn known_issue_305_rollback_at_a_dead_node_invites_a_second_run() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let transaction = &client.begin().await.unwrap();
+    client.commit(Some(transaction), &[add("unread", 1)]).await.unwrap();
+    running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
+    let answer = Client::plain(&running.nodes[0]).rollback(transaction).await;
+    assert_ne!(code(answer), Code::Unavailable, "known issue 305: the client would apply it twice");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_has_written_some_of_its_groups_does_not_say_that_nothing_was_written() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    client.commit(None, &[insert("taken")]).await.unwrap();
+    let refusal = client.commit(None, &[insert("taken"), add("written", 1)]).await.unwrap_err();
+    assert!(refusal.code() == Code::AlreadyExists && !says_nothing_happened(&refusal), "{refusal}");
+    assert_eq!(client.get(None, "written").await.unwrap(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_is_refused_if_its_client_would_reject_the_reply() {
+    let running = Running::start(|_| {}).await;
+    let (client, root) = (Client::plain(&running.nodes[0]), "x".repeat(1000));
+    let mut mutations = vec![insert(&format!("{root}/?")); 4200];
+    mutations.push(add(&root, 1));
+    let refusal = client.commit(None, &mutations).await.unwrap_err();
+    assert!(refusal.code() == Code::InvalidArgument && refusal.message().contains("4 MiB"), "{refusal}");
+    assert_eq!(client.get(None, &root).await.unwrap(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_whose_body_stops_arriving_may_be_sent_again() {
+    let running = Running::start(|_| {}).await;
+    assert_eq!(code(post_part(&running.nodes[0], "commit", "", &[0; 10], 20).await), Code::Unavailable);
+}
+
+/// Go's client encodes an entity's properties in another order each time.
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_same_mutations_are_a_copy_of_a_commit_however_they_are_encoded() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let transaction = client.begin().await.unwrap();
+    let commit = async |node: usize, names: [&str; 2]| {
+        let property =
+            |name: &str| field(3, &[field(1, name.as_bytes()), field(2, &field(17, b"text"))].concat());
+        let entity = [field(1, &key("letter").encode_to_vec()), names.map(property).concat()].concat();
+        let request = [field(1, &transaction), field(6, &field(6, &entity))].concat();
+        post(&running.nodes[node], "commit", "", &request).await
+    };
+    let first = commit(0, ["from", "to"]).await.unwrap();
+    let ask = async |node| {
+        assert_eq!(commit(node, ["to", "from"]).await.unwrap(), first);
+        let refusal = commit(node, ["from", "cc"]).await.unwrap_err();
+        assert!(refusal.code() == Code::InvalidArgument && !says_nothing_happened(&refusal), "{refusal}");
+    };
+    tokio::join!(ask(0), ask(1));
+    running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
+    ask(2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_that_may_have_reached_its_home_is_not_refused_as_a_new_call() {
+    let running = Running::start(|options| options.partitions = Some(1)).await;
+    let (home, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[3]));
+    let (transaction, mutations) = (&home.begin().await.unwrap(), deletes("mailbox", 6000));
+    let (a, b) = (running.nodes[0].region, running.nodes[3].region);
+    running.demo.inject(Fault::Cut { a, b, one_way: true }).await.unwrap();
+
+    // A project has only a share of a node that another project uses, so its large commits fill their queue there.
+    let neighbour =
+        Client::to(&format!("http://{}", running.nodes[3].endpoint).parse().unwrap(), "other", None);
+    neighbour.get(None, "anything").await.unwrap();
+    let (mut flood, (filled, mut is_full)) = (JoinSet::new(), tokio::sync::watch::channel(false));
+    flood.spawn(async move {
+        loop {
+            _ = neighbour.get(None, "anything").await;
+            sleep(Duration::from_millis(200)).await;
+        }
+    });
+    for _ in 0..120 {
+        let (other, filled, batch) = (other.clone(), filled.clone(), deletes("archive", 3000));
+        flood.spawn(async move {
+            loop {
+                if other.commit(None, &batch).await.is_err_and(|it| it.message().contains("bulk_write")) {
+                    filled.send_replace(true);
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }
+        });
+    }
+    timeout(Duration::from_secs(120), is_full.wait_for(|&is_full| is_full)).await.unwrap().unwrap();
+
+    if let Err(refusal) = other.commit(Some(transaction), &mutations).await {
+        assert!(!(refusal.message().contains("bulk_write") && says_nothing_happened(&refusal)), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_calls_waste_no_blocks_of_ids() {
+    let running = Running::start(|options| options.partitions = Some(1)).await;
+    let [before, hasty, after] = [0, 1, 2].map(|node| Client::plain(&running.nodes[node]));
+    let block =
+        async |client: &Client| match client.allocate(vec![key("?")]).await.unwrap()[0].path[0].id_type {
+            Some(IdType::Id(id)) => id >> 20,
+            _ => panic!("the key has no id"),
+        };
+    let first = block(&before).await;
+    hasty.get(None, "connected").await.unwrap();
+    for _ in 0..100 {
+        _ = timeout(Duration::from_millis(15), hasty.allocate(vec![key("?")])).await;
+    }
+    let used = (block(&after).await - first).rem_euclid(1 << 31);
+    assert!(used <= 10, "{used} blocks were used");
+}

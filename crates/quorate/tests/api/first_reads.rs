@@ -1,0 +1,95 @@
+//! A read begins a transaction only for a caller that is sure to commit that very transaction.
+
+use bytes::Bytes;
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::pb::value::ValueType;
+use quorate_lab::NodeInfo;
+use tonic::{Code, Status};
+
+use crate::Running;
+use crate::calls::{Client, add, code, key};
+use crate::over_http::{field, post};
+
+const PYTHON: &str = "gl-python/3.11.7 grpc/1.86.1 gccl/2.27.0";
+const GO: &str = "gl-go/1.25.0 gccl/1.29.0 grpc/";
+const NODE: &str = "gl-node/20.20.2 gccl/10.1.0";
+const READS: [&str; 3] = ["lookup", "runQuery", "runAggregationQuery"];
+
+/// The option `new_transaction`, for a read-write transaction.
+fn begin() -> Vec<u8> {
+    field(3, &[])
+}
+
+/// Reads a counter with these encoded options, and returns the id in the reply.
+async fn read(
+    node: &NodeInfo,
+    method: &str,
+    library: &str,
+    options: &[u8],
+    path: &str,
+) -> Result<Bytes, Status> {
+    let ancestor = pb::filter::FilterType::PropertyFilter(pb::PropertyFilter {
+        property: Some(pb::PropertyReference { name: "__key__".into() }),
+        op: pb::property_filter::Operator::HasAncestor.into(),
+        value: Some(pb::Value { value_type: Some(ValueType::KeyValue(key(path))), ..Default::default() }),
+    });
+    let query = pb::Query { filter: Some(pb::Filter { filter_type: Some(ancestor) }), ..Default::default() };
+    let subject = match method {
+        "lookup" => key(path).encode_to_vec(),
+        "runQuery" => query.encode_to_vec(),
+        _ => [field(1, &query.encode_to_vec()), field(3, &field(1, &[]))].concat(),
+    };
+    #[derive(Message)]
+    struct Reply {
+        #[prost(bytes = "bytes", tag = "5")]
+        transaction: Bytes,
+    }
+    let reply = post(node, method, library, &[field(1, options), field(3, &subject)].concat()).await?;
+    Ok(Reply::decode(reply).unwrap().transaction)
+}
+
+fn is_told_to_begin_first(answer: Result<Bytes, Status>) -> bool {
+    answer.is_err_and(|it| {
+        it.code() == Code::InvalidArgument && it.message().contains("Begin the transaction first")
+    })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pythons_client_may_begin_a_transaction_only_with_a_lookup() {
+    let running = Running::start(|_| {}).await;
+    for method in READS {
+        let answer = read(&running.nodes[0], method, PYTHON, &begin(), "counter").await;
+        assert_eq!(answer.is_ok(), method == "lookup", "{method}");
+        assert!(method == "lookup" || is_told_to_begin_first(answer), "{method}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_can_begin_two_transactions_for_one_must_begin_it_first() {
+    let running = Running::start(|_| {}).await;
+    let (node, read_only) = (&running.nodes[0], field(3, &field(2, &[])));
+    for method in READS {
+        for library in [GO, NODE] {
+            for options in [&begin(), &read_only] {
+                assert!(is_told_to_begin_first(read(node, method, library, options, "counter").await));
+            }
+            let begun = field(2, &Client::plain(node).begin().await.unwrap());
+            read(node, method, library, &begun, "counter").await.unwrap();
+        }
+        assert!(!read(node, method, "", &begin(), "counter").await.unwrap().is_empty());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_names_a_transaction_and_asks_for_a_new_one_stays_in_the_named_one() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    for (method, node) in READS.into_iter().zip(&running.nodes) {
+        let transaction = client.begin().await.unwrap();
+        let both = [field(2, &transaction), begin()].concat();
+        assert_eq!(read(node, method, "", &both, method).await.unwrap(), Bytes::new());
+        client.commit(None, &[add(method, 1)]).await.unwrap();
+        assert_eq!(code(client.commit(Some(&transaction), &[add(method, 1)]).await), Code::Aborted);
+    }
+}

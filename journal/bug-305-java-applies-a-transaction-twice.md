@@ -1,0 +1,27 @@
+# Bug 305: Java applies a transaction twice
+
+## How it showed
+
+A commit applied, and its answer was lost as the region went dark. `runInTransaction` ran the transaction again, and returned normally.
+
+## The cause
+
+That client lets the error of `Rollback` replace the commit's, and starts again if it is `UNAVAILABLE`. A busy or dark node answered just
+that.
+
+## The fix
+
+A node that answers at all now says `UNKNOWN`, as [bug 304](bug-304-ndb-applies-a-transaction-twice.md) describes.
+
+**A part stays open, and no server can close it.** If the node is down for all of the client's commits and rollbacks, the client makes
+`UNAVAILABLE` of the failed connections itself. Its second run is a new transaction, which by default does not name the first, and so cannot
+be told from a program's next one. An address that fails over to another node prevents it.
+
+## The test
+
+`a_rollback_that_does_not_succeed_gets_unknown`. The open part has `known_issue_305_rollback_at_a_dead_node_invites_a_second_run`, which is
+expected to fail.
+
+## The cost
+
+That of bug 304.

@@ -1,0 +1,26 @@
+# Bug 307: an insert that applied is told ALREADY_EXISTS
+
+## How it showed
+
+A region was dark for six seconds. Java's `add` stored its entity, and reported `ALREADY_EXISTS`.
+
+## The cause
+
+The node answered `UNAVAILABLE`, the client sent the insert again, and the copy met the entity of the first.
+
+## The fix
+
+The node waits up to ten seconds for the outcome, and then answers `DEADLINE_EXCEEDED`, as [bug
+135](bug-135-one-put-delivers-a-message-twice.md) describes.
+
+**A part stays open, and no server can close it.** After a broken connection, and for Java after a longer outage, the client still sends a
+copy. It has the same bytes as a rival's insert of the same entity, which must be refused: otherwise two programs would both hold the lock.
+
+## The test
+
+`a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_come_again`. The open part has
+`known_issue_307_an_insert_whose_answer_is_lost_meets_its_own_first_copy`, which is expected to fail.
+
+## The cost
+
+That of bug 135.
