@@ -62,7 +62,7 @@ pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, E
 
 /// See [`Node::on_storing_thread`](crate::Node::on_storing_thread).
 pub async fn on_storing_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    static THREAD: LazyLock<Pool> = LazyLock::new(|| Pool::new("quorate-store", 1, Duration::ZERO, 0));
+    static THREAD: LazyLock<Pool> = LazyLock::new(|| Pool::new("quorate-store", 1, Duration::ZERO));
     let (sender, result) = tokio::sync::oneshot::channel();
     THREAD.spawn(move || _ = sender.send(work()));
     result.await.expect("a pool does all its work")

@@ -3,21 +3,23 @@
 mod greeter;
 mod trust;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use quorate_protocol::{NodeId, Partition, RegionId};
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout_at;
 use tokio_rustls::TlsStream;
 
-use super::attempts::Attempts;
+use super::attempts::{Attempts, Path};
 use super::frame::{Connection, decode};
 use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::peers::Peers;
@@ -138,6 +140,8 @@ pub struct Transport {
     proxy: Option<SocketAddr>,
     stream_congestion: Congestion,
     tls: Option<Tls>,
+    /// How the attempts to connect to each member have gone.
+    paths: Mutex<BTreeMap<NodeId, Path>>,
     /// Where handshakes with other nodes are begun.
     runtime: Handle,
 }
@@ -173,7 +177,17 @@ impl Transport {
         let tls = tls.map(|files| Tls::new(&files, &shape.id, &name)).transpose()?;
         let (membership, peers) = member.unzip();
         let me = Identity { name, membership, process: rand::random(), addresses };
-        Ok(Transport { me, region, peers, shape, proxy, stream_congestion, tls, runtime: Handle::current() })
+        Ok(Transport {
+            me,
+            region,
+            peers,
+            shape,
+            proxy,
+            stream_congestion,
+            tls,
+            paths: Mutex::default(),
+            runtime: Handle::current(),
+        })
     }
 
     /// Connects to a member. Any thread may call it, and none of the handshake's work falls to that thread.
@@ -192,14 +206,26 @@ impl Transport {
         if attempts.are_enough(Instant::now()) {
             return Ok(None);
         }
+        let began = Instant::now();
+        if !self.paths.lock().entry(member.id).or_default().admit(attempts, began)? {
+            return Ok(None);
+        }
         let (transport, callee, attempts) = (self.clone(), member.clone(), attempts.clone());
-        let dialing = self.runtime.spawn(tokio::time::timeout(HANDSHAKE_TIMEOUT, async move {
-            let address = transport.address(&callee);
-            let socket = transport.connect(&address, Some(callee.id.region)).await?;
-            let Some(_handshake) = attempts.begin(Instant::now()) else { return Ok(None) };
-            transport.call(socket, &address, Some(&callee), purpose).await.map(Some)
-        }));
-        let dialed = AbortOnDropHandle::new(dialing).await?.unwrap_or_else(|late| Err(late.into()));
+        let dialing = self.runtime.spawn(async move {
+            let (address, deadline) = (transport.address(&callee), (began + HANDSHAKE_TIMEOUT).into());
+            let socket = timeout_at(deadline, transport.connect(&address, Some(callee.id.region))).await;
+            let socket = socket.unwrap_or_else(|late| Err(late.into()));
+            transport.paths.lock().entry(callee.id).or_default().note(
+                &attempts,
+                began,
+                socket.as_ref().err(),
+            );
+            let (socket, Some(_handshake)) = (socket?, attempts.begin(Instant::now())) else {
+                return Ok(None);
+            };
+            timeout_at(deadline, transport.call(socket, &address, Some(&callee), purpose)).await?.map(Some)
+        });
+        let dialed = AbortOnDropHandle::new(dialing).await?;
         if let (Err(_), Some(peers)) = (&dialed, &self.peers) {
             peers.miss(member.id);
         }

@@ -48,6 +48,10 @@ pub struct Session {
     pub merge: Mutex<Merge>,
     /// Whether the stream has brought anything since the link was last inspected.
     pub heard: AtomicBool,
+    /// For each bulk connection, whether it has brought anything since then.
+    pub heard_in_bulk: [AtomicBool; BULK_CONNECTIONS],
+    /// For each, whether this node is working on what it brought, and so is not listening to it.
+    pub is_digesting: [AtomicBool; BULK_CONNECTIONS],
     /// Whether anything has been sent on the stream since the link was last inspected.
     pub spoke: AtomicBool,
     /// Whether the peer last said that it needs the link.
@@ -66,6 +70,8 @@ impl Session {
             recent: Mutex::new(Recent::default()),
             merge: Mutex::new(Merge::default()),
             heard: true.into(),
+            heard_in_bulk: Default::default(),
+            is_digesting: Default::default(),
             spoke: false.into(),
             wanted_by_peer: true.into(),
         }

@@ -33,6 +33,10 @@ const INSPECT_EVERY: Duration = Duration::from_millis(200);
 const REPLACEABLE_AFTER: u32 = 5;
 /// After so many, the link is closed.
 const DEAD_AFTER: u32 = 15;
+/// A router can drop one flow and carry the others, so bulk connections are kept alive too, once in so many inspections.
+const BULK_KEEP_ALIVE_EVERY: u32 = 10;
+/// The link is closed when one of them has been silent for so many. Any byte counts, so a thin link is not taken for dark.
+const BULK_DEAD_AFTER: u32 = 50;
 
 /// The links of one partition.
 pub struct Links {
@@ -49,6 +53,8 @@ struct Link {
     tasks: JoinSet<()>,
     bulk_attached: usize,
     silent_for: u32,
+    bulk_silent_for: [u32; BULK_CONNECTIONS],
+    inspections: u32,
     told_wanted: bool,
     /// The stream's socket, whose losses decide whether copies are sent.
     socket: Option<OwnedFd>,
@@ -143,15 +149,7 @@ impl Links {
             "link up"
         );
 
-        let mut link = Link {
-            session,
-            tasks: JoinSet::new(),
-            bulk_attached: 0,
-            silent_for: 0,
-            told_wanted: true,
-            socket: connection.socket.take(),
-            losses: Losses::default(),
-        };
+        let mut link = Link::new(session, connection.socket.take());
         let session = link.session.clone();
         link.tasks.spawn_local(async move { session.copy_stream().await });
         self.run(&mut link, connection, None);
@@ -197,7 +195,7 @@ impl Links {
         let Connection { mut inbox, writer, .. } = connection;
         inbox.allow_messages();
         let session = link.session.clone();
-        self.spawn(link, listen(self.clone(), session.clone(), inbox, bulk.is_none()));
+        self.spawn(link, listen(self.clone(), session.clone(), inbox, bulk));
         self.spawn(link, async move {
             let outbox: &Outbox = bulk.map_or(&session.stream, |index| &session.bulk[index]);
             outbox.pump(writer).await
@@ -229,6 +227,20 @@ impl Links {
 }
 
 impl Link {
+    fn new(session: Arc<Session>, socket: Option<OwnedFd>) -> Link {
+        Link {
+            session,
+            tasks: JoinSet::new(),
+            bulk_attached: 0,
+            silent_for: 0,
+            bulk_silent_for: [0; BULK_CONNECTIONS],
+            inspections: 0,
+            told_wanted: true,
+            socket,
+            losses: Losses::default(),
+        }
+    }
+
     fn is_replaceable(&self) -> bool {
         self.silent_for >= REPLACEABLE_AFTER && !self.session.heard.load(Relaxed)
     }
@@ -252,8 +264,19 @@ impl Link {
             session.stream.send(&Frame::KeepAlive { wanted });
             self.told_wanted = wanted;
         }
+        self.inspections = self.inspections.wrapping_add(1);
+        for (index, silent_for) in self.bulk_silent_for.iter_mut().enumerate() {
+            let is_alive = session.heard_in_bulk[index].swap(false, Relaxed)
+                || session.is_digesting[index].load(Relaxed);
+            *silent_for = if is_alive { 0 } else { *silent_for + 1 };
+            if self.inspections.is_multiple_of(BULK_KEEP_ALIVE_EVERY) && session.bulk[index].backlog() == 0 {
+                session.bulk[index].send(&Frame::KeepAlive { wanted });
+            }
+        }
         if self.silent_for >= DEAD_AFTER {
             Some("the peer went silent")
+        } else if self.bulk_silent_for.iter().any(|&silent_for| silent_for >= BULK_DEAD_AFTER) {
+            Some("a bulk connection went silent")
         } else if session.overflowed() {
             Some("the peer does not keep up")
         } else if !wanted && !session.wanted_by_peer.load(Relaxed) {
@@ -269,8 +292,9 @@ async fn listen(
     links: Rc<Links>,
     session: Arc<Session>,
     mut inbox: Inbox,
-    is_stream: bool,
+    bulk: Option<usize>,
 ) -> io::Result<()> {
+    let is_stream = bulk.is_none();
     let deliver = |messages: std::vec::Drain<Message>| {
         if messages.len() > 0 {
             links.driver.receive(&session, messages);
@@ -283,7 +307,8 @@ async fn listen(
                 Frame::Message(message) if is_stream => messages.push(validate(session.peer, message)),
                 Frame::Message(message) => messages
                     .push(validate_in_background(&links.shared.pools.bulk, session.peer, message).await),
-                Frame::KeepAlive { wanted } => session.wanted_by_peer.store(wanted, Relaxed),
+                Frame::KeepAlive { wanted } if is_stream => session.wanted_by_peer.store(wanted, Relaxed),
+                Frame::KeepAlive { .. } => {}
                 Frame::Copy(copy) => copies.push(copy.map(|message| validate(session.peer, message))),
             }
         }
@@ -294,7 +319,35 @@ async fn listen(
             deliver(merge.drain());
         }
         deliver(messages.drain(..));
+        bulk.inspect(|&index| session.is_digesting[index].store(false, Relaxed));
         inbox.fill_in_turns().await?;
-        session.heard.fetch_or(is_stream, Relaxed);
+        bulk.inspect(|&index| session.is_digesting[index].store(true, Relaxed));
+        bulk.map_or(&session.heard, |index| &session.heard_in_bulk[index]).store(true, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::RegionId;
+
+    use super::*;
+
+    #[test]
+    fn a_link_ends_when_one_of_its_bulk_connections_is_dark() {
+        let session = Arc::new(Session::new(1, NodeId { region: RegionId::ALL[0], number: 0 }));
+        let mut link = Link::new(session.clone(), None);
+        let mut ends_while_hearing = |connections: usize| {
+            (0..BULK_DEAD_AFTER).any(|_| {
+                let heard = session.heard_in_bulk[..connections].iter().chain([&session.heard]);
+                heard.for_each(|heard| heard.store(true, Relaxed));
+                link.inspect(true).is_some()
+            })
+        };
+        assert!(!ends_while_hearing(BULK_CONNECTIONS));
+        assert!(session.bulk.iter().all(|outbox| outbox.backlog() > 0), "the peer must hear from us too");
+        session.is_digesting[BULK_CONNECTIONS - 1].store(true, Relaxed);
+        assert!(!ends_while_hearing(BULK_CONNECTIONS - 1));
+        session.is_digesting[BULK_CONNECTIONS - 1].store(false, Relaxed);
+        assert!(ends_while_hearing(BULK_CONNECTIONS - 1));
     }
 }

@@ -11,7 +11,6 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-use rustix::process::{getpriority_process, setpriority_process};
 use tokio::sync::oneshot;
 
 /// A thread that has been idle this long ends. It may have filled the store's cache, and the allocator lets no
@@ -51,7 +50,6 @@ struct Inner {
     name: &'static str,
     max_threads: usize,
     max_wait: Duration,
-    niceness: i32,
     state: Mutex<State>,
     /// The length of the queue, which can be read without the lock.
     waiting: AtomicUsize,
@@ -71,8 +69,7 @@ struct State {
 
 impl Pool {
     /// A pool that has no threads until they are needed. It calls another whenever work has waited for `max_wait`.
-    /// `niceness` lowers their priority.
-    pub fn new(name: &'static str, max_threads: usize, max_wait: Duration, niceness: i32) -> Pool {
+    pub fn new(name: &'static str, max_threads: usize, max_wait: Duration) -> Pool {
         let state = State {
             queue: VecDeque::new(),
             search_at: MIN_LENGTH_TO_SEARCH,
@@ -80,14 +77,7 @@ impl Pool {
             idle: Vec::new(),
             called: Instant::now(),
         };
-        Pool(Arc::new(Inner {
-            name,
-            max_threads,
-            max_wait,
-            niceness,
-            state: state.into(),
-            waiting: 0.into(),
-        }))
+        Pool(Arc::new(Inner { name, max_threads, max_wait, state: state.into(), waiting: 0.into() }))
     }
 
     /// Queues some work, which is done whether or not anybody waits for it.
@@ -151,10 +141,6 @@ impl Inner {
     }
 
     fn work(self: Arc<Self>) {
-        // On Linux a priority belongs to one thread, and a new thread inherits that of the thread that starts it.
-        let process = getpriority_process(Some(rustix::process::getpid()));
-        _ = process
-            .and_then(|nice| setpriority_process(Some(rustix::thread::gettid()), nice + self.niceness));
         loop {
             let mut state = self.state.lock();
             if let Some((_, work)) = state.queue.pop_front() {
@@ -189,7 +175,7 @@ mod tests {
 
     #[tokio::test]
     async fn later_work_gets_past_work_that_hangs() {
-        let (pool, (release, hang)) = (Pool::new("test", 2, Duration::from_millis(1), 0), channel());
+        let (pool, (release, hang)) = (Pool::new("test", 2, Duration::from_millis(1)), channel());
         let (hung, mut next) = (pool.run(move || hang.recv()), Box::pin(pool.run(|| ())));
         while tokio::time::timeout(Duration::from_millis(1), &mut next).await.is_err() {
             pool.check();
@@ -200,7 +186,7 @@ mod tests {
 
     #[tokio::test]
     async fn abandoned_work_does_not_pile_up_while_all_threads_hang() {
-        let (pool, (release, hang)) = (Pool::new("test", 1, Duration::ZERO, 0), channel());
+        let (pool, (release, hang)) = (Pool::new("test", 1, Duration::ZERO), channel());
         let (hung, wanted, memory) = (pool.run(move || hang.recv()), pool.run(|| 8), Arc::new(()));
         for memory in std::iter::repeat_n(memory.clone(), 100_000) {
             drop(pool.run(move || drop(memory)));
@@ -212,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_pool_of_one_thread_does_its_work_in_order() {
-        let (pool, (sender, done)) = (Pool::new("test", 1, Duration::ZERO, 0), channel());
+        let (pool, (sender, done)) = (Pool::new("test", 1, Duration::ZERO), channel());
         for (number, sender) in std::iter::repeat_n(sender, 10_000).enumerate() {
             pool.spawn(move || sender.send(number).unwrap());
         }

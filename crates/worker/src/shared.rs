@@ -80,9 +80,10 @@ pub struct Pools {
     pub jobs: Pool,
     /// The same for catch-up and recovery.
     pub bulk: Pool,
-    /// Expensive applies. They keep the usual priority, because other writes to the store can wait for theirs.
+    /// Expensive applies.
     pub long_jobs: Pool,
-    /// Clients' other expensive work, at a low priority.
+    /// Clients' other expensive work. At a low priority it would miss every deadline while other processes keep the
+    /// cores busy, so it is admission control alone that keeps it from crowding out the workers.
     pub expensive: Pool,
 }
 
@@ -90,12 +91,12 @@ impl Pools {
     /// The pools of a node that has so many workers.
     pub fn new(workers: usize) -> Pools {
         Pools {
-            reads: Pool::new("quorate-read", (4 * workers).max(16), MAX_QUICK_WAIT, 0),
-            jobs: Pool::new("quorate-job", workers.max(4), 3 * MAX_QUICK_WAIT, 0),
-            bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * MAX_QUICK_WAIT, 0),
+            reads: Pool::new("quorate-read", (4 * workers).max(16), MAX_QUICK_WAIT),
+            jobs: Pool::new("quorate-job", workers.max(4), 3 * MAX_QUICK_WAIT),
+            bulk: Pool::new("quorate-bulk", (2 * workers).min(4), 3 * MAX_QUICK_WAIT),
             // Admission control limits how many of these run at once.
-            long_jobs: Pool::new("quorate-long", usize::MAX, Duration::ZERO, 0),
-            expensive: Pool::new("quorate-low", 32, Duration::ZERO, 10),
+            long_jobs: Pool::new("quorate-long", usize::MAX, Duration::ZERO),
+            expensive: Pool::new("quorate-heavy", 32, Duration::ZERO),
         }
     }
 
@@ -103,5 +104,16 @@ impl Pools {
     pub fn check(&self) {
         let Pools { reads, jobs, bulk, long_jobs, expensive } = self;
         [reads, jobs, bulk, long_jobs, expensive].into_iter().for_each(Pool::check);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn expensive_work_gets_a_fair_share_of_a_busy_core() {
+        let niceness = || rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap();
+        assert_eq!(Pools::new(1).expensive.run(niceness).await, niceness());
     }
 }

@@ -137,7 +137,7 @@ impl Worker {
         self.drivers().filter_map(|driver| driver.look(|host, now| host.round_trip(now, region))).min()
     }
 
-    /// Does a client's expensive work on a thread of low priority, once its class admits it, and charges its project
+    /// Does a client's expensive work on a background thread, once its class admits it, and charges its project
     /// for the time. `work` is given a function that says whether the returned future has been dropped.
     pub async fn run_in_background<T: Send + 'static>(
         &self,
@@ -156,7 +156,7 @@ impl Worker {
         Ok(result.await.expect("a pool does all its work").0)
     }
 
-    /// Does a further step of a large request that has been admitted, on a thread of low priority.
+    /// Does a further step of a large request that has been admitted, on a background thread.
     pub async fn continue_in_background<T: Send + 'static>(
         &self,
         step: impl FnOnce() -> T + Send + 'static,

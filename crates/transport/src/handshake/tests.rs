@@ -35,6 +35,7 @@ fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
         proxy: None,
         stream_congestion: Congestion::Bbr,
         tls: tls.map(|files| Tls::new(files, cluster, name).unwrap()),
+        paths: Mutex::default(),
         runtime: Handle::current(),
     }
 }
