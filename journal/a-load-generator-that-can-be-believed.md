@@ -45,6 +45,7 @@ fresh and demands that it complain.
 We thought its insert made that safe. But the first copy had committed, the user had listed the message and deleted it, and so
 the second copy committed too. With 1,000 users it came in both of two runs, each time for exactly the one delivery that was
 answered after its message's deletion. No check was changed: a message is now not deleted while its delivery may be sent again.
+That also hid [bug 121](bug-121-a-failed-write-undoes-a-later-one.md). A message is now spared only while its client is still sending the delivery.
 
 **It was the bottleneck of its own overload.** With a sixth of the cores, its threads fell behind, and seconds of answers stood
 unread in *its* sockets. With `--overload` it now takes three times the threads, and the CPU before the nodes if it may.

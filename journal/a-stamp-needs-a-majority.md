@@ -36,3 +36,5 @@ interval proves necessary. A pause makes the interval wide, and so moves nothing
 
 Three regions that all restart, with one slow clock and the other two regions dark, look exactly like three with two fast clocks.
 Stamps then go on from the stored time, and lag by the length of the outage until another region is heard.
+
+Since [bug 125](bug-125-clocks-that-were-fast-close-groups.md), these stamps set only versions and update times, and no longer decide which outcomes are forgotten.

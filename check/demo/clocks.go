@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// mostWrongClocks keeps to assumption D: most regions' wall clocks are right.
+// mostWrongClocks keeps most regions' wall clocks right, so that update times can be judged.
 const mostWrongClocks = 2
 
 // clockErrors stay within the lifetime of a certificate.

@@ -1,8 +1,13 @@
-//! The clock that stamps transactions.
+//! The two clocks that stamp transactions.
 //!
-//! A stamp from the future does lasting harm, because a group's versions and the floor of its ledger
-//! never go back. So a node stamps transactions only with a time that a majority of the regions has
-//! confirmed recently. See journal/a-stamp-needs-a-majority.md.
+//! Versions and update times follow the *wall clock*. A stamp from the future stays in a group's versions, so a node
+//! stamps transactions only with a time that a majority of the regions has confirmed recently. See
+//! journal/a-stamp-needs-a-majority.md.
+//!
+//! A transaction's age, by which groups forget outcomes, follows the *running time*: for how long the cluster has had
+//! a majority. A group refuses whatever is older than something that it has forgotten, so that time must not go back
+//! when wrong wall clocks are put right. Only boot clocks advance it, and each node takes the highest that it has heard
+//! or stored.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,7 +25,7 @@ use crate::{Error, disk, stalled};
 
 /// Smaller differences are mostly the network's, and following them would only add jitter.
 const TOLERATED_SKEW_US: i64 = 500_000;
-/// Clocks that are this close count as agreeing. It is well below the ten minutes for which groups keep outcomes.
+/// Clocks that are this close count as agreeing.
 const AGREEMENT_US: i64 = 120_000_000;
 /// How long another region's reading counts, and how long a confirmation lasts.
 const VALID_FOR_US: u64 = 30_000_000;
@@ -28,10 +33,11 @@ const VALID_FOR_US: u64 = 30_000_000;
 const MAX_EXCHANGE_US: u64 = 5_000_000;
 /// How long a node that has no confirmed time waits for more regions, if those it has heard disagree.
 const WAIT_FOR_MORE_US: u64 = 3_000_000;
-/// The confirmed time is stored this often, as evidence against slow clocks after a restart.
-const STORE_EVERY: Duration = Duration::from_secs(60);
+/// Both times are stored whenever the running time has gone on by this much. That is as far as it can fall back when all
+/// nodes restart, and groups keep outcomes for far longer. The wall time is evidence against slow clocks after a restart.
+const STORE_EVERY_US: u64 = 30_000_000;
 const STORED_AS: &str = "time";
-/// How often a node that has no confirmed time looks whether it has one to store.
+/// How often a node looks whether it has a time to store.
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// What a node tells its peers about the time, in microseconds since 1970.
@@ -41,6 +47,8 @@ pub struct Reading {
     system: u64,
     /// The time that the node stamps with, if a majority has confirmed one.
     confirmed: Option<u64>,
+    /// The running time, in microseconds since the cluster was created, unless the node has yet to learn it.
+    running: Option<u64>,
 }
 
 /// Microseconds since 1970. It runs with the boot clock, so setting the system's clock moves nothing by
@@ -48,8 +56,9 @@ pub struct Reading {
 pub struct WallClock {
     at_boot: u64,
     state: Mutex<State>,
-    /// Copies of those two fields of the state, which requests read without its lock. Zero stands for never.
+    /// Copies of those three fields of the state, which requests read without its lock. Zero stands for never.
     correction: AtomicI64,
+    running_offset: AtomicI64,
     confirmed_at: AtomicU64,
 }
 
@@ -63,6 +72,10 @@ struct State {
     remembered: Option<i64>,
     /// Since when a majority has been heard, without a confirmed time.
     undecided_since: Option<Instant>,
+    /// The running time less [`ticking_until`], once it has been stored or heard, or the cluster is taken to be new.
+    running_offset: Option<i64>,
+    /// Since when a majority has been heard, none of which knew the running time.
+    ignorant_since: Option<Instant>,
 }
 
 /// A peer's [`Reading`], as offsets from this node's clock before its correction.
@@ -78,7 +91,32 @@ fn is_within(limit: u64, moment: Instant, now: Instant) -> bool {
     now.0.checked_sub(moment.0).is_some_and(|age| age <= limit)
 }
 
+/// The running time stands still at a node whose confirmation has lapsed. So a boot clock that jumps cannot make the
+/// whole cluster forget its outcomes.
+fn ticking_until(confirmed_at: Instant, now: Instant) -> u64 {
+    now.0.min(confirmed_at.0.saturating_add(VALID_FOR_US))
+}
+
 impl State {
+    fn running_time(&self, now: Instant) -> Option<u64> {
+        Some(
+            ticking_until(self.confirmed_at.unwrap_or_default(), now)
+                .saturating_add_signed(self.running_offset?),
+        )
+    }
+
+    fn set_running_time(&mut self, running: u64, now: Instant) {
+        let ticked = ticking_until(self.confirmed_at.unwrap_or_default(), now);
+        self.running_offset = Some(running.wrapping_sub(ticked) as i64);
+    }
+
+    /// Whether the running time may begin at zero, now that a majority knows none. Those may be empty nodes of an old
+    /// cluster, so the other regions are given a moment.
+    fn is_cluster_new(&mut self, now: Instant) -> bool {
+        self.samples.iter().flatten().count() + 1 == REGIONS
+            || !is_within(WAIT_FOR_MORE_US, *self.ignorant_since.get_or_insert(now), now)
+    }
+
     fn confirmed_correction(&self, now: Instant) -> Option<i64> {
         self.confirmed_at.filter(|&moment| is_within(VALID_FOR_US, moment, now)).map(|_| self.correction)
     }
@@ -118,8 +156,22 @@ fn system_time() -> u64 {
 impl WallClock {
     /// Reads the system's clock. The result is not confirmed until other regions have been heard.
     pub fn new() -> WallClock {
-        let (state, correction, confirmed_at) = Default::default();
-        WallClock { at_boot: system_time().saturating_sub(now().0), state, correction, confirmed_at }
+        let (state, correction, running_offset, confirmed_at) = Default::default();
+        let at_boot = system_time().saturating_sub(now().0);
+        WallClock { at_boot, state, correction, running_offset, confirmed_at }
+    }
+
+    /// Goes on from the times that the node had stored.
+    fn resume(&self, [wall, running]: [u64; 2], now: Instant) {
+        let mut state = self.state.lock();
+        state.remembered = Some(self.offset(wall, now));
+        state.set_running_time(running, now);
+    }
+
+    /// The running time. It is the cluster's only once the node's clock has been confirmed.
+    pub fn running_time(&self) -> u64 {
+        let confirmed_at = Instant(self.confirmed_at.load(SeqCst));
+        ticking_until(confirmed_at, now()).saturating_add_signed(self.running_offset.load(SeqCst))
     }
 
     fn offset(&self, time: u64, at: Instant) -> i64 {
@@ -133,8 +185,9 @@ impl WallClock {
 
     /// This node's answer to a peer that asks for the time.
     pub fn reading(&self) -> Reading {
-        let vote = self.own_vote(&self.state.lock());
-        Reading { system: (self.at_boot + now().0).saturating_add_signed(vote), confirmed: self.confirmed() }
+        let state = self.state.lock();
+        let system = (self.at_boot + now().0).saturating_add_signed(self.own_vote(&state));
+        Reading { system, confirmed: self.confirmed(), running: state.running_time(now()) }
     }
 
     /// The offset of the system's clock, either as it is now or as it was at the start, whichever is nearer
@@ -180,12 +233,20 @@ impl WallClock {
         let system = state.correction.max(least).min(most);
         let confirmed = theirs.confirmed.map(|time| self.offset(time, received));
         state.samples[region.index()] = Some(Sample { taken: received, system, confirmed });
-        if let Some(correction) = state.vote(own, received) {
+        let vote = state.vote(own, received);
+        let known = state.running_time(received).max(theirs.running);
+        let Some(running) = known.or_else(|| (vote.is_some() && state.is_cluster_new(received)).then_some(0))
+        else {
+            return;
+        };
+        if let Some(correction) = vote {
             (state.correction, state.confirmed_at) = (correction, Some(received));
-            // In this order, a reader that finds the time confirmed never applies an older correction.
-            self.correction.store(correction, SeqCst);
-            self.confirmed_at.store(received.0, SeqCst);
         }
+        state.set_running_time(running, received);
+        // In this order, a reader that finds the time confirmed never applies an older offset.
+        self.correction.store(state.correction, SeqCst);
+        self.running_offset.store(state.running_offset.unwrap_or_default(), SeqCst);
+        self.confirmed_at.store(state.confirmed_at.unwrap_or_default().0, SeqCst);
     }
 }
 
@@ -197,26 +258,31 @@ pub struct Clock {
 }
 
 impl Clock {
-    /// Recalls the time that this node last stored, and from then on stores the confirmed time every minute.
+    /// Recalls the times that this node last stored, and from then on keeps storing them.
     pub fn start(node_name: String, admission: Admission, store: Arc<Store>) -> Arc<Clock> {
         let clock = Arc::new(Clock { wall: WallClock::new(), node_name, admission });
-        // The stored time only improves a guess, so the node does without it if the disk fails.
+        // The other regions have these too, so the node does without them if the disk fails.
         let stored = store.local(STORED_AS).ok().flatten();
-        let stored = stored.and_then(|bytes| Some(u64::from_le_bytes(*bytes.first_chunk()?)));
-        clock.wall.state.lock().remembered = stored.map(|time| clock.wall.offset(time, now()));
+        if let Some(times) = stored.and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+            clock.wall.resume(times, now());
+        }
         tokio::spawn(clock.clone().keep_storing(store));
         clock
     }
 
     async fn keep_storing(self: Arc<Self>, store: Arc<Store>) {
+        let mut due = 0;
         loop {
-            let Some(time) = self.wall.confirmed() else {
-                tokio::time::sleep(LOOK_EVERY).await;
-                continue;
-            };
-            let store = store.clone();
-            _ = disk::on_storing_thread(move || store.set_local(STORED_AS, &time.to_le_bytes())).await;
-            tokio::time::sleep(STORE_EVERY).await;
+            if let Some(wall) = self.wall.confirmed()
+                && let running = self.wall.running_time()
+                && running >= due
+            {
+                let (store, times) =
+                    (store.clone(), postcard::to_stdvec(&[wall, running]).expect("a vector grows"));
+                _ = disk::on_storing_thread(move || store.set_local(STORED_AS, &times)).await;
+                due = running + STORE_EVERY_US;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
         }
     }
 
@@ -246,7 +312,7 @@ mod tests {
     fn hear(clock: &WallClock, others: &[i64], at: Instant) {
         for (region, hours) in RegionId::ALL[1..].iter().zip(others) {
             let system = (clock.at_boot + at.0).saturating_add_signed(hours * HOUR);
-            clock.observe(*region, Reading { system, confirmed: None }, at..=at);
+            clock.observe(*region, Reading { system, confirmed: None, running: Some(0) }, at..=at);
         }
     }
 
@@ -260,6 +326,39 @@ mod tests {
         hear(&clock, others, START);
         hear(&clock, others, later(4));
         hours_of_correction(&clock, later(4))
+    }
+
+    fn running_seconds(clock: &WallClock, at: Instant) -> Option<u64> {
+        clock.state.lock().running_time(at).map(|time| time / SECOND)
+    }
+
+    #[test]
+    fn the_running_time_follows_neither_wall_clocks_nor_a_jump_of_the_boot_clock() {
+        let clock = WallClock::new();
+        clock.resume([clock.at_boot + START.0, 500 * SECOND], START);
+        for (second, hours) in [(0, 0), (10, 9000), (20, -9000), (30, 0)] {
+            hear(&clock, &[hours; 4], later(second));
+            assert_eq!(running_seconds(&clock, later(second)), Some(500 + second));
+        }
+        let next_year = later(365 * 86_400);
+        hear(&clock, &[0; 4], next_year);
+        assert_eq!(running_seconds(&clock, next_year), Some(560));
+    }
+
+    #[test]
+    fn empty_nodes_take_the_running_time_of_a_late_region_or_else_begin_it() {
+        for (late, expected) in [(Some(500 * SECOND), 500), (None, 0)] {
+            let clock = WallClock::new();
+            let tell = |region: usize, running, at: Instant| {
+                let reading = Reading { system: clock.at_boot + at.0, confirmed: None, running };
+                clock.observe(RegionId::ALL[region], reading, at..=at);
+            };
+            (1..MAJORITY).for_each(|region| tell(region, None, START));
+            assert_eq!(hours_of_correction(&clock, START), None);
+            tell(MAJORITY, late, later(4));
+            assert_eq!(hours_of_correction(&clock, later(4)), Some(0));
+            assert_eq!(running_seconds(&clock, later(4)), Some(expected));
+        }
     }
 
     #[test]
@@ -305,7 +404,11 @@ mod tests {
         let clock = WallClock::new();
         let right = clock.at_boot + START.0 + 7 * HOUR as u64;
         for region in &RegionId::ALL[1..MAJORITY] {
-            clock.observe(*region, Reading { system: right, confirmed: Some(right) }, START..=START);
+            clock.observe(
+                *region,
+                Reading { system: right, confirmed: Some(right), running: Some(0) },
+                START..=START,
+            );
         }
         assert_eq!(hours_of_correction(&clock, START), Some(7));
     }
@@ -325,7 +428,7 @@ mod tests {
         let clock = WallClock::new();
         hear(&clock, &[0, 0, 0, 0], START);
         for pause in [1, 3, 20] {
-            let reading = Reading { system: clock.at_boot + START.0, confirmed: None };
+            let reading = Reading { system: clock.at_boot + START.0, confirmed: None, running: Some(0) };
             RegionId::ALL[1..]
                 .iter()
                 .for_each(|region| clock.observe(*region, reading, START..=later(pause)));

@@ -112,6 +112,12 @@ impl Node {
         self.clock.wall.read()
     }
 
+    /// For how long the cluster has been running, in microseconds, whatever wall clocks have shown. A transaction's
+    /// beginning is given in this time. Ask for it after [`Node::confirmed_stamp`] has succeeded.
+    pub fn running_time(&self) -> u64 {
+        self.clock.wall.running_time()
+    }
+
     /// The time to stamp a transaction with, in microseconds since 1970. It fails if no majority of the
     /// regions has confirmed this node's clock recently, and none does so within two seconds.
     pub async fn confirmed_stamp(&self, deadline: Instant) -> Result<u64, Error> {

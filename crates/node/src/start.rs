@@ -134,8 +134,7 @@ fn settle_identity(store: &Store, config: &Config, map: &ClusterMap) -> Result<N
     Ok(id)
 }
 
-/// A transaction that a wrong clock has stamped as old would be answered "outcome unknown", so a node waits a
-/// moment for the other regions' clocks before it serves.
+/// A node refuses writes until its clock is confirmed, so it waits a moment for the other regions' before it serves.
 async fn await_confirmed_time(clock: &Clock) {
     let give_up = Instant::now() + MAX_WAIT_FOR_CLOCKS;
     while !clock.wall.is_settled() {

@@ -264,7 +264,7 @@ impl Call<'_> {
     ) -> Result<Committed, Failure> {
         let now = self.stamp().await.map_err(Failure::certain)?;
         let bytes = mutations.iter().map(Mutation::size).sum();
-        let commit = Commit::new(id, now, now, ReadSet::default(), mutations);
+        let commit = Commit::new(id, self.node.running_time(), now, ReadSet::default(), mutations);
         match self.send(group, commit, bytes, Source::SingleCall).await {
             Ok(Outcome::Forgotten) => Err(Failure { status: errors::forgotten(), may_apply: true }),
             Ok(outcome) => errors::verdict(outcome).map_err(Failure::certain),

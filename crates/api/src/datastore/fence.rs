@@ -111,7 +111,8 @@ impl Call<'_> {
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
     async fn cancel(&self, handle: Handle, group: GroupId, results: usize) -> Result<Outcome, Status> {
         let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
-        if handle.begun > self.node.confirmed_stamp(self.deadline).await.map_err(unknown)? + MAX_SKEW {
+        self.node.confirmed_stamp(self.deadline).await.map_err(unknown)?;
+        if handle.begun > self.node.running_time() + MAX_SKEW {
             let why = "by this node's clock, the transaction has not begun yet".into();
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }

@@ -28,7 +28,10 @@ impl Call<'_> {
         // A reader's transactions are read-only, because any other kind may put a cancellation in a log.
         let read_only =
             is_read_only(options)? || self.pass.is_some_and(|pass| pass.grant.access < Access::Write);
-        let begun = if read_only { self.node.stamp() } else { self.stamp().await? };
+        if !read_only {
+            self.stamp().await?;
+        }
+        let begun = self.node.running_time();
         let partition = self.router.worker().first_partition();
         let (handle, bytes) = Handle::issue(self.database, self.node.id(), partition, begun, read_only);
         self.transactions.borrow_mut().begin(handle.id, self.tenant, uptime());

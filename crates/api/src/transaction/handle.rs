@@ -29,7 +29,7 @@ pub struct Handle {
     pub home: NodeId,
     /// On every node, the worker that owns this partition keeps all that the node knows of the transaction.
     pub partition: Partition,
-    /// The home's stamp when it began.
+    /// The cluster's running time when it began.
     pub begun: u64,
     /// Whether it may only read.
     pub read_only: bool,

@@ -120,7 +120,7 @@ impl<R: Rows> Group<'_, R> {
             None => Outcome::Cancelled,
             Some(_) if !self.budget.begin_transaction() => return Ok(None),
             Some(proposal) => {
-                self.head.dedup.expire(&mut self.rows, proposal.now).map_err(Interrupt::Failed)?;
+                self.head.dedup.expire(&mut self.rows, begun).map_err(Interrupt::Failed)?;
                 match self.decide(&proposal) {
                     Err(Interrupt::Refused(outcome)) => outcome,
                     decided => decided?,

@@ -11,8 +11,8 @@ use crate::{ReadSet, codec, layout};
 /// while an older release is in the cluster, or the two would decide differently.
 const FORMAT: u8 = 4;
 
-/// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are
-/// microseconds since 1970.
+/// A checked transaction, or the cancellation of one, that is ready to be proposed. Its stamps are in
+/// microseconds: `now` since 1970, and `begun` of a time that never goes far back, whatever wall clocks do.
 #[derive(Clone, Debug)]
 pub struct Commit {
     id: TxnId,
@@ -64,7 +64,7 @@ impl Commit {
     /// Records that the log of `group` decides the transaction, unless a cancellation comes first. Only the node that
     /// has stamped `begun` may send this, because it expires outcomes by that stamp.
     pub fn refer(id: TxnId, begun: u64, group: GroupId) -> Commit {
-        Commit { now: Some(begun), referral: Some(group), ..Commit::cancel(id, begun) }
+        Commit { now: Some(0), referral: Some(group), ..Commit::cancel(id, begun) }
     }
 
     /// Makes sure that the transaction never commits, or else learns its outcome.

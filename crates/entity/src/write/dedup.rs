@@ -1,7 +1,7 @@
 //! The deduplication table: the outcomes of recent transactions, by which each takes effect at most once.
 //!
-//! The only time that the table knows is the transactions' own stamps. A transaction is decided only if its
-//! stamp is above all that were forgotten, so a wrong clock can cost an answer, but never repeat an effect.
+//! The only time that the table knows is when the transactions began, by the cluster's running time. A transaction is
+//! decided only if that is above all that were forgotten, so a wrong stamp can cost an answer, but never repeat an effect.
 
 use bytes::Bytes;
 use quorate_protocol::TxnId;

@@ -90,7 +90,9 @@ impl SystemGroup {
             }
             after.version += 1;
             let (id, now) = (TxnId(rand::random()), self.node.clock.confirmed_stamp(deadline).await?);
-            let txn = Commit::new(id, now, now, observed, vec![upsert(&after)?]).into_txn();
+            let txn =
+                Commit::new(id, self.node.clock.wall.running_time(), now, observed, vec![upsert(&after)?])
+                    .into_txn();
             let request =
                 CommitRequest { group: SYSTEM_GROUP, txn, is_prepaid: true, max_result_bytes: usize::MAX };
             let commit = move |router: Rc<Router>| async move {

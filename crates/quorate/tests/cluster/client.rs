@@ -85,6 +85,13 @@ impl Client {
         self.0.clone().rollback(request).await.map(drop)
     }
 
+    pub async fn allocate_an_id(&self) -> Result<()> {
+        let path = vec![pb::key::PathElement { kind: "Mark".into(), id_type: None }];
+        let keys = vec![pb::Key { partition_id: None, path }];
+        let request = pb::AllocateIdsRequest { project_id: PROJECT.into(), keys, ..Default::default() };
+        self.0.clone().allocate_ids(request).await.map(drop)
+    }
+
     /// Without a transaction, in a single-use one.
     pub async fn commit(
         &self,

@@ -100,7 +100,7 @@ async fn a_holders_wall_clock_moves_by_hours() {
     .await;
 }
 
-/// A transaction stamped hours ago would be too old for its outcome to be known.
+/// A stamp from hours ago would give a new entity a wrong time.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly() {
     let clock = FakeClock::new();
@@ -117,7 +117,7 @@ async fn a_node_that_starts_with_a_wrong_clock_stamps_its_first_commit_rightly()
     assert!(after > before);
 }
 
-/// Two stamps from the future would make a group refuse every later transaction as too old.
+/// A stamp from the future would stay in its group's versions.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_node_whose_clock_no_majority_has_confirmed_stamps_nothing() {
     let clock = FakeClock::new();
@@ -137,6 +137,39 @@ async fn a_node_whose_clock_no_majority_has_confirmed_stamps_nothing() {
         fast.commit(None, vec![upsert(key(&[("Stamp", 1)]))]).await.unwrap().mutation_results[0].version;
     let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
     assert!((version - now).abs() < 600_000_000);
+}
+
+/// Each step is longer than outcomes are kept. A node takes a block of ids once after each start.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrong_clocks_in_most_regions_close_no_group_and_forget_no_outcome() {
+    let clock = FakeClock::new();
+    let wrong = ["us-east-1", "us-central-1", "us-west-1"];
+    let rig = Rig::start_with(|options| wrong.iter().for_each(|node| clock.give_to(node, options))).await;
+    let mut first = None;
+    for offset in ["+365d", "+366d", "+0", "-2d"] {
+        for node in &rig.nodes {
+            rig.inject(Fault::Kill { node: node.name.clone() }).await;
+        }
+        clock.set(offset);
+        rig.mend().await;
+        let client = rig.client(UsEast);
+        let commit = async |transaction| {
+            let answer = client.commit(Some(transaction), vec![upsert(key(&[("Stamp", 1)]))]).await;
+            let is_forgotten = answer.as_ref().is_err_and(|status| status.code() == tonic::Code::Unknown);
+            assert!(!is_forgotten, "at {offset}, a transaction is taken for too old");
+            answer.is_ok()
+        };
+        eventually("a new transaction commits", async || {
+            let Ok(transaction) = client.begin().await else { return false };
+            let has_committed = commit(transaction.clone()).await;
+            first = first.take().or(has_committed.then_some(transaction));
+            has_committed
+        })
+        .await;
+        eventually("the first is still known", async || commit(first.clone().unwrap()).await).await;
+        eventually("a write succeeds", async || client.mark(1, 1).await.is_ok()).await;
+        eventually("an id is allocated", async || client.allocate_an_id().await.is_ok()).await;
+    }
 }
 
 /// The second node of us-east shares its shards only with second nodes, and just one of those is left.
