@@ -10,6 +10,8 @@ use crate::creation::Creation;
 /// The group that holds the map. No key hashes to this, so no client can reach it.
 pub const SYSTEM_GROUP: GroupId = GroupId([0; 16]);
 const FORMAT: u8 = 2;
+/// The map is one entity of at most 1 MiB. The indexes may take a quarter, which leaves room for members and moves.
+const MAX_CATALOG_BYTES: usize = 256 << 10;
 
 /// Who the members of a cluster are, and which of them holds each shard in each region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +169,18 @@ impl ClusterMap {
     /// [`ClusterMap::place`], for changing it.
     pub fn place_mut(&mut self, shard: Shard, region: RegionId) -> &mut Place {
         &mut self.places[usize::from(shard.0)][region.index()]
+    }
+
+    /// Fails if the declared indexes take more than their part of the map.
+    pub fn check_catalog(&self) -> Result<(), String> {
+        let bytes = postcard::to_stdvec(&self.catalog).expect("indexes serialize").len();
+        if bytes > MAX_CATALOG_BYTES {
+            return Err(format!(
+                "the declarations of the indexes would take {bytes} bytes, and may take {MAX_CATALOG_BYTES}. Declare \
+                 fewer, or use shorter names"
+            ));
+        }
+        Ok(())
     }
 
     /// The map as it is stored and sent.

@@ -34,7 +34,9 @@ pub enum Step {
 
 /// Whether a node may delete its copy of a shard, given the state of the node that the map names instead.
 pub fn has_been_succeeded(own: &ReplicaState, holder: &ReplicaState) -> bool {
-    holder.is_confirmed && holder.occupant >= own.occupant
+    holder.is_confirmed
+        && holder.occupant >= own.occupant
+        && (holder.salvage == own.salvage || own.handover.is_none())
 }
 
 impl ClusterMap {
@@ -43,9 +45,13 @@ impl ClusterMap {
         let place = self.place(shard, me.region);
         let (has_claim, is_rightful) = (place.incoming == Some(me.number), place.rightful() == me.number);
         match replica {
-            // A holder's own disk may have the writes that the salvage gave up, so only an operator deletes that.
+            // A disk that has held the replica may have the writes that the salvage gave up. So it is deleted only by an
+            // operator, or when the node is given the replica anew.
             Some(replica)
-                if replica.is_obsolete && place.holder == me.number && replica.handover.is_some() =>
+                if replica.is_obsolete
+                    && replica
+                        .handover
+                        .is_some_and(|it| place.holder == me.number || (it.has_votes() && !has_claim)) =>
             {
                 Step::Stay
             }

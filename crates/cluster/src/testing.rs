@@ -39,6 +39,7 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
         needs_salvage: false,
         is_obsolete: false,
         has_damage: false,
+        salvage: None,
     };
     let holdings = |id: NodeId| {
         let held = map.shards().filter(|&shard| map.holders(shard).contains(&id));

@@ -88,6 +88,8 @@ pub struct Config {
     /// Where the freshness counter lives: in memory that outlives the process, but not the machine.
     #[serde(default = "shared_memory")]
     pub counter_dir: PathBuf,
+    /// A second place for the freshness counter, which outlives a reboot and is never restored from a copy.
+    pub durable_counter_dir: Option<PathBuf>,
     /// The files for mutual TLS between nodes.
     pub tls: Option<TlsFiles>,
     /// TLS and tokens for clients.
@@ -185,15 +187,21 @@ impl Config {
         let tls = config.tls.iter_mut().flat_map(|tls| [&mut tls.ca, &mut tls.cert, &mut tls.key]);
         let tls =
             tls.chain(config.clients.iter_mut().flat_map(|clients| [&mut clients.cert, &mut clients.key]));
-        for path in
-            [&mut config.data, &mut config.counter_dir].into_iter().chain(&mut config.indexes).chain(tls)
-        {
+        let optional = config.indexes.iter_mut().chain(&mut config.durable_counter_dir);
+        for path in [&mut config.data, &mut config.counter_dir].into_iter().chain(optional).chain(tls) {
             *path = base.join(&*path);
         }
         if config.counter_dir.starts_with(&config.data) {
             return Err(
                 "`counter_dir` is inside `data`, so an old copy of the data folder would pass for the \
                         latest. Name a folder in memory, such as /dev/shm"
+                    .into(),
+            );
+        }
+        if config.durable_counter_dir.as_ref().is_some_and(|dir| dir.starts_with(&config.data)) {
+            return Err(
+                "`durable_counter_dir` is inside `data`, so an old copy of the data folder would pass for \
+                        the latest. Name a folder on a disk that is never restored from a copy"
                     .into(),
             );
         }

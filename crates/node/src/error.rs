@@ -76,14 +76,22 @@ pub type Waiting = watch::Sender<Option<String>>;
 pub struct Refused {
     /// The reason, in words for an operator.
     pub why: String,
-    /// The node was refused as a copy, although its folder is where it last served. So it may be
-    /// the original, and should wait in [`await_vacancy`](crate::await_vacancy).
-    pub may_return: bool,
+    /// Another process has the node's name, so this one should wait in [`await_vacancy`](crate::await_vacancy).
+    pub standby: Option<Standby>,
+}
+
+/// What is known of a process that was refused because another one has its name. Either may be the one that is wanted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standby {
+    /// Its folder is where it last served.
+    AtHome,
+    /// Its folder is empty, or has come from another place.
+    Newcomer,
 }
 
 impl Refused {
     /// A refusal that lasts until an operator restarts the node.
     pub fn for_good(why: impl ToString) -> Refused {
-        Refused { why: why.to_string(), may_return: false }
+        Refused { why: why.to_string(), standby: None }
     }
 }

@@ -24,7 +24,7 @@ mod start;
 
 pub use config::{ClientSecurity, ClusterConfig, Config, ConfigError, Founder, default_partitions};
 pub use disk::{outwait_full_disk, restore_store};
-pub use error::{Error, Refused, StartError, Waiting};
+pub use error::{Error, Refused, Standby, StartError, Waiting};
 pub use membership::{Created, Membership, await_vacancy, create_cluster};
 pub use node::Node;
 pub use peer_rpc::Service;

@@ -39,7 +39,7 @@ pub enum ControlRequest {
     /// What state are the node's replicas in?
     Holdings,
     /// An operator accepts the loss that keeps the node's replicas of these shards from recovering.
-    Salvage(Vec<Shard>),
+    Salvage(Vec<(Shard, Vec<NodeId>)>),
     /// A question for one of the client port's services.
     Call(Service, Bytes),
 }

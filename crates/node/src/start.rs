@@ -18,13 +18,14 @@ use tokio::runtime::{Builder, Runtime};
 use crate::clock::Clock;
 use crate::membership::{self, Home, Parts, RETIRED};
 use crate::reachability::Reachability;
-use crate::{Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
+use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
 /// The name under which a store records which node it belongs to.
 const OWNER: &str = "owner";
 /// The most threads for the control plane's work that may block. Clients' requests never use these threads.
 const BLOCKING_THREADS: usize = 32;
 const MAX_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
+const MAX_WAIT_FOR_VERDICTS: Duration = Duration::from_secs(2);
 /// How long the process before this one may still hold the ports and the counter. A graceful stop takes no longer.
 const MAX_WAIT_FOR_PREDECESSOR: Duration = Duration::from_secs(6);
 const POLL_EVERY: Duration = Duration::from_millis(10);
@@ -55,20 +56,20 @@ impl Node {
         let map = match membership::load_map(&store, config.cluster.shards)? {
             Some(map) => map,
             None => {
-                let (map, addresses) =
-                    membership::await_membership(&config, &listener, ticket, waiting).await?;
+                let (map, known) = membership::await_membership(&config, &listener, ticket, waiting).await?;
                 store.set_local(OWNER, owner(&config).as_bytes())?;
-                membership::save_addresses(&store, &(addresses, Default::default()))?;
+                membership::save_addresses(&store, &known)?;
                 map
             }
         };
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
-        let home = Home::load(&store, &config, &saved)?;
+        let known = membership::load_addresses(&store)?;
+        let home = Home::load(&store, &config, &saved, known.1.get(&id))?;
 
-        let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival(&config) };
+        let me = identity::MemberInfo { cluster: map.creation.cluster, id, arrival: home.arrival() };
         let (directory, reachability) = (Directory::new(map), Arc::<Reachability>::default());
-        let peers = Peers::new(directory.clone(), membership::load_addresses(&store)?);
+        let peers = Peers::new(directory.clone(), known);
         let transport = Arc::new(Transport::new(config.transport_options(), Some((me, peers.clone())))?);
         let options = config.worker_options(id);
         let workers =
@@ -92,7 +93,7 @@ impl Node {
             transport: transport.clone(),
             directory,
             reachability,
-            peers,
+            peers: peers.clone(),
         };
         let node = Node::new(config, store, clock.clone(), workers, routers, Membership::start(parts, home));
         let accepting = node.clone();
@@ -103,7 +104,7 @@ impl Node {
         tokio::select! {
             biased;
             refused = node.membership().refused() => Err(refused.into()),
-            () = await_confirmed_time(&clock) => Ok(node.clone()),
+            _ = async { tokio::join!(await_confirmed_time(&clock), await_verdicts(&peers, id)) } => Ok(node.clone()),
         }
     }
 }
@@ -111,7 +112,9 @@ impl Node {
 /// Adds the freshness counter to what each partition has saved.
 fn read_counter(counter: &mut Counter, saved: &mut [Saved]) -> io::Result<()> {
     for (partition, saved) in Partition::all(saved.len() as u16).zip(saved) {
-        saved.counter = counter.stamp(partition);
+        let trail = counter.trail(partition);
+        (saved.counter, saved.is_old) = (trail.last(), trail.proves_old(saved.stamp));
+        trail.start_on(saved.stamp);
         // A crash between a sync and its raise leaves the counter behind votes that may now be sent.
         if saved.counter.is_some_and(|old| old.life == saved.stamp.life && old.seq < saved.stamp.seq) {
             counter.raise(&[(partition, saved.stamp)])?;
@@ -145,11 +148,25 @@ async fn await_confirmed_time(clock: &Clock) {
     }
 }
 
+/// The old machines of nodes that have moved may make a majority among themselves. So a node gives every region a
+/// moment to refuse it before it serves.
+async fn await_verdicts(peers: &Peers, me: NodeId) {
+    let give_up = Instant::now() + MAX_WAIT_FOR_VERDICTS;
+    while !me.region.others().all(|region| peers.has_tried(region)) && Instant::now() < give_up {
+        tokio::time::sleep(POLL_EVERY).await;
+    }
+}
+
 /// Waits while `counter_dir` is full. It is not on the data folder's disk, so the operator is told which to free.
 async fn lock_counter(config: &Config, waiting: &Waiting) -> io::Result<Counter> {
     loop {
         match outwait(|| {
-            Counter::lock(&config.counter_dir, &config.cluster.id, &config.name, config.cluster.partitions)
+            let ClusterConfig { id, partitions, .. } = &config.cluster;
+            let counter = Counter::lock(&config.counter_dir, id, &config.name, *partitions)?;
+            match &config.durable_counter_dir {
+                Some(dir) => counter.keep_durably(dir, &Home::place(config)),
+                None => Ok(counter),
+            }
         }) {
             Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
                 let why = format!("its `counter_dir` is full, and it will start when there is room: {error}");

@@ -185,12 +185,12 @@ impl Handover {
 }
 
 /// The last time that an operator had a shard brought back after a majority of its disks were lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Salvage {
-    /// The number of salvages that the shard has had, with this one.
+    /// The number of salvages that the shard has had, with this one, as far as the copies that were left knew.
     pub number: u32,
-    /// The incarnation that recovered from the copies that were left.
-    pub by: Holder,
+    /// Stands for the very disks that the salvage copied from. No two salvages have the same name.
+    pub name: u64,
 }
 
 /// How far a replica has followed one peer's stream. It knows of every slot in which that peer voted up to
@@ -214,13 +214,21 @@ pub struct ReplicaRecord {
     /// Every holder that this node has set out to displace since it began to move in, oldest first. The last
     /// one is the predecessor that `handover` names, and the list is empty if it names none.
     pub displaced: Vec<Holder>,
-    /// The freshness counter has proved that this disk lost synced writes, and the replica has not recovered
-    /// since.
+    /// The freshness counter or a peer has proved that this disk lost synced writes, and the replica has not
+    /// recovered since.
     pub has_lost_writes: bool,
+    /// A peer has told of an incarnation of this very node that this disk knew nothing of, and the replica has not
+    /// recovered since. That proves no loss, because a crash can make a node forget an incarnation that it has only
+    /// drawn. But nobody can vouch for such a disk.
+    pub has_been_doubled: bool,
     /// The newest holder of each region's replica that this node has heard of.
     pub table: Table,
+    /// The newest holder of each region's replica that is known to have been in good standing.
+    pub served: Table,
     /// The last salvage that this copy of the shard was part of, or has been made since.
     pub salvage: Option<Salvage>,
+    /// The names of the salvages that have set out to copy from this disk since then.
+    pub enlisted: Vec<u64>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
     /// here.
     pub cursors: [Option<Cursor>; REGIONS],
@@ -231,7 +239,7 @@ impl ReplicaRecord {
     /// start.
     pub fn founding(nodes: [NodeId; REGIONS]) -> ReplicaRecord {
         let table = nodes.map(|node| Some(Holder { incarnation: Incarnation::default(), node }));
-        ReplicaRecord { status: ReplicaStatus::Good, table, ..ReplicaRecord::blank() }
+        ReplicaRecord { status: ReplicaStatus::Good, table, served: table, ..ReplicaRecord::blank() }
     }
 
     /// The record of a replica that has nothing of its shard yet.
@@ -241,8 +249,11 @@ impl ReplicaRecord {
             handover: None,
             displaced: Vec::new(),
             has_lost_writes: false,
+            has_been_doubled: false,
             table: [None; REGIONS],
+            served: [None; REGIONS],
             salvage: None,
+            enlisted: Vec::new(),
             cursors: [None; REGIONS],
         }
     }
@@ -258,7 +269,7 @@ pub enum Record {
     /// Deletes a vote whose slot has been applied.
     Unvote(GroupId, Slot),
     /// Replaces what the node keeps about its replica of a shard.
-    Replica(Shard, ReplicaRecord),
+    Replica(Shard, Box<ReplicaRecord>),
     /// Says why this replica does not serve the group, or with `None` that it does again.
     Stop(GroupId, Option<Stop>),
     /// Deletes the replica's record and all of the shard's groups. Those that are stopped are kept aside
@@ -297,6 +308,8 @@ pub struct Saved {
     /// The freshness counter, if it has survived. To create a cluster, pass `Some(stamp)`.
     /// If it is of the disk's life but behind it, raise it to `stamp` before the host may send anything.
     pub counter: Option<Stamp>,
+    /// Whether the counter [proves](crate::Trail::proves_old) that the disk has lost synced writes.
+    pub is_old: bool,
     /// The record of each shard that the disk has a replica of.
     pub replicas: Vec<(Shard, ReplicaRecord)>,
     /// Each group with votes that are not applied, and the highest of their slots.

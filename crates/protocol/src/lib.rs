@@ -114,6 +114,7 @@ mod replica;
 mod report;
 pub mod rules;
 mod settings;
+mod trail;
 mod writer;
 
 pub use disk::*;
@@ -129,3 +130,4 @@ pub use peer_clock::PeerClock;
 pub use replica::Mandate;
 pub use report::{HotGroup, LinkReport, ReplicaReport, ReplicaState, Report};
 pub use settings::*;
+pub use trail::Trail;

@@ -80,8 +80,9 @@ pub enum ShardMessage {
     /// Tells the sender's status and table. It opens every session, and is sent again at every change, ahead
     /// of all that follows.
     Claim(Box<Claim>),
-    /// Asks to be told once the table in the sender's last claim is on the listener's disk.
-    Record { token: u64 },
+    /// Asks to be told once the table in the sender's last claim is on the listener's disk. `salvage`
+    /// names the salvage that the sender is about to make from that disk, if it is one.
+    Record { token: u64, salvage: Option<u64> },
     /// Answers `Record`, and reports the grants that may have been sent before that table was.
     Recorded { token: u64, grants: Grants },
     /// Asks for a page of a summary or an inventory.
@@ -103,6 +104,8 @@ pub struct Claim {
     pub has_lost_writes: bool,
     /// The newest holder of each region's replica that the sender has heard of.
     pub table: Table,
+    /// As in [`ReplicaRecord::served`](crate::ReplicaRecord::served).
+    pub served: Table,
     /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
     pub salvage: Option<Salvage>,
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,

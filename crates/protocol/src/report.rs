@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Handover, Holder, NodeId, RegionId, RegionSet, ReplicaStatus, Shard, Stop};
+use crate::{GroupId, Handover, Holder, NodeId, RegionId, RegionSet, ReplicaStatus, Salvage, Shard, Stop};
 
 /// A host's state, for status pages and metrics.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,6 +120,8 @@ pub struct ReplicaState {
     pub is_obsolete: bool,
     /// The replica is no copy of some of the shard's groups: it cannot read them, or no peer can send them to it.
     pub has_damage: bool,
+    /// The last salvage that the copy was part of, or has been made since.
+    pub salvage: Option<Salvage>,
 }
 
 /// A group that takes many transactions at once.

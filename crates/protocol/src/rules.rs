@@ -61,6 +61,10 @@ rules! {
     RefuseThreeBlank,
     /// A disk that the freshness counter has proved to be old counts as a blank one for that refusal.
     ProvedOldCountsAsLost,
+    /// The freshness counter remembers the earlier lives of a disk.
+    ProofOutlastsAStart,
+    /// So does a disk count as lost if a peer has seen a later incarnation of its node in good standing.
+    PeersProveADiskOld,
     /// A replica moves only while the other four are in good standing.
     MoveNeedsFourGood,
     /// Recovery from all four also copies from a node that a replica is moving away from.
@@ -77,6 +81,10 @@ rules! {
     SalvageCoversOneLoss,
     /// A disk that had no part in a salvage is never used again for that shard.
     ObsoleteDiskStaysOut,
+    /// A salvage also copies from the nodes that have been superseded, and still have their votes.
+    SalvageUsesEveryCopy,
+    /// A node that a recovering peer takes for the holder of a replica answers for it, whatever the shard map says.
+    NamedNodeAnswers,
     /// An incarnation has a random part.
     IncarnationNonce,
     /// Recovery copies only once its incarnation is recorded everywhere that it copies from.

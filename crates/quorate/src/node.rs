@@ -11,14 +11,15 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
 use quorate_api::Security;
-use quorate_node::{Config, Node, Refused, Waiting};
+use quorate_node::{Config, Node, Refused, Standby, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
 
 /// Holds the reason, in a process that has replaced one which the cluster refused.
 const REFUSED: &str = "QUORATE_REFUSED";
-/// The same, if the node may return once the other process of its name is gone.
-const DISPLACED: &str = "QUORATE_DISPLACED";
+/// The same, if the node returns once the other process of its name is gone.
+const STANDBYS: [(Standby, &str); 2] =
+    [(Standby::AtHome, "QUORATE_DISPLACED"), (Standby::Newcomer, "QUORATE_DUPLICATE")];
 
 /// Run one node of a cluster
 ///
@@ -85,19 +86,21 @@ async fn serve(config: Config, security: Security) -> Result<()> {
     let waiting = Waiting::new(None);
     let start = async {
         let data = config.data.clone();
-        let displaced = std::env::var(DISPLACED).ok();
+        let displaced =
+            STANDBYS.iter().find_map(|&(standby, name)| Some((standby, std::env::var(name).ok()?)));
         let error = match &displaced {
             None => match Node::start(config, &waiting).await {
                 Ok(node) => return Ok(node),
                 Err(error) => error,
             },
-            Some(why) => match quorate_node::await_vacancy(&config, why, &waiting).await {
+            Some((standby, why)) => match quorate_node::await_vacancy(&config, *standby, why, &waiting).await
+            {
                 Ok(()) => return Err(restart(None).into()),
                 Err(error) => error,
             },
         };
         let had_no_room = quorate_node::outwait_full_disk(&data, &error.to_string(), &waiting).await;
-        let refused = displaced.map(|why| Refused { why, may_return: true });
+        let refused = displaced.map(|(standby, why)| Refused { why, standby: Some(standby) });
         Err(if had_no_room { restart(refused).into() } else { error })
     };
     let started = tokio::select! {
@@ -146,9 +149,10 @@ fn restart(refused: Option<Refused>) -> anyhow::Error {
         std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
     let arguments = std::iter::once(program.clone().into()).chain(std::env::args_os().skip(1));
     let mut variables: BTreeMap<OsString, OsString> = std::env::vars_os().collect();
-    variables.remove(OsStr::new(DISPLACED));
-    if let Some(Refused { why, may_return }) = refused {
-        variables.insert(if may_return { DISPLACED } else { REFUSED }.into(), why.into());
+    variables.retain(|variable, _| STANDBYS.iter().all(|(_, name)| variable != name));
+    if let Some(Refused { why, standby }) = refused {
+        let name = STANDBYS.iter().find(|it| Some(it.0) == standby).map_or(REFUSED, |it| it.1);
+        variables.insert(name.into(), why.into());
     }
     let Err(error) = execute(program, arguments, variables);
     error.context("cannot restart")

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Vote,
+    Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
 };
 
 use crate::rows::{Rows, decided, is_expensive};
@@ -140,7 +140,7 @@ impl Image {
                     group.votes.remove(slot);
                 }
             }
-            Record::Replica(shard, record) => drop(self.replicas.insert(*shard, record.clone())),
+            Record::Replica(shard, record) => drop(self.replicas.insert(*shard, (**record).clone())),
             Record::Stop(group, Some(stop)) => drop(self.stopped.insert(*group, *stop)),
             Record::Stop(group, None) => drop(self.stopped.remove(group)),
             Record::Forget(shard) => {
@@ -171,11 +171,12 @@ impl Image {
         slot <= self.decided(group) || vote.is_some_and(|vote| vote.entry == *entry)
     }
 
-    pub fn saved(&self, counter: Option<Stamp>) -> Saved {
+    pub fn saved(&self, counter: &Trail) -> Saved {
         let unsettled = |(id, group): (&GroupId, &Group)| Some((*id, group.undecided().next_back()?.slot));
         Saved {
             stamp: self.stamp,
-            counter,
+            counter: counter.last(),
+            is_old: counter.proves_old(self.stamp),
             replicas: self.replicas.clone().into_iter().collect(),
             stopped: self.stopped.clone().into_iter().collect(),
             unsettled: self.groups.iter().filter_map(unsettled).collect(),

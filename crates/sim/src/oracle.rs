@@ -21,11 +21,22 @@ pub struct Log {
     pub head: Head,
     /// When the newest of the writes in `rows` was sent.
     newest_sent: Micros,
+    /// The acknowledged writes that the last salvage could give up, each with the slot that it had.
+    given_up: Vec<(Slot, Write)>,
 }
 
 impl Log {
     pub fn end(&self) -> Slot {
         Slot(self.entries.len() as u64)
+    }
+
+    /// A write that a salvage could give up may come back, but only after all that were before it.
+    fn check_order(&self, write: Write) {
+        let Some(&(slot, _)) = self.given_up.iter().find(|(_, it)| *it == write) else { return };
+        let mut earlier = self.given_up.iter().filter(|(it, _)| *it < slot);
+        if let Some((_, missing)) = earlier.find(|(_, it)| self.rows.outcome(*it).is_none()) {
+            panic!("gap: the salvage has kept {write} without {missing}");
+        }
     }
 
     pub fn lease_regions_after(&self, slot: Slot) -> RegionSet {
@@ -47,6 +58,7 @@ pub struct Oracle {
     lives: FxHashMap<u64, Range<Micros>>,
     applied_copies: FxHashSet<u64>,
     refused_copies: FxHashSet<u64>,
+    acknowledged: FxHashSet<u32>,
 }
 
 impl Oracle {
@@ -98,6 +110,7 @@ impl Oracle {
                     );
                     log.newest_sent = log.newest_sent.max(life.start);
                 }
+                log.check_order(write);
                 log.rows.apply(slot, txn);
             }
             log.head = log.head.after(entry);
@@ -126,7 +139,18 @@ impl Oracle {
         }
     }
 
-    pub fn acknowledged(&self, node: Node, group: GroupId, write: Write, outcome: &Bytes) {
+    /// A salvage may give up the slots after `kept`. Everything up to there must stay.
+    pub fn give_up(&mut self, group: GroupId, kept: Slot) {
+        let log = self.logs.entry(group).or_default();
+        log.entries.truncate(kept.0 as usize);
+        log.head = log.entries.iter().fold(Head::default(), |head, (entry, _)| head.after(entry));
+        log.given_up = log.rows.0.split_off(log.rows.as_of(kept).len());
+        log.given_up.retain(|(_, write)| self.acknowledged.contains(&write.value));
+        self.leaders.remove(&group);
+    }
+
+    pub fn acknowledged(&mut self, node: Node, group: GroupId, write: Write, outcome: &Bytes) {
+        self.acknowledged.insert(write.value);
         let logged = self.logs.get(&group).and_then(|log| log.rows.outcome(write));
         assert!(logged.as_ref() == Some(outcome), "outcome: {node} gave {write} one that is not the log's");
     }

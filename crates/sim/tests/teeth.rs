@@ -46,8 +46,12 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", LOST),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
-        // The checks allow no write to be lost, so the script can only show that the disk is let back in.
-        ObsoleteDiskStaysOut => ("recovery/a_disk_from_before_a_salvage_stays_out", None),
+        ObsoleteDiskStaysOut => ("recovery/two_salvages_with_one_number_do_not_mix", LOST),
+        SalvageUsesEveryCopy => ("recovery/a_salvage_uses_the_copy_of_a_superseded_node", LOST),
+        ProofOutlastsAStart => ("recovery/a_second_start_does_not_erase_the_proof", LOST),
+        // Without it the shard stops, which breaks no promise that a script checks.
+        NamedNodeAnswers => ("recovery/a_lost_target_of_a_move_answers_for_its_shard", None),
+        PeersProveADiskOld => ("recovery/peers_prove_a_disk_old", LOST),
         IncarnationNonce => ("traps/08_two_nodes_one_incarnation", STALE),
         RecordBeforeCopy => ("recovery/the_copy_waits_for_the_record", LOST),
         CopyPromises => ("recovery/a_recovered_replica_speaks_for_its_lost_votes", LOST),

@@ -168,6 +168,7 @@ fn saved(memory: &Memory) -> Saved {
     Saved {
         stamp: metadata.stamp,
         counter: None,
+        is_old: false,
         replicas: metadata.replicas.clone().into_iter().collect(),
         unsettled,
         stopped: metadata.stopped.clone().into_iter().collect(),

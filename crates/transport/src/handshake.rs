@@ -161,6 +161,7 @@ struct Greeted {
     peer: Identity,
     /// Why the callee refuses the caller, if it does.
     verdict: Option<Refusal>,
+    your_arrival: Option<Arrival>,
     round_trip: Duration,
 }
 
@@ -304,9 +305,9 @@ impl Transport {
         member: Option<&Member>,
         purpose: Purpose,
     ) -> io::Result<Dialed> {
-        let Greeted { opened, peer, verdict, round_trip } =
+        let Greeted { opened, peer, verdict, your_arrival, round_trip } =
             self.greet(socket, member, purpose.clone()).await?;
-        self.note_verdict(&peer, verdict.as_ref());
+        self.note_verdict(&peer, verdict.as_ref(), your_arrival);
         verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
         self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
         Ok(Dialed { connection: opened.finish(&purpose), round_trip })
@@ -339,7 +340,7 @@ impl Transport {
         }
         self.authenticate(&mut opened, &peer)?;
         self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
-        Ok(Greeted { opened, peer, verdict, round_trip: sent.elapsed() })
+        Ok(Greeted { opened, peer, verdict, your_arrival, round_trip: sent.elapsed() })
     }
 
     /// The callee's side of a handshake.

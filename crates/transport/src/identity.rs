@@ -27,19 +27,43 @@ pub struct MemberInfo {
     pub arrival: Arrival,
 }
 
-/// Where a node's data folder is, and since when.
+/// How many of a folder's earlier places are remembered.
+const FORMER_PLACES: usize = 8;
+
+/// Where a node's data folder is, since when, and where it has come from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     /// A digest of the peer address and the machine's id.
-    pub place: [u8; 8],
+    pub place: u64,
     /// In microseconds since 1970. Of two copies of a folder, the one that was moved has the later time.
     pub time: u64,
+    /// The places that it was in before, the latest first.
+    pub former: [Option<u64>; FORMER_PLACES],
 }
 
 impl Arrival {
-    /// Whether the node has moved since `earlier`. A new or an old disk in the same place is no move.
+    /// What becomes of this arrival when the node starts in `place`. A new or an old disk in the same place is no move.
+    #[must_use]
+    pub fn at(self, place: u64, now: u64) -> Arrival {
+        if place == self.place {
+            return self;
+        }
+        let mut former =
+            [self.place].into_iter().chain(self.former.into_iter().flatten()).filter(|&it| it != place);
+        let former = std::array::from_fn(|_| former.next());
+        Arrival { place, time: now.max(self.time.saturating_add(1)), former }
+    }
+
+    /// Whether the node has been started in another place since `earlier`.
     pub fn is_move_from(self, earlier: Arrival) -> bool {
         self.place != earlier.place && self.time > earlier.time
+    }
+
+    /// Whether this folder has come from the place of `earlier`, directly or not. Two copies of a folder that were
+    /// taken to different places have not come from each other's.
+    pub fn has_come_from(self, earlier: Arrival) -> bool {
+        let has_forgotten = self.former[FORMER_PLACES - 1].is_some() && self.time > earlier.time;
+        self.former.contains(&Some(earlier.place)) || has_forgotten
     }
 }
 
@@ -63,6 +87,8 @@ pub enum Refusal {
         name: String,
         /// The peer address of the one that was there first.
         address: String,
+        /// Whether the node that refuses sees that one in good standing in some shard.
+        is_serving: bool,
     },
     /// One of the two nodes is not in the other's map.
     #[error("{name} is not in the cluster's map, or the news that it has joined is still on its way")]

@@ -5,11 +5,12 @@
 //! member out: a new process is taken for the member only if no other answers at the known address.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use quorate_protocol::{MAJORITY, NodeId, RegionId};
+use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet};
 use tokio::sync::watch;
 
 use super::identity::{Arrival, Identity, Refusal};
@@ -32,6 +33,10 @@ pub struct Peers {
     peers: Mutex<BTreeMap<NodeId, Peer>>,
     /// The latest refusal from each peer that has not admitted this node since.
     refusals: Mutex<BTreeMap<NodeId, (Instant, Refusal)>>,
+    /// The regions in which some node has answered a call of this process, or has failed to.
+    tried: Mutex<RegionSet>,
+    /// Whether this node has a replica in good standing, as of the last [`Peers::note_standing`].
+    is_in_good_standing: AtomicBool,
     /// Set once, when this process must stop serving.
     expulsion: watch::Sender<Option<Refusal>>,
 }
@@ -41,6 +46,8 @@ struct Peer {
     /// `None` stands for the address in the map, which is where the member was when it joined.
     address: Option<String>,
     process: Option<u64>,
+    /// That process is in good standing in a shard that it shares with this node.
+    is_serving: bool,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
     arrived: Option<Arrival>,
     /// The same, as the nodes of each region last reported it.
@@ -71,6 +78,8 @@ impl Peers {
             directory,
             peers: Mutex::new(peers),
             refusals: Mutex::default(),
+            tried: Mutex::default(),
+            is_in_good_standing: true.into(),
             expulsion: watch::Sender::new(None),
         })
     }
@@ -120,6 +129,27 @@ impl Peers {
     /// Notes that the member did not answer at its known address.
     pub(super) fn miss(&self, id: NodeId) {
         self.peers.lock().entry(id).or_default().is_missing = true;
+        self.note_attempt(id);
+    }
+
+    fn note_attempt(&self, id: NodeId) {
+        let mut tried = self.tried.lock();
+        *tried = tried.with(id.region);
+    }
+
+    /// Whether some node of that region has admitted this process, has refused it, or could not be reached.
+    pub fn has_tried(&self, region: RegionId) -> bool {
+        self.tried.lock().contains(region)
+    }
+
+    /// Notes whether this node is in good standing in any shard, and which of its linked peers are.
+    pub fn note_standing(&self, is_good: bool, serving: &BTreeSet<NodeId>) {
+        self.is_in_good_standing.store(is_good, Relaxed);
+        self.peers.lock().iter_mut().for_each(|(id, peer)| peer.is_serving = serving.contains(id));
+    }
+
+    pub(super) fn is_serving(&self, id: NodeId, process: u64) -> bool {
+        self.peers.lock().get(&id).is_some_and(|peer| peer.process == Some(process) && peer.is_serving)
     }
 
     /// Ends a search. A member that is still being dialed in vain goes missing again at once.
@@ -161,6 +191,7 @@ impl Peers {
         let mut after = None;
         if peer.process.replace(identity.process) != Some(identity.process) {
             peer.disconnect();
+            peer.is_serving = false;
             peer.advertised = identity.addresses.clone();
             after = identity.addresses.first().map(String::as_str);
         } else if peer.is_missing {
@@ -183,7 +214,7 @@ impl Peers {
         let peer = peers.entry(member.id).or_default();
         if peer.process != Some(identity.process) {
             let address = peer.address.clone().unwrap_or(member.address);
-            return Err(Refusal::Duplicate { name: member.name, address });
+            return Err(Refusal::Duplicate { name: member.name, address, is_serving: peer.is_serving });
         }
         peer.connections.retain(|wire| wire.strong_count() > 0);
         peer.connections.push(Arc::downgrade(wire));
@@ -196,20 +227,33 @@ impl Peers {
         peers.iter_mut().filter(|(id, _)| map.is_retired(**id)).for_each(|(_, peer)| peer.disconnect());
     }
 
-    /// Notes whether a peer has admitted this node. One peer's word is enough for a retirement. That
-    /// this process is a copy takes a majority of the regions, since a peer that was cut off from the
-    /// original may have taken the copy for it.
-    pub(super) fn note_verdict(&self, from: NodeId, verdict: Option<&Refusal>) {
+    /// Notes whether a peer has admitted this node. One peer's word is enough for a retirement. That this process
+    /// is a copy usually takes a majority of the regions, since a peer that was cut off from the original may have
+    /// taken the copy for it. There are two exceptions.
+    ///
+    /// `has_moved_on` says that the peer knows this node from a later place. If it is in good standing there, this is
+    /// its old machine, and others like it may be making a majority with it. And a process that is in good standing
+    /// nowhere cannot recover once two regions refuse it, while it keeps the other process from two more.
+    pub(super) fn note_verdict(&self, from: NodeId, verdict: Option<&Refusal>, has_moved_on: bool) {
+        match verdict {
+            None => drop(self.refusals.lock().remove(&from)),
+            Some(refusal) if self.is_decisive(from, refusal, has_moved_on) => self.expel(refusal.clone()),
+            Some(_) => {}
+        }
+        self.note_attempt(from);
+    }
+
+    fn is_decisive(&self, from: NodeId, refusal: &Refusal, has_moved_on: bool) -> bool {
         let mut refusals = self.refusals.lock();
-        let Some(refusal) = verdict else { return drop(refusals.remove(&from)) };
         refusals.retain(|_, (at, _)| at.elapsed() < REFUSAL_LASTS);
         refusals.insert(from, (Instant::now(), refusal.clone()));
         let as_a_copy = refusals.iter().filter(|(_, (_, why))| matches!(why, Refusal::Duplicate { .. }));
         let regions: BTreeSet<_> = as_a_copy.map(|(id, _)| id.region).collect();
+        let enough = if self.is_in_good_standing.load(Relaxed) { MAJORITY } else { REGIONS - MAJORITY };
         match refusal {
-            Refusal::Retired { .. } => self.expel(refusal.clone()),
-            Refusal::Duplicate { .. } if regions.len() >= MAJORITY => self.expel(refusal.clone()),
-            _ => {}
+            Refusal::Retired { .. } => true,
+            Refusal::Duplicate { is_serving, .. } => regions.len() >= enough || (*is_serving && has_moved_on),
+            _ => false,
         }
     }
 

@@ -1,86 +1,117 @@
 //! The freshness counter: how far the disk had been written when this node last sent anything.
 //!
 //! It lives in memory that outlives the process but not the machine, and apart from the data
-//! folder, so that an older copy of that folder cannot pass for the latest.
+//! folder, so that an older copy of that folder cannot pass for the latest. An operator can give it a second
+//! place, which outlives the machine too, at the price of a second sync for each batch.
 
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use quorate_protocol::{Partition, Stamp};
+use quorate_protocol::{Partition, Stamp, Trail};
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
-const FORMAT: u8 = 3;
-/// The file is always written whole, by one system call, which a kill cannot interrupt. It has this many
-/// bytes, and so many more for each partition.
-const FIXED_BYTES: usize = 96;
-const BYTES_PER_PARTITION: usize = 32;
-/// A damaged counter might otherwise read as a lower one, and so vouch for an older disk.
-const CHECKSUM_BYTES: usize = size_of::<u64>();
+const FORMAT: u8 = 4;
+/// A file begins with the checksum and the length of its body. A damaged counter might otherwise read as a lower
+/// one, and so vouch for an older disk. Both are written with the body, by one system call.
+const HEADER_BYTES: usize = 2 * size_of::<u64>();
+/// A body takes at most this many bytes besides its trails.
+const FIXED_BYTES: usize = 32;
 
-/// The freshness counter of one node, with a stamp for each partition.
+/// The freshness counter of one node, with a trail for each partition.
 pub struct Counter {
+    in_memory: CounterFile,
+    durable: Option<CounterFile>,
+    name: String,
+    trails: Vec<Trail>,
+}
+
+/// One place of the counter.
+struct CounterFile {
     file: File,
-    /// Guards against a `counter_dir` that does survive a reboot, with some writes missing.
-    boot: String,
-    stamps: Vec<Option<Stamp>>,
+    /// The digest of what must not have changed for the file to count.
+    setting: u64,
 }
 
 impl Counter {
     /// Opens the counter, which also keeps a second process from being this node. A new file holds no stamp.
     /// Its room is taken at once, so that a folder which fills later does no harm.
     pub fn lock(dir: &Path, cluster: &str, node: &str, partitions: u16) -> io::Result<Counter> {
-        let path = dir.join(format!("quorate-{cluster}-{node}.counter"));
+        // This guards against a `counter_dir` that does survive a reboot, with some writes missing.
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let (name, partitions) = (format!("quorate-{cluster}-{node}"), usize::from(partitions));
+        let in_memory = CounterFile::lock(&dir.join(format!("{name}.counter")), &boot, partitions)?;
+        let trails = in_memory.read(partitions).unwrap_or_else(|| vec![Trail::default(); partitions]);
+        Ok(Counter { in_memory, durable: None, name, trails })
+    }
+
+    /// Keeps the counter in `dir` too, durably, and goes by that if the one in memory has not survived. `place`
+    /// stands for this machine, so that the file proves nothing on a copy of it.
+    pub fn keep_durably(mut self, dir: &Path, place: &str) -> io::Result<Counter> {
+        let path = dir.join(format!("{}.durable-counter", self.name));
+        let durable = CounterFile::lock(&path, place, self.trails.len())?;
+        File::open(dir)?.sync_all()?;
+        if self.in_memory.read(self.trails.len()).is_none() {
+            self.trails = durable.read(self.trails.len()).unwrap_or(self.trails);
+        }
+        Ok(Counter { durable: Some(durable), ..self })
+    }
+
+    /// What the counter knows of the partition. It is empty if the counter has not survived.
+    pub fn trail(&mut self, partition: Partition) -> &mut Trail {
+        &mut self.trails[partition.index()]
+    }
+
+    /// Records stamps that have become durable.
+    pub fn raise(&mut self, stamps: &[(Partition, Stamp)]) -> io::Result<()> {
+        stamps.iter().for_each(|&(partition, stamp)| self.trails[partition.index()].raise(stamp));
+        if let Some(durable) = &self.durable {
+            durable.write(&self.trails)?;
+            durable.file.sync_data()?;
+        }
+        self.in_memory.write(&self.trails)
+    }
+}
+
+impl CounterFile {
+    /// It changes nothing that the file holds, since the start may yet be refused.
+    fn lock(path: &Path, setting: &str, partitions: usize) -> io::Result<CounterFile> {
         let explain = |error: io::Error| {
             io::Error::new(error.kind(), format!("cannot use {}: {error}", path.display()))
         };
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600).custom_flags(OFlags::NOFOLLOW.bits() as i32);
-        let file = options.open(&path).map_err(explain)?;
+        let file = options.open(path).map_err(explain)?;
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(
                 io::ErrorKind::ResourceBusy,
-                format!("{node} is already running on this machine"),
+                format!("this node is already running on this machine, and has locked {}", path.display()),
             ),
             TryLockError::Error(error) => explain(error),
         })?;
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
-        let mut counter = Counter { file, boot, stamps: vec![None; partitions.into()] };
-        if counter.file.metadata()?.len() < counter.size() as u64 {
-            counter.file.write_all_at(&vec![0; counter.size()], 0).map_err(explain)?;
-        }
-        counter.stamps = counter.read().unwrap_or(counter.stamps);
-        Ok(counter)
+        let (length, room) =
+            (file.metadata()?.len(), HEADER_BYTES + FIXED_BYTES + Trail::MAX_BYTES * partitions);
+        file.write_all_at(&vec![0; room.saturating_sub(length as usize)], length).map_err(explain)?;
+        Ok(CounterFile { file, setting: xxh3_64(setting.as_bytes()) })
     }
 
-    fn size(&self) -> usize {
-        FIXED_BYTES + BYTES_PER_PARTITION * self.stamps.len()
-    }
-
-    fn read(&self) -> Option<Vec<Option<Stamp>>> {
-        let mut bytes = vec![0; self.size()];
+    fn read(&self, partitions: usize) -> Option<Vec<Trail>> {
+        let mut bytes = vec![0; self.file.metadata().ok()?.len() as usize];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
-        let (checksum, body) = bytes.split_at(CHECKSUM_BYTES);
-        (checksum == xxh3_64(body).to_le_bytes()).then_some(())?;
-        let (format, boot, stamps): (u8, &str, Vec<_>) = postcard::from_bytes(body).ok()?;
-        (format == FORMAT && boot == self.boot && stamps.len() == self.stamps.len()).then_some(stamps)
+        let (checksum, rest) = bytes.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let body = rest.get(..u64::from_le_bytes(*length) as usize)?;
+        (*checksum == xxh3_64(body).to_le_bytes()).then_some(())?;
+        let (format, setting, trails): (u8, u64, Vec<Trail>) = postcard::from_bytes(body).ok()?;
+        (format == FORMAT && setting == self.setting && trails.len() == partitions).then_some(trails)
     }
 
-    /// The partition's stamp, if the counter has survived with one.
-    pub fn stamp(&self, partition: Partition) -> Option<Stamp> {
-        self.stamps[partition.index()]
-    }
-
-    /// Records stamps that have become durable.
-    pub fn raise(&mut self, stamps: &[(Partition, Stamp)]) -> io::Result<()> {
-        stamps.iter().for_each(|&(partition, stamp)| self.stamps[partition.index()] = Some(stamp));
-        let mut bytes = vec![0; self.size()];
-        let (checksum, body) = bytes.split_at_mut(CHECKSUM_BYTES);
-        postcard::to_slice(&(FORMAT, &self.boot, &self.stamps), body).map_err(io::Error::other)?;
-        checksum.copy_from_slice(&xxh3_64(body).to_le_bytes());
-        self.file.write_all_at(&bytes, 0)
+    fn write(&self, trails: &[Trail]) -> io::Result<()> {
+        let body = postcard::to_stdvec(&(FORMAT, self.setting, trails)).map_err(io::Error::other)?;
+        let header = [xxh3_64(&body), body.len() as u64].map(u64::to_le_bytes);
+        self.file.write_all_at(&[header.as_flattened(), &body].concat(), 0)
     }
 }
 
@@ -90,41 +121,69 @@ mod tests {
 
     use super::*;
 
+    const STAMP: Stamp = Stamp { life: u64::MAX, seq: Seq(7) };
+
     #[test]
     fn it_outlives_a_process_but_not_a_boot() {
         let dir = tempfile::tempdir().unwrap();
         let lock = || Counter::lock(dir.path(), "c", "n", 2);
-        let stamp = Stamp { life: u64::MAX, seq: Seq(7) };
 
         // Merely starting must not leave a proof of freshness for the next start.
         drop(lock().unwrap());
         let mut first = lock().unwrap();
-        assert_eq!(first.read(), None);
+        assert_eq!(first.in_memory.read(2), None);
         assert!(lock().is_err());
-        first.raise(&[(Partition(1), stamp)]).unwrap();
+        first.raise(&[(Partition(1), STAMP)]).unwrap();
         drop(first);
 
         let mut second = lock().unwrap();
-        assert_eq!([0, 1].map(|number| second.stamp(Partition(number))), [None, Some(stamp)]);
-        second.boot = "another".into();
-        assert_eq!(second.read(), None);
+        assert_eq!([0, 1].map(|number| second.trail(Partition(number)).last()), [None, Some(STAMP)]);
+        second.in_memory.setting ^= 1;
+        assert_eq!(second.in_memory.read(2), None);
+    }
+
+    /// Bug 260.
+    #[test]
+    fn a_start_with_another_number_of_partitions_erases_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let lock = |partitions| Counter::lock(dir.path(), "c", "n", partitions).unwrap();
+        lock(4).raise(&[(Partition(1), STAMP)]).unwrap();
+        for wrong in [8, 2] {
+            assert_eq!(lock(wrong).trail(Partition(1)).last(), None);
+            assert_eq!(lock(4).trail(Partition(1)).last(), Some(STAMP));
+        }
+    }
+
+    #[test]
+    fn its_second_place_outlives_a_boot_but_not_the_machine() {
+        let durable = tempfile::tempdir().unwrap();
+        let boot = |place| {
+            let counter = Counter::lock(tempfile::tempdir().unwrap().path(), "c", "n", 1).unwrap();
+            counter.keep_durably(durable.path(), place).unwrap()
+        };
+        boot("here").raise(&[(Partition(0), STAMP)]).unwrap();
+        assert_eq!(boot("elsewhere").trail(Partition(0)).last(), None);
+        assert_eq!(boot("here").trail(Partition(0)).last(), Some(STAMP));
     }
 
     #[test]
     fn a_damaged_counter_holds_no_stamp() {
         let dir = tempfile::tempdir().unwrap();
         let mut counter = Counter::lock(dir.path(), "c", "n", 2).unwrap();
-        assert_eq!(
-            counter.file.metadata().unwrap().len(),
-            counter.size() as u64,
-            "its room is taken at once"
-        );
-        for at in 0..counter.size() as u64 {
-            counter.raise(&[(Partition(0), Stamp { life: u64::MAX, seq: Seq(7) })]).unwrap();
+        let room = counter.in_memory.file.metadata().unwrap().len();
+        for life in 0..100 {
+            let stamp = Stamp { life: u64::MAX - life, seq: Seq(u64::MAX) };
+            counter.raise(&[(Partition(0), stamp), (Partition(1), stamp)]).unwrap();
+        }
+        assert_eq!(counter.in_memory.file.metadata().unwrap().len(), room, "its room is taken at once");
+        let used = HEADER_BYTES
+            + postcard::to_stdvec(&(FORMAT, counter.in_memory.setting, &counter.trails)).unwrap().len();
+        for at in 0..used as u64 {
+            counter.raise(&[]).unwrap();
             let mut byte = [0];
-            counter.file.read_exact_at(&mut byte, at).unwrap();
-            counter.file.write_all_at(&[byte[0] ^ 1], at).unwrap();
-            assert_eq!(counter.read(), None, "byte {at}");
+            counter.in_memory.file.read_exact_at(&mut byte, at).unwrap();
+            counter.in_memory.file.write_all_at(&[byte[0] ^ 1], at).unwrap();
+            assert_eq!(counter.in_memory.read(2), None, "byte {at}");
         }
     }
 }

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::extract::State;
 use http::StatusCode;
 use quorate_entity::Catalog;
-use quorate_node::Node;
+use quorate_node::{Error, Node};
 use serde::{Deserialize, Serialize};
 
 use super::{QUICK_TIMEOUT, Refusal, bad_request};
@@ -53,10 +53,13 @@ pub async fn change(
         catalog.indexes.retain(|index| !dropped.contains(&index.to_string()));
     };
     node.membership().change_catalog(edit, Instant::now() + 2 * QUICK_TIMEOUT).await.map_err(|error| {
-        (
-            StatusCode::SERVICE_UNAVAILABLE,
-            format!("{error}. The change may have been made. It is safe to repeat"),
-        )
+        match error {
+            Error::Invalid(why) => bad_request(format!("{why}. Nothing was changed")),
+            error => (
+                StatusCode::SERVICE_UNAVAILABLE,
+                format!("{error}. The change may have been made. It is safe to repeat"),
+            ),
+        }
     })?;
     list(State(node)).await
 }

@@ -111,6 +111,7 @@ impl Replicas {
             needs_salvage: false,
             is_obsolete: false,
             has_damage: false,
+            salvage: None,
         })
     }
 

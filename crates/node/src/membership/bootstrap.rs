@@ -56,6 +56,7 @@ impl Plan {
             catalog.map_err(|error| format!("cannot use the indexes in {}: {error}", path.display()))
         });
         let map = ClusterMap::new(members, cluster.shards, catalog.transpose()?.unwrap_or_default());
+        map.check_catalog()?;
         let founders: Vec<_> = map.members().map(|member| (member.id, &member.name)).collect();
         let agreed = postcard::to_stdvec(&(founders, &map.catalog)).expect("names and indexes serialize");
         Ok(Plan { digest: blake3::hash(&agreed).into(), map })
@@ -97,22 +98,31 @@ pub fn found_replicas(
     let unwritten = Partition::all(partitions).zip(saved).filter(|(_, saved)| is_unwritten(saved));
     let mut founded = 0;
     for (partition, saved) in unwritten.filter(|_| enlisted.disk == ticket.disk) {
+        // The counter shows if this folder is a copy from before the node voted.
+        let has_lost_writes = *enlisted != ticket && saved.counter.is_some_and(|it| it.seq > saved.stamp.seq);
         for shard in map.shards().filter(|shard| shard.partition(partitions) == partition) {
             let holder = |region: RegionId| first_holder(shard, shards, founders[region.index()].len());
             let holders = RegionId::ALL.map(|region| NodeId { region, number: holder(region) });
             if holders.contains(&me) {
-                saved.replicas.push((shard, ReplicaRecord::founding(holders)));
+                saved
+                    .replicas
+                    .push((shard, ReplicaRecord { has_lost_writes, ..ReplicaRecord::founding(holders) }));
             }
         }
         saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
         saved.counter = (*enlisted == ticket).then_some(saved.stamp);
-        let records =
-            saved.replicas.iter().map(|(shard, replica)| Record::Replica(*shard, replica.clone())).collect();
+        let records = saved
+            .replicas
+            .iter()
+            .map(|(shard, replica)| Record::Replica(*shard, replica.clone().into()))
+            .collect();
         store.append(partition, Batch { records, stamp: saved.stamp });
         founded += saved.replicas.len();
     }
     let stamps = store.sync()?;
     if *enlisted == ticket && !stamps.is_empty() {
+        // What the counter knows is of an earlier cluster of the same name.
+        stamps.iter().for_each(|&(partition, _)| *counter.trail(partition) = Default::default());
         counter.raise(&stamps)?;
     }
     if founded > 0 {

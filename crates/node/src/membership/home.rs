@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use quorate_protocol::Saved;
+use quorate_protocol::{ReplicaStatus, Saved};
 use quorate_storage::{Error, Store};
 use quorate_transport::identity::Arrival;
+use quorate_worker::Driver;
 use serde::{Deserialize, Serialize};
 
 use super::Parts;
@@ -14,43 +15,56 @@ use super::readiness::Readiness;
 use crate::Config;
 
 const STORED_AS: &str = "home";
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const LOOK_EVERY: Duration = Duration::from_millis(200);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
-/// Where a data folder was when its node was last ready, and whether it has been found out of date since.
+/// Where a data folder was when its node last served, and whether it has been found out of date since.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Home {
     address: String,
     /// The content of `/etc/machine-id`, or nothing on a machine that has none.
     machine: String,
     /// The freshness counter has been ahead of the disk, or the peers have known a later incarnation of the node.
-    /// This is stored because recovery overwrites both kinds of evidence.
+    /// That casts doubt on all its replicas, also after the one that showed it has recovered.
     is_old: bool,
-    /// When the folder was made, or last started in a place other than its home.
-    arrived: u64,
+    /// Where the folder was last started, and where it has come from.
+    arrival: Arrival,
 }
 
 impl Home {
-    fn here(config: &Config, arrived: u64) -> Home {
+    fn here(config: &Config, arrival: Arrival) -> Home {
         Home {
             address: config.own_addresses().into_iter().next().unwrap_or_default(),
             machine: std::fs::read_to_string("/etc/machine-id").unwrap_or_default(),
             is_old: false,
-            arrived,
+            arrival,
         }
     }
 
-    /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows.
-    pub fn load(store: &Store, config: &Config, saved: &[Saved]) -> Result<Home, Error> {
+    /// The node's peer address and the id of its machine, which tell it from a copy.
+    pub fn place(config: &Config) -> String {
+        let Home { address, machine, .. } = Home::here(config, Arrival::default());
+        format!("{address} {machine}")
+    }
+
+    /// Reads the record, or makes it at a folder's first start, and adds what the freshness counter shows. An empty
+    /// folder continues from where the cluster has `known` its node.
+    pub fn load(
+        store: &Store,
+        config: &Config,
+        saved: &[Saved],
+        known: Option<&Arrival>,
+    ) -> Result<Home, Error> {
         let stored: Option<Home> =
             store.local(STORED_AS)?.and_then(|bytes| postcard::from_bytes(&bytes).ok());
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_micros() as u64);
-        let here = Home::here(config, now);
-        let mut home = stored.clone().unwrap_or_else(|| here.clone());
-        if (&home.address, &home.machine) != (&here.address, &here.machine) {
-            home.arrived = now.max(home.arrived.saturating_add(1));
-        }
-        home.is_old |= saved.iter().any(|it| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq));
+        let digest = blake3::hash(Home::place(config).as_bytes());
+        let place = u64::from_le_bytes(std::array::from_fn(|index| digest.as_bytes()[index]));
+        let first = known.copied().unwrap_or(Arrival { place, time: now, ..Arrival::default() });
+        let mut home = stored.clone().unwrap_or_else(|| Home::here(config, first));
+        home.arrival = home.arrival.at(place, now);
+        let is_ahead = |it: &Saved| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq);
+        home.is_old |= saved.iter().any(|it| it.is_old || is_ahead(it));
         if stored.as_ref() != Some(&home) {
             home.save(store)?;
         }
@@ -58,10 +72,8 @@ impl Home {
     }
 
     /// What peers are told about where this folder is now.
-    pub fn arrival(&self, config: &Config) -> Arrival {
-        let Home { address, machine, .. } = Home::here(config, self.arrived);
-        let digest = blake3::hash(format!("{address} {machine}").as_bytes());
-        Arrival { place: std::array::from_fn(|index| digest.as_bytes()[index]), time: self.arrived }
+    pub fn arrival(&self) -> Arrival {
+        self.arrival
     }
 
     fn save(&self, store: &Store) -> Result<(), Error> {
@@ -71,13 +83,13 @@ impl Home {
     /// Whether this folder is where it last served, and the other process of its name, at `rival`, is not.
     /// A copy that was given the original's very configuration finds the original at its own address.
     fn may_be_original(&self, config: &Config, rival: &str) -> bool {
-        let here = Home::here(config, self.arrived);
+        let here = Home::here(config, self.arrival);
         (&self.address, &self.machine) == (&here.address, &here.machine) && self.address != rival
     }
 
     /// Fails if there is evidence that this folder is not the one and only that the node last wrote.
     fn check_vouch(&self, config: &Config) -> Result<(), String> {
-        let here = Home::here(config, self.arrived);
+        let here = Home::here(config, self.arrival);
         let evidence = if self.is_old {
             "the freshness counter or the peers prove that this node has gone on without this disk".into()
         } else if self.address != here.address {
@@ -110,6 +122,11 @@ impl HomeKeeper {
         self.home.lock().may_be_original(&self.node.config, rival)
     }
 
+    /// See [`Home::arrival`].
+    pub fn arrival(&self) -> Arrival {
+        self.home.lock().arrival
+    }
+
     /// See [`Membership::vouch`](super::Membership::vouch).
     pub async fn vouch(&self) -> Result<usize, String> {
         self.note_if_doubled().await;
@@ -136,11 +153,21 @@ impl HomeKeeper {
         }
     }
 
-    /// Until this node is ready, watches the address at which its folder last served. If the node is
-    /// still running there, this process is a copy. Once it is ready, the present place becomes its home.
-    pub async fn settle_in(self: Arc<Self>, readiness: Arc<Readiness>) {
+    /// Whether the node is ready, and no replica still recovers on what this folder had. Readiness alone leaves out
+    /// the replicas that are to move away.
+    async fn has_recovered(&self, readiness: &Readiness) -> bool {
+        let is_recovering = |driver: &Driver| {
+            driver.look(|host, _| host.has_replica(ReplicaStatus::Recovering { blank: false }))
+        };
+        readiness.check().await.is_ok() && !self.node.workers.on_all(is_recovering).await.contains(&true)
+    }
+
+    /// Until this node has recovered, watches the address at which its folder last served. If the node is still
+    /// running there, this process is a copy. Then it keeps the present place as its home.
+    pub async fn keep(self: Arc<Self>, readiness: Arc<Readiness>) {
         let Some(me) = self.node.directory.member(self.node.id) else { return };
         let before = self.home.lock().clone();
+        let here = Home::here(&self.node.config, before.arrival);
         let original_answers = async {
             loop {
                 if let Err(why) =
@@ -151,21 +178,36 @@ impl HomeKeeper {
                 tokio::time::sleep(PROBE_EVERY).await;
             }
         };
-        let ready = async {
-            while readiness.check().await.is_err() {
-                self.note_if_doubled().await;
-                tokio::time::sleep(LOOK_EVERY).await;
+        let recovered = async {
+            while !self.has_recovered(&readiness).await {
+                self.look_at_replicas().await;
             }
         };
         tokio::select! {
             why = original_answers => return self.node.peers.expel(why),
-            () = ready => {}
+            () = recovered => {}
         }
-        let (here, store) = (Home::here(&self.node.config, before.arrived), self.node.store.clone());
-        if here != *self.home.lock()
-            && let Ok(Ok(here)) = tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
-        {
-            *self.home.lock() = here;
+        loop {
+            if here != *self.home.lock() && self.has_recovered(&readiness).await {
+                let (here, store) = (here.clone(), self.node.store.clone());
+                if let Ok(Ok(here)) =
+                    tokio::task::spawn_blocking(move || here.save(&store).map(|()| here)).await
+                {
+                    *self.home.lock() = here;
+                }
+            }
+            self.look_at_replicas().await;
         }
+    }
+
+    /// Passes on what the replicas know of this node's identity and of its peers', and waits for the next look.
+    async fn look_at_replicas(&self) {
+        let look = |driver: &Driver| {
+            driver.look(|host, _| (host.has_replica(ReplicaStatus::Good), host.serving_peers()))
+        };
+        let (are_good, serving): (Vec<_>, Vec<_>) = self.node.workers.on_all(look).await.into_iter().unzip();
+        self.node.peers.note_standing(are_good.contains(&true), &serving.into_iter().flatten().collect());
+        self.note_if_doubled().await;
+        tokio::time::sleep(LOOK_EVERY).await;
     }
 }

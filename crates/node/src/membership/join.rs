@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use quorate_cluster::ClusterMap;
+use quorate_cluster::{ClusterMap, Member};
 use quorate_protocol::RegionId;
 use quorate_transport::frame::Connection;
 use quorate_transport::identity::Identity;
-use quorate_transport::peers::Addresses;
+use quorate_transport::peers::{Addresses, Arrivals};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -20,9 +20,11 @@ const ENROL_TIMEOUT: Duration = Duration::from_secs(12);
 /// The answer to a request to join.
 #[derive(Serialize, Deserialize)]
 pub(super) enum JoinAnswer {
-    /// A map in which the caller is a member, and the members' latest addresses.
-    Map(Bytes, Addresses),
+    /// A map in which the caller is a member, and where the members were last seen.
+    Map(Bytes, Addresses, Arrivals),
     Refused(String),
+    /// Another process is running under the caller's name.
+    Taken(String),
     Later(String),
 }
 
@@ -35,17 +37,25 @@ impl Membership {
         region: RegionId,
     ) {
         let answer = match self.enrol(&caller, region).await {
-            Ok(()) => {
-                let (map, addresses) = self.whereabouts();
-                JoinAnswer::Map(map, addresses)
-            }
+            Ok(member) => self.admit(&member, &caller).await,
             Err(Error::Invalid(why)) => JoinAnswer::Refused(why.to_string()),
             Err(error) => JoinAnswer::Later(error.to_string()),
         };
         let _ = connection.send(&answer).await;
     }
 
-    async fn enrol(&self, caller: &Identity, region: RegionId) -> Result<(), Error> {
+    async fn admit(&self, member: &Member, caller: &Identity) -> JoinAnswer {
+        if let Err(why) =
+            self.node.transport.check_sole(member, &self.address_of(member), caller.process).await
+        {
+            return JoinAnswer::Taken(why.to_string());
+        }
+        let ((map, addresses), mut arrivals) = (self.whereabouts(), self.node.peers.arrivals());
+        arrivals.insert(self.node.id, self.home.arrival());
+        JoinAnswer::Map(map, addresses, arrivals)
+    }
+
+    async fn enrol(&self, caller: &Identity, region: RegionId) -> Result<Member, Error> {
         let address = caller.addresses.first().ok_or_else(|| Error::refusal("the node gave no address"))?;
         let enrol = |map: &mut ClusterMap| map.enrol(&caller.name, region, address);
         if self.map().named(&caller.name).is_none() {
@@ -53,8 +63,6 @@ impl Membership {
         }
         let mut map = ClusterMap::clone(&self.map());
         enrol(&mut map).map_err(Error::refusal)?;
-        let member = map.named(&caller.name).expect("it has just been enrolled");
-        let known = self.address_of(member);
-        self.node.transport.check_sole(member, &known, caller.process).await.map_err(Error::refusal)
+        Ok(map.named(&caller.name).expect("it has just been enrolled").clone())
     }
 }

@@ -49,7 +49,7 @@ use self::system::SystemGroup;
 use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, failure, success};
 use crate::reachability::Reachability;
-use crate::{Config, Error, Refused, Router};
+use crate::{Config, Error, Refused, Router, Standby};
 
 /// Marks a store whose node has been told of its retirement. A retired node is given no newer map.
 pub const RETIRED: &str = "retired";
@@ -96,7 +96,7 @@ impl Membership {
         let system = SystemGroup::new(node.clone(), copy.clone());
         let readiness = Arc::new(Readiness::new(node.clone()));
         let home = Arc::new(HomeKeeper::new(node.clone(), home));
-        tokio::spawn(home.clone().settle_in(readiness.clone()));
+        tokio::spawn(home.clone().keep(readiness.clone()));
 
         let membership = Arc::new(Membership { node, client, copy, system, readiness, home });
         tokio::spawn(membership.clone().keep_replicas());
@@ -131,8 +131,9 @@ impl Membership {
         deadline: Instant,
     ) -> Result<(), Error> {
         let change_map = |map: &mut ClusterMap| {
+            let before = map.catalog.clone();
             change(&mut map.catalog);
-            Ok(())
+            if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
         };
         self.system.change_map(deadline, change_map).await
     }
@@ -205,8 +206,11 @@ impl Membership {
         {
             tracing::warn!(%error, "cannot record this node's retirement on its disk");
         }
-        let may_return = matches!(&refusal, Refusal::Duplicate { address, .. }
-            if self.home.may_be_original(address));
-        Refused { why: refusal.to_string(), may_return }
+        let standby = match &refusal {
+            Refusal::Duplicate { address, .. } if self.home.may_be_original(address) => Some(Standby::AtHome),
+            Refusal::Duplicate { .. } => Some(Standby::Newcomer),
+            _ => None,
+        };
+        Refused { why: refusal.to_string(), standby }
     }
 }

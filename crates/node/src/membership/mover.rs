@@ -108,6 +108,12 @@ impl Membership {
 fn take_easy_steps(driver: &Driver, map: &ClusterMap, me: NodeId) -> Vec<(Shard, Step)> {
     let mut steps = Vec::new();
     driver.act(|host, now| {
+        // A node that the peers' tables name answers for the shard, even if the map has passed it over.
+        for shard in host.take_summons() {
+            if driver.covers(shard) && host.status(shard).is_none() {
+                host.acquire(now, shard, map.contacts(shard), Mandate::Resume);
+            }
+        }
         for shard in map.shards().filter(|&shard| driver.covers(shard)) {
             let replica = host.replica(shard);
             match map.step(shard, me, replica.as_ref()) {

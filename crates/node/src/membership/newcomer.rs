@@ -11,14 +11,14 @@ use quorate_cluster::{ClusterMap, CreationAnswer, CreationStep, FounderTicket, M
 use quorate_protocol::RegionId;
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Accepted, Purpose, Transport, refusal};
-use quorate_transport::peers::Addresses;
+use quorate_transport::peers::{Addresses, Arrivals};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::bootstrap::Plan;
 use super::join::JoinAnswer;
-use crate::{Config, Refused, StartError, Waiting};
+use crate::{Config, Refused, Standby, StartError, Waiting};
 
 /// The pause after each node that could not say who this one is.
 const ASK_EVERY: Duration = Duration::from_millis(200);
@@ -29,13 +29,16 @@ const CREATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// Steps of a creation that may wait for their turn. Any more are dropped, and their callers ask again.
 const MAX_WAITING_STEPS: usize = 64;
 
-/// Returns a map in which this node is a member, with the members' latest addresses.
+/// Where the members were last seen.
+type Whereabouts = (Addresses, Arrivals);
+
+/// Returns a map in which this node is a member.
 pub async fn await_membership(
     config: &Config,
     listener: &TcpListener,
     ticket: FounderTicket,
     waiting: &Waiting,
-) -> Result<(ClusterMap, Addresses), StartError> {
+) -> Result<(ClusterMap, Whereabouts), StartError> {
     if config.own_addresses().is_empty() {
         return Err("set `advertise` to the peer address at which other nodes can dial this one".into());
     }
@@ -53,7 +56,7 @@ pub async fn await_membership(
         }
         _ => {}
     };
-    let (map, addresses) = tokio::select! {
+    let (map, known) = tokio::select! {
         admitted = newcomer.run(steps) => admitted?,
         () = transport.listen(listener, serve) => unreachable!("listening never ends"),
     };
@@ -61,7 +64,7 @@ pub async fn await_membership(
     if map.named(&config.name).is_none_or(|member| member.id.region != region) {
         return Err(format!("the cluster's map has no {} in {}", config.name, config.region).into());
     }
-    Ok((map, addresses))
+    Ok((map, known))
 }
 
 struct Newcomer<'a> {
@@ -78,7 +81,7 @@ type Step = (Connection, String, CreationStep, [u8; 32]);
 impl Newcomer<'_> {
     /// Takes one step at a time. Whenever it hands in its ticket it abandons the question that it was
     /// asking, so that a late map from an earlier creation cannot split the founders between two clusters.
-    async fn run(&self, mut steps: mpsc::Receiver<Step>) -> Result<(Bytes, Addresses), StartError> {
+    async fn run(&self, mut steps: mpsc::Receiver<Step>) -> Result<(Bytes, Whereabouts), StartError> {
         let mut asking = self.join().boxed();
         loop {
             let (mut connection, caller, step, digest) = tokio::select! {
@@ -97,7 +100,7 @@ impl Newcomer<'_> {
                 (Ok(plan), CreationStep::Create) => match self.create(&plan).await {
                     Ok(map) => {
                         _ = connection.send(&CreationAnswer::Created).await;
-                        return Ok((map, Addresses::new()));
+                        return Ok((map, Whereabouts::default()));
                     }
                     Err(answer) => answer,
                 },
@@ -165,15 +168,15 @@ impl Newcomer<'_> {
         }
     }
 
-    async fn await_first_map(&self, mut connection: Connection) -> Result<(Bytes, Addresses), StartError> {
+    async fn await_first_map(&self, mut connection: Connection) -> Result<(Bytes, Whereabouts), StartError> {
         match timeout(CREATION_TIMEOUT, connection.inbox.next()).await {
-            Ok(Ok(map)) => Ok((map, Addresses::new())),
+            Ok(Ok(map)) => Ok((map, Whereabouts::default())),
             _ => self.join().await,
         }
     }
 
     /// Asks the contacts in turn, until one admits or refuses this node.
-    async fn join(&self) -> Result<(Bytes, Addresses), StartError> {
+    async fn join(&self) -> Result<(Bytes, Whereabouts), StartError> {
         let contacts = self.config.contacts();
         let mut complaints = vec![String::new(); contacts.len()];
         for (index, (address, region)) in contacts.iter().enumerate().cycle() {
@@ -181,7 +184,10 @@ impl Newcomer<'_> {
             let dial = self.transport.dial_address(address, *region, Purpose::Join { region: self.region });
             let answer = async { timeout(limit, dial).await??.answer().await }.await;
             let why = match answer {
-                Ok(JoinAnswer::Map(map, addresses)) => return Ok((map, addresses)),
+                Ok(JoinAnswer::Map(map, addresses, arrivals)) => return Ok((map, (addresses, arrivals))),
+                Ok(JoinAnswer::Taken(why)) => {
+                    return Err(Refused { why, standby: Some(Standby::Newcomer) }.into());
+                }
                 Ok(JoinAnswer::Refused(why)) => return Err(Refused::for_good(why).into()),
                 Ok(JoinAnswer::Later(why)) => why,
                 Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),

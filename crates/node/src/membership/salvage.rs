@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use quorate_cluster::{Census, Damage, LostShard, SYSTEM_GROUP};
-use quorate_protocol::Shard;
+use quorate_cluster::{Census, ClusterMap, Damage, LostShard, SYSTEM_GROUP};
+use quorate_protocol::{NodeId, Shard};
 
 use super::Membership;
 use super::census::SILENT_AFTER;
@@ -18,6 +18,8 @@ use crate::Error;
 use crate::peer_rpc::ControlRequest;
 
 const MAP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A lost disk that turns up may have a later map than any that was left, which must not pass for the newest.
+const VERSIONS_GIVEN_UP: u64 = 1_000_000;
 const TRY_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 impl Membership {
@@ -40,7 +42,7 @@ impl Membership {
                  node that may still have its data",
             ));
         }
-        let shards: Vec<Shard> = lost.iter().map(|it| Shard(it.shard)).collect();
+        let shards: Vec<_> = lost.iter().map(|it| (Shard(it.shard), it.leftovers.clone())).collect();
         tracing::warn!(?lost, "an operator accepts that these shards may have lost writes");
         let deadline = Instant::now() + SILENT_AFTER;
         let tell = async |&node| {
@@ -59,23 +61,28 @@ impl Membership {
 
     /// Stores this node's copy of the map as soon as its shard is back, if the salvaged one is older.
     async fn write_the_map_back(self: Arc<Self>) {
-        while self.system.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, |_| Ok(())).await.is_err() {
+        let least = self.map().version + VERSIONS_GIVEN_UP;
+        let pass_lost_maps = |map: &mut ClusterMap| {
+            map.version = map.version.max(least);
+            Ok(())
+        };
+        while self.system.change_map(Instant::now() + MAP_CHANGE_TIMEOUT, pass_lost_maps).await.is_err() {
             tokio::time::sleep(TRY_AGAIN_AFTER).await;
         }
     }
 
     /// One node's part in a salvage.
-    pub(super) async fn accept_loss(&self, shards: &[Shard]) {
+    pub(super) async fn accept_loss(&self, shards: &[(Shard, Vec<NodeId>)]) {
         // From now on a damaged store may be the only place where the abandoned writes still exist.
         let why = "This store is from before a salvage, and may hold writes that the cluster has given up.\n";
         if let Err(error) = quorate_storage::preserve_kept_stores(&self.node.config.data, why) {
             tracing::warn!(%error, "cannot mark the damaged store, so it will be deleted: copy it away now");
         }
-        for &shard in shards {
+        for (shard, leftovers) in shards.iter().cloned() {
             if self
                 .node
                 .workers
-                .on_shard(shard, move |driver| driver.act(|host, now| host.salvage(now, shard)))
+                .on_shard(shard, move |driver| driver.act(|host, now| host.salvage(now, shard, &leftovers)))
                 .await
             {
                 tracing::warn!(

@@ -1,16 +1,20 @@
 //! A node whose place another process of its name has taken, and when it may take that place back.
 //!
-//! A copy that starts while its original is restarting looks like a move, so the peers refuse the original.
-//! The original cannot tell that from being the forgotten old machine of a node that really has moved.
-//! It therefore returns by itself only if that would be harmless in both cases: the other process is gone,
-//! and either it never voted, or a majority of other replicas has all its writes and it is not merely restarting.
+//! A copy that starts while its original is restarting looks like a move, so the peers refuse the original. And an
+//! original that has just moved or been wiped looks like a copy. No process can tell whether it is the one that is
+//! wanted. So each that is refused returns once the other has been gone for longer than a restart takes. If the other
+//! may have voted, this disk counts as lost until it has recovered.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_cluster::{Census, ClusterMap};
-use quorate_protocol::{Holder, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus, Saved, Shard};
+use quorate_cluster::{Census, ClusterMap, Role};
+use quorate_protocol::{
+    Batch, Holder, MAJORITY, NodeId, Partition, REGIONS, Record, RegionId, ReplicaRecord, ReplicaStatus,
+    Saved, Shard,
+};
+use quorate_storage::Store;
 use quorate_transport::frame::Connection;
 use quorate_transport::handshake::{Purpose, Transport, refusal};
 use quorate_transport::identity::Identity;
@@ -18,11 +22,13 @@ use serde::{Deserialize, Serialize};
 
 use super::census::SILENT_AFTER;
 use super::{Membership, load_addresses, load_map};
-use crate::{Config, Refused, StartError, Waiting, disk};
+use crate::{Config, Refused, Standby, StartError, Waiting, disk};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A process that has served must have been gone for this long, so that a restart does not cost it its place.
 const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
+/// A newcomer waits this much longer, so that a process which is at home comes first.
+const COURTESY: Duration = Duration::from_secs(3);
 
 /// A member's answer to a displaced node: `None` while another process answers under that node's name,
 /// and otherwise what is known about each shard that the map gives it.
@@ -85,9 +91,14 @@ impl Membership {
     }
 }
 
-/// Returns when a node that was refused with [`Refused::may_return`] may be started again. Meanwhile it has
+/// Returns when a node that was refused with [`Refused::standby`] may be started again. Meanwhile it has
 /// no peer port, and reports in `waiting` what it waits for. The error may be a lasting [`Refused`].
-pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Result<(), StartError> {
+pub async fn await_vacancy(
+    config: &Config,
+    standby: Standby,
+    why: &str,
+    waiting: &Waiting,
+) -> Result<(), StartError> {
     let report = |status: &str| {
         let status = format!("the cluster has refused this node: {why}. {status}");
         if waiting.send_replace(Some(status.clone())).as_ref() != Some(&status) {
@@ -97,9 +108,10 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
     let standing_by = "This node returns by itself once the other process is gone, if no write can be lost";
     report(standing_by);
     let (store, saved) = disk::open(config).await?;
-    let Some(map) = load_map(&store, config.cluster.shards)? else { return Ok(()) };
+    let map = load_map(&store, config.cluster.shards)?;
     let (own_region, (known, _)) = (config.cluster.region_id(&config.region)?, load_addresses(&store)?);
-    let members = map.members().filter(|it| it.name != config.name && !map.is_retired(it.id));
+    let members = map.iter().flat_map(ClusterMap::members);
+    let members = members.filter(|it| it.name != config.name && it.role != Role::Retired);
     let mut contacts = config.contacts();
     contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))));
 
@@ -116,21 +128,26 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
             Ok(Some(mut shards)) => {
                 let gone_for = vacant_since.get_or_insert_with(Instant::now).elapsed();
                 let holds_shards = !shards.is_empty();
-                shards.retain(|it| !it.shows_no_votes(own_incarnation(&saved, it.shard, own_region)));
+                // A copy has the incarnations of the folder that it was made from, so they tell it nothing.
+                let own =
+                    |shard| own_incarnation(&saved, shard, own_region).filter(|_| standby == Standby::AtHome);
+                shards.retain(|it| !it.shows_no_votes(own(it.shard)));
                 let has_never_served = holds_shards && shards.is_empty();
-                // A majority in good standing has every write.
-                if let Some(risk) = shards.iter().find(|it| it.good < MAJORITY) {
+                let courtesy = if standby == Standby::AtHome { Duration::ZERO } else { COURTESY };
+                // Without three other disks the shard could not recover, and only the other process can be of use.
+                if let Some(risk) = shards.iter().find(|it| it.good.max(it.witnesses) < MAJORITY) {
                     report(&format!(
                         "The other process is gone, but its disk may have the last copy of a write in shard {}. \
                          Start it again, or bring the shard's other nodes back. If its disk is lost, restart \
                          this node",
                         risk.shard.0
                     ));
-                } else if has_never_served || gone_for >= LONGER_THAN_A_RESTART {
+                } else if has_never_served || gone_for >= LONGER_THAN_A_RESTART + courtesy {
                     tracing::warn!(
                         "the other process of this name is gone, so this node takes its place back"
                     );
-                    return Ok(());
+                    let shards = shards.iter().map(|it| it.shard).collect();
+                    return Ok(tokio::task::block_in_place(|| count_as_lost(&store, &saved, &shards))?);
                 }
             }
             Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
@@ -139,6 +156,27 @@ pub async fn await_vacancy(config: &Config, why: &str, waiting: &Waiting) -> Res
         tokio::time::sleep(ASK_EVERY).await;
     }
     std::future::pending().await
+}
+
+/// Records that the disk lacks votes in these shards. Its replicas then recover, nobody can vouch for them, and two
+/// further lost disks stop the shard instead of losing a write.
+fn count_as_lost(store: &Store, saved: &[Saved], shards: &BTreeSet<Shard>) -> quorate_storage::Result<()> {
+    for (partition, saved) in Partition::all(saved.len() as u16).zip(saved) {
+        let lose = |(shard, record): (Shard, ReplicaRecord)| {
+            let is_good = record.status == ReplicaStatus::Good;
+            let status = if is_good { ReplicaStatus::Recovering { blank: false } } else { record.status };
+            Record::Replica(
+                shard,
+                ReplicaRecord { status, has_lost_writes: true, has_been_doubled: true, ..record }.into(),
+            )
+        };
+        let replicas = saved.replicas.iter().filter(|(shard, _)| shards.contains(shard));
+        let records: Vec<Record> = replicas.cloned().map(lose).collect();
+        if !records.is_empty() {
+            store.append(partition, Batch { records, stamp: saved.stamp });
+        }
+    }
+    store.sync().map(drop)
 }
 
 fn own_incarnation(saved: &[Saved], shard: Shard, region: RegionId) -> Option<Holder> {

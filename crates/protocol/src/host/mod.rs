@@ -23,8 +23,8 @@ use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
     Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
-    LinkReport, Message, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard, Stop,
-    Ticket, Txn,
+    LinkReport, Message, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard,
+    ShardMessage, Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -48,6 +48,8 @@ pub struct Host {
     unfinished: BTreeSet<Shard>,
     /// The shards that have reads at a barrier.
     at_barrier: BTreeSet<Shard>,
+    /// The shards in which a peer waits for this node, which has no replica of them.
+    summoned: BTreeSet<Shard>,
     groups_due: Instant,
     replicas_due: Instant,
     housekeeping_due: Instant,
@@ -65,9 +67,7 @@ impl Host {
             || Rule::FreshnessCounter.is_off();
         // The counter is raised only after a sync, so no crash or power loss can leave it ahead of the disk.
         // Script: recovery/three_disks_that_are_proved_old_wait_for_a_salvage
-        let has_lost_writes = !is_fresh
-            && saved.counter.is_some_and(|counter| counter.life == saved.stamp.life)
-            && !Rule::ProvedOldCountsAsLost.is_off();
+        let has_lost_writes = !is_fresh && saved.is_old && !Rule::ProvedOldCountsAsLost.is_off();
         // The new life reaches the disk, and so the counter, only together with the replicas' new status.
         let life = if is_fresh && saved.stamp.life != 0 { saved.stamp.life } else { random.draw() };
         let env = Env {
@@ -94,6 +94,7 @@ impl Host {
             digests: Digests::default(),
             unfinished: BTreeSet::new(),
             at_barrier: BTreeSet::new(),
+            summoned: BTreeSet::new(),
             groups_due: now,
             replicas_due: now,
             housekeeping_due: now + HOUSEKEEPING_EVERY,
@@ -151,6 +152,9 @@ impl Host {
             Message::Pong(pong) => {
                 self.env.links.on_pong(now, peer, pong);
                 self.pass_barriers();
+            }
+            Message::Shard(shard, ShardMessage::Claim(claim)) if self.replicas.get(shard).is_none() => {
+                self.note_summons(shard, &claim)
             }
             Message::Shard(shard, message) => {
                 self.with_replica(shard, |replica, env| replica.receive(env, peer, message))

@@ -1,14 +1,15 @@
 //! What a host does for each of its replicas: taking and leaving them, barriers, cursors and the backlog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Host;
 use crate::context::Env;
 use crate::group::Input;
 use crate::replica::{PageBudget, Replica};
+use crate::rules::Rule;
 use crate::{
-    GroupId, Instant, Mandate, NodeId, REGIONS, Record, ReplicaRecord, ReplicaState, ReplicaStatus, Shard,
-    Slot, Table,
+    Claim, GroupId, Instant, Mandate, NodeId, REGIONS, Record, ReplicaRecord, ReplicaState, ReplicaStatus,
+    Shard, Slot, Table,
 };
 
 /// At most this many stale groups are brought into memory in one poll, which keeps the call short however
@@ -52,10 +53,39 @@ impl Host {
 
     /// The operator accepts that writes may be missing: a replica that refuses to recover because a majority
     /// of the disks are empty goes ahead with the copies that are left. Returns whether the replica was
-    /// refusing.
-    pub fn salvage(&mut self, now: Instant, shard: Shard) -> bool {
+    /// refusing. `leftovers` are the nodes that have been superseded and still have their votes, and every replica
+    /// must be given the same ones.
+    pub fn salvage(&mut self, now: Instant, shard: Shard, leftovers: &[NodeId]) -> bool {
         self.begin(now);
-        self.replicas.get_mut(shard).is_some_and(|replica| replica.accept_loss(&self.env))
+        let replica = self.replicas.get_mut(shard);
+        let was_refusing = replica.is_some_and(|replica| replica.accept_loss(&mut self.env, leftovers));
+        self.finish();
+        was_refusing
+    }
+
+    pub(super) fn note_summons(&mut self, shard: Shard, claim: &Claim) {
+        let is_named = claim.table[self.env.me.region.index()].is_some_and(|it| it.node == self.env.me);
+        let is_waiting = matches!(claim.status, ReplicaStatus::Recovering { .. });
+        if is_named && is_waiting && shard.0 < self.env.settings.shards && !Rule::NamedNodeAnswers.is_off() {
+            self.summoned.insert(shard);
+        }
+    }
+
+    /// The shards that this node has nothing of, although a recovering peer takes it for their holder. The peer
+    /// may be unable to recover until this node answers, so the caller should [resume](Mandate::Resume) them,
+    /// whatever the shard map says.
+    pub fn take_summons(&mut self) -> BTreeSet<Shard> {
+        std::mem::take(&mut self.summoned)
+    }
+
+    /// The nodes that are linked with this one, and in good standing in some shard.
+    pub fn serving_peers(&self) -> BTreeSet<NodeId> {
+        self.replicas.values().flat_map(Replica::good_claimants).collect()
+    }
+
+    /// Whether some replica has this status.
+    pub fn has_replica(&self, status: ReplicaStatus) -> bool {
+        self.replicas.values().any(|replica| replica.status == status)
     }
 
     /// Makes this node the holder of its region's replica of a shard, by recovery, unless it is in good

@@ -17,7 +17,7 @@ impl Claim {
         self.displaced[forgotten..].iter().copied().filter(|_| !Rule::AskThePredecessor.is_off())
     }
 
-    fn has_votes(&self) -> bool {
+    pub(super) fn has_votes(&self) -> bool {
         self.handover.is_some_and(Handover::has_votes)
     }
 }
@@ -90,13 +90,15 @@ impl Replica {
         self.inheritance().is_some() && !Rule::AskThePredecessor.is_off()
     }
 
-    /// The nodes that other replicas are moving away from, while this one recovers.
+    /// The nodes that other replicas are moving away from, while this one recovers, and the leftovers of a salvage.
     pub(super) fn predecessors(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let consents = self.recovery.iter().flat_map(|recovery| &recovery.accepted);
         self.claims
             .values()
             .filter(|_| !self.is_good())
             .flat_map(Claim::predecessors)
             .map(|holder| holder.node)
+            .chain(consents.flat_map(|consent| consent.leftovers.iter().copied()))
     }
 
     pub(super) fn is_predecessor(&self, node: NodeId, claim: &Claim) -> bool {

@@ -38,11 +38,14 @@ pub(crate) struct Replica {
     /// As in [`ReplicaRecord::has_lost_writes`].
     has_lost_writes: bool,
     pub table: Table,
+    /// As in [`ReplicaRecord::served`].
+    served: Table,
     salvage: Option<Salvage>,
+    /// As in [`ReplicaRecord::enlisted`].
+    enlisted: Vec<u64>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
-    /// A peer has told of an incarnation of this very node that its disk knew nothing of, and the replica has
-    /// not recovered since. No rule of the protocol depends on it.
+    /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
     pub has_been_doubled: bool,
     life: u64,
     /// The nodes that the shard map names. They are asked while the table is empty or out of date.
@@ -83,9 +86,11 @@ impl Replica {
             displaced: record.displaced,
             has_lost_writes: record.has_lost_writes,
             table: record.table,
+            served: record.served,
             salvage: record.salvage,
+            enlisted: record.enlisted,
             is_obsolete: false,
-            has_been_doubled: false,
+            has_been_doubled: record.has_been_doubled,
             life: env.random.draw(),
             hints: None,
             claims: BTreeMap::new(),
@@ -130,6 +135,11 @@ impl Replica {
 
     pub fn peers(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.streams.iter().filter_map(Stream::peer)
+    }
+
+    /// The linked nodes that are in good standing, whether or not this replica is.
+    pub fn good_claimants(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.claims.iter().filter(|(node, claim)| self.is_good_peer(**node, claim)).map(|(&node, _)| node)
     }
 
     /// Whether that node has sent a claim in its present session.
@@ -202,7 +212,8 @@ impl Replica {
     pub fn receive(&mut self, env: &mut Env, peer: NodeId, message: ShardMessage) {
         match message {
             ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
-            ShardMessage::Record { token } => {
+            ShardMessage::Record { token, salvage } => {
+                salvage.into_iter().for_each(|name| self.enlist(env, name));
                 let grants = self.grants(env, env.now);
                 let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
                 env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
@@ -217,16 +228,16 @@ impl Replica {
         if !self.shares_history(env, &claim) {
             self.link_down(env, peer);
             // Only the side that knows of the later salvage answers, or the two would never stop.
-            if !self.is_obsolete {
+            if !self.is_obsolete && self.salvage > claim.salvage {
                 self.tell(env, peer, self.claim());
             }
             return;
         }
         let table = claim.table;
         let (theirs, ours) = (table[env.me.region.index()], self.table[env.me.region.index()]);
-        self.has_been_doubled |= theirs > ours
-            && theirs.is_some_and(|holder| holder.node == env.me)
-            && matches!(self.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
+        self.has_been_doubled |=
+            theirs > ours && theirs.is_some_and(|holder| holder.node == env.me) && self.is_whole();
+        self.merge_served(env, claim.served);
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.merge(env, table);
@@ -235,6 +246,34 @@ impl Replica {
         }
         self.greet_predecessors(env);
         self.choose_peers(env);
+    }
+
+    /// An incarnation is on its node's disk before it is in good standing. So a disk that does not know of one that
+    /// has served is an older copy, or the node has gone on with another disk. Unlike the freshness counter, that
+    /// proof outlasts a reboot.
+    /// Script: recovery/peers_prove_a_disk_old
+    fn merge_served(&mut self, env: &mut Env, served: Table) {
+        let merged: Table = std::array::from_fn(|region| self.served[region].max(served[region]));
+        let before = std::mem::replace(&mut self.served, merged);
+        let has_votes = self.is_whole() || self.handover.is_some_and(Handover::has_votes);
+        if has_votes && self.has_served_since(env.me, &before) {
+            self.has_lost_writes = true;
+            self.save(env);
+        } else if merged != before {
+            // It is on the disk before any vote that this replica casts together with that holder.
+            env.writer.write_lazily(self.record());
+        }
+    }
+
+    /// Whether that node has been in good standing with a disk that knew more than `known`.
+    fn has_served_since(&self, node: NodeId, known: &Table) -> bool {
+        let served = self.served[node.region.index()].filter(|holder| holder.node == node);
+        served > known[node.region.index()] && !Rule::PeersProveADiskOld.is_off()
+    }
+
+    /// Whether this disk held the replica when it was last in use.
+    fn is_whole(&self) -> bool {
+        matches!(self.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false })
     }
 
     /// Takes the newer holder of each region's replica from a peer's table. Any change is announced ahead of
@@ -270,9 +309,7 @@ impl Replica {
     }
 
     fn step_down(&mut self, env: &mut Env) {
-        let is_whole =
-            matches!(self.status, ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false });
-        let handover = if is_whole { Some(Handover::Left) } else { self.handover };
+        let handover = if self.is_whole() { Some(Handover::Left) } else { self.handover };
         self.stand(env, ReplicaStatus::Superseded, handover);
     }
 
@@ -322,7 +359,7 @@ impl Replica {
     }
 
     fn claim(&self) -> ShardMessage {
-        let &Replica { status, handover, has_lost_writes, table, salvage, life, .. } = self;
+        let &Replica { status, handover, has_lost_writes, table, served, salvage, life, .. } = self;
         let displaced = self.displaced.clone();
         ShardMessage::Claim(Box::new(Claim {
             status,
@@ -330,6 +367,7 @@ impl Replica {
             displaced,
             has_lost_writes,
             table,
+            served,
             salvage,
             life,
         }))
@@ -347,15 +385,19 @@ impl Replica {
     }
 
     fn record(&self) -> Record {
-        let (table, salvage, cursors) = (self.table, self.salvage, self.saved_cursors);
-        let good =
-            ReplicaRecord { status: ReplicaStatus::Good, table, salvage, cursors, ..ReplicaRecord::blank() };
-        if self.recovery.as_ref().is_some_and(Recovery::is_ending) {
-            return Record::Replica(self.shard, good);
+        let &Replica { table, served, salvage, saved_cursors: cursors, .. } = self;
+        let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank());
+        let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
+        if let Some(holder) = self.recovery.as_ref().and_then(Recovery::ends_as) {
+            record.status = ReplicaStatus::Good;
+            record.served[holder.node.region.index()] = Some(holder);
+            return Record::Replica(self.shard, record.into());
         }
-        let &Replica { status, handover, has_lost_writes, .. } = self;
+        let &Replica { status, handover, has_lost_writes, has_been_doubled, .. } = self;
         let displaced = self.displaced.clone();
-        Record::Replica(self.shard, ReplicaRecord { status, handover, displaced, has_lost_writes, ..good })
+        let record =
+            ReplicaRecord { status, handover, displaced, has_lost_writes, has_been_doubled, ..record };
+        Record::Replica(self.shard, record.into())
     }
 
     fn save(&self, env: &mut Env) {
@@ -424,6 +466,10 @@ impl Replica {
         self.recovery.is_some() || self.pulls().next().is_some() || !self.marks.is_empty()
     }
 
+    fn is_confirmed(&self) -> bool {
+        self.is_good() && self.peers().count() + 1 >= MAJORITY
+    }
+
     pub fn state(&self, env: &Env) -> ReplicaState {
         let (first, last) = self.shard.bounds(env.settings.shards);
         ReplicaState {
@@ -431,9 +477,10 @@ impl Replica {
             status: self.status,
             handover: self.handover,
             occupant: self.table[env.me.region.index()],
-            is_confirmed: self.is_good() && self.peers().count() + 1 >= MAJORITY,
-            needs_salvage: self.unaccepted_loss(env).is_some(),
+            is_confirmed: self.is_confirmed(),
+            needs_salvage: self.needs_salvage(env),
             is_obsolete: self.is_obsolete,
+            salvage: self.salvage,
         }
     }
 

@@ -7,6 +7,7 @@
 use std::fmt;
 
 use super::recovery::Recovery;
+use super::salvage::Consent;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
@@ -46,11 +47,6 @@ impl Counted {
     }
 }
 
-/// One loss of a majority of a shard's disks, identified by the lives of all the peers at that time. A disk
-/// loses nothing within a life, so a further loss always has other lives.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Loss(Vec<u64>);
-
 /// Why a replica cannot begin to recover. It is shown after the words "waits for".
 #[derive(Debug)]
 pub(super) enum Obstacle {
@@ -58,7 +54,8 @@ pub(super) enum Obstacle {
     TooFewPeers { answering: usize, good: usize },
     MovingIn { good: usize },
     SilentPredecessor,
-    TooManyEmpty(Loss),
+    TooManyEmpty,
+    OthersSalvageFirst,
 }
 
 impl fmt::Display for Obstacle {
@@ -78,7 +75,10 @@ impl fmt::Display for Obstacle {
             Obstacle::SilentPredecessor => {
                 f.write_str("a node that another replica is moving away from, which has its votes")
             }
-            Obstacle::TooManyEmpty(_) => f.write_str(
+            Obstacle::OthersSalvageFirst => {
+                f.write_str("another region to salvage the shard, from a copy that this one has no link to")
+            }
+            Obstacle::TooManyEmpty => f.write_str(
                 "a disk with the data: three of the five are empty or have lost writes, so some of it may be on \
                  none of them (see `quorate cluster salvage`)",
             ),
@@ -100,10 +100,15 @@ impl Replica {
         usable.max_by_key(|(node, claim)| self.is_current(**node, claim)).map(|(&node, claim)| (node, claim))
     }
 
+    /// The candidate of every other region that has one.
+    pub(super) fn candidates(&self, env: &Env) -> Vec<Counted> {
+        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
+        candidates.map(|(node, claim)| Counted::new(node, claim)).collect()
+    }
+
     /// The peers that an attempt which began now would record its incarnation at, and copy from.
     pub(super) fn choose_counted(&self, env: &Env, recovery: &Recovery) -> Result<Vec<Counted>, Obstacle> {
-        let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
-        let all: Vec<Counted> = candidates.map(|(node, claim)| Counted::new(node, claim)).collect();
+        let all = self.candidates(env);
         let mut good: Vec<Counted> = all.iter().copied().filter(|peer| peer.good).collect();
         let is_fencing_a_live_node =
             matches!(recovery.mandate, Mandate::Move(node) if self.holder(env.me.region) == Some(node));
@@ -134,50 +139,53 @@ impl Replica {
         }
     }
 
-    /// Checks that only a minority of the disks is lost, and adds to `counted` the predecessors of the peers
-    /// that are moving in.
+    /// Checks that only a minority of the disks is lost, or that an operator has accepted this very loss. It adds to
+    /// `counted` the other nodes that must be copied from.
     fn with_enough_disks(
         &self,
         env: &Env,
         mut counted: Vec<Counted>,
-        accepted: Option<&Loss>,
+        accepted: Option<&Consent>,
     ) -> Result<Vec<Counted>, Obstacle> {
+        if !self.has_lost_a_majority(env, &mut counted)? {
+            return Ok(counted);
+        }
+        // Script: recovery/salvage_covers_only_the_loss_that_was_accepted
+        let covers = |consent: &&Consent| {
+            consent.name == self.name_salvage(&counted, &consent.leftovers)
+                || Rule::SalvageCoversOneLoss.is_off()
+        };
+        let consent = accepted.filter(covers).ok_or(Obstacle::TooManyEmpty)?;
+        self.count_leftovers(env, consent, &mut counted)?;
+        Ok(counted)
+    }
+
+    /// Whether a majority of the five disks is lost. It adds to `counted`, which has all four peers, the
+    /// predecessors of those that are moving in.
+    pub(super) fn has_lost_a_majority(
+        &self,
+        env: &Env,
+        counted: &mut Vec<Counted>,
+    ) -> Result<bool, Obstacle> {
         let is_blank = |status: ReplicaStatus| status == ReplicaStatus::Recovering { blank: true };
-        let peers: Vec<NodeId> = counted.iter().map(|peer| peer.node).collect();
+        let peers = counted.iter().filter(|peer| !peer.is_predecessor);
+        let peers: Vec<NodeId> = peers.map(|peer| peer.node).collect();
         let mut lost = usize::from(is_blank(self.status) || self.has_lost_writes);
         for peer in peers {
             let claim = &self.claims[&peer];
             lost += usize::from(if is_blank(claim.status) {
-                !self.count_predecessors(env, peer, &mut counted)?
+                !self.count_predecessors(env, peer, counted)?
             } else {
-                claim.has_lost_writes
+                // The peer itself may not have heard yet that its node has served from another disk.
+                claim.has_lost_writes || self.has_served_since(peer, &claim.served)
             });
         }
-        if lost < MAJORITY || Rule::RefuseThreeBlank.is_off() {
-            return Ok(counted);
-        }
-        // Script: recovery/salvage_covers_only_the_loss_that_was_accepted
-        let loss = Loss(counted.iter().map(|peer| peer.life).collect());
-        match accepted {
-            Some(accepted) if *accepted == loss || Rule::SalvageCoversOneLoss.is_off() => Ok(counted),
-            _ => Err(Obstacle::TooManyEmpty(loss)),
-        }
+        Ok(lost >= MAJORITY && !Rule::RefuseThreeBlank.is_off())
     }
 
-    /// The loss that keeps this replica from recovering, if nothing else does.
-    pub(super) fn unaccepted_loss(&self, env: &Env) -> Option<Loss> {
-        match self.choose_counted(env, self.recovery.as_ref()?) {
-            Err(Obstacle::TooManyEmpty(loss)) => Some(loss),
-            _ => None,
-        }
-    }
-
-    /// Lets the replica recover in spite of the loss that stops it now. Returns whether one does.
-    pub fn accept_loss(&mut self, env: &Env) -> bool {
-        let Some((loss, recovery)) = self.unaccepted_loss(env).zip(self.recovery.as_mut()) else {
-            return false;
-        };
-        recovery.accepted = Some(loss);
-        true
+    /// Whether the replica refuses to recover for no other reason than that a majority of the disks is lost.
+    pub(super) fn needs_salvage(&self, env: &Env) -> bool {
+        let refuses = |recovery| matches!(self.choose_counted(env, recovery), Err(Obstacle::TooManyEmpty));
+        self.recovery.as_ref().is_some_and(refuses)
     }
 }

@@ -8,7 +8,8 @@
 use std::time::Duration;
 
 use super::pull::Pull;
-use super::quorum::{Counted, Loss, Obstacle};
+use super::quorum::{Counted, Obstacle};
+use super::salvage::Consent;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::lease::with_margin;
@@ -28,7 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(6);
 pub(super) struct Recovery {
     pub mandate: Mandate,
     /// The loss of a majority of the disks that an operator has accepted. It is never saved.
-    pub accepted: Option<Loss>,
+    pub accepted: Option<Consent>,
+    /// The name of the salvage that this attempt is, if it is one.
+    pub salvage: Option<u64>,
     /// Until this write is durable, the disk may show a shard that was deleted, or lack a handover.
     begins_after: Seq,
     /// Whether the first, long copy has been made, or is not needed.
@@ -65,6 +68,7 @@ impl Recovery {
         Recovery {
             mandate,
             accepted: None,
+            salvage: None,
             begins_after: env.writer.open(),
             warm: false,
             stalls: [0; REGIONS],
@@ -78,6 +82,11 @@ impl Recovery {
 
     pub fn is_ending(&self) -> bool {
         self.step == Step::Ending
+    }
+
+    /// The holder that the replica is about to be in good standing as.
+    pub fn ends_as(&self) -> Option<Holder> {
+        self.drawn.filter(|_| self.is_ending())
     }
 
     fn may_replace(&self, holder: NodeId, me: NodeId) -> bool {
@@ -229,9 +238,8 @@ impl Replica {
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
                 recovery.step = Step::Ending;
-                let is_salvage = recovery.accepted.is_some() && recovery.counted.len() >= REGIONS - 1;
-                if let Some(drawn) = recovery.drawn.filter(|_| is_salvage) {
-                    self.complete_salvage(drawn);
+                if let Some(name) = recovery.salvage {
+                    self.complete_salvage(name);
                 }
             }
             _ => {}
@@ -280,12 +288,14 @@ impl Replica {
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
         table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
+        recovery.salvage = self.salvage_to_make(env, recovery, &counted);
         recovery.counted = counted;
         // The mandate is used up. Two nodes that each kept one against the other would fence each other for
         // ever.
         recovery.mandate = Mandate::Resume;
+        let &mut Recovery { token, salvage, .. } = recovery;
         for peer in &recovery.counted {
-            self.tell(env, peer.node, ShardMessage::Record { token: recovery.token });
+            self.tell(env, peer.node, ShardMessage::Record { token, salvage });
         }
         if Rule::RecordBeforeCopy.is_off() {
             recovery.pull_inventories();
@@ -313,7 +323,10 @@ impl Replica {
             !peer.interrupted
                 && self.claim_of(peer).is_some_and(|claim| match claim.status {
                     _ if peer.is_predecessor => {
-                        claim.handover == peer.handover && self.is_predecessor(peer.node, claim)
+                        let is_leftover =
+                            recovery.accepted.iter().any(|it| it.leftovers.contains(&peer.node));
+                        claim.handover == peer.handover
+                            && (is_leftover || self.is_predecessor(peer.node, claim))
                     }
                     ReplicaStatus::Superseded => false,
                     ReplicaStatus::Good => self.is_current(peer.node, claim),
@@ -321,6 +334,7 @@ impl Replica {
                 })
         };
         recovery.drawn.is_none_or(|drawn| self.table[env.me.region.index()] == Some(drawn))
+            && recovery.salvage.is_none_or(|name| recovery.accepted.iter().any(|it| it.name == name))
             && (Rule::PeerKeepsItsLife.is_off() || recovery.counted.iter().all(is_unchanged))
     }
 
@@ -367,7 +381,8 @@ impl Replica {
 
     /// Ends the recovery. The record of good standing is durable now, and with it everything that was copied.
     pub fn reinstate(&mut self, env: &mut Env, token: u64) {
-        if self.recovery.take_if(|recovery| recovery.token == token).is_some() {
+        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.token == token) {
+            self.served[env.me.region.index()] = recovery.drawn;
             env.count(Event::Recovered);
             self.has_been_doubled = false;
             self.stand(env, ReplicaStatus::Good, None);

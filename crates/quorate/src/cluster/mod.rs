@@ -140,7 +140,11 @@ fn watch(client: &Client, mut progress: Progress) -> Result<Progress> {
     let (mut changed, mut version) = (Instant::now(), progress.version);
     while progress.moves_left > 0 {
         std::thread::sleep(POLL_EVERY);
-        progress = client.get(PATH)?;
+        let answer: Progress = client.get(PATH)?;
+        // Behind a balancer, the answer may come from a node that has not heard of the order yet.
+        if answer.version >= progress.version {
+            progress = answer;
+        }
         bar.set_position(total.saturating_sub(progress.moves_left) as u64);
         if progress.version != version {
             (changed, version) = (Instant::now(), progress.version);

@@ -55,15 +55,25 @@ pub fn run(args: &Args, client: &Client, no_wait: bool, json: bool) -> Result<()
 fn describe(damage: &Damage) -> Result<()> {
     let mut by_copies = BTreeMap::<_, Vec<u16>>::new();
     for lost in &damage.lost {
-        by_copies.entry((&lost.intact, &lost.unproven, &lost.damaged)).or_default().push(lost.shard);
+        by_copies
+            .entry((&lost.intact, &lost.unproven, &lost.unused, &lost.damaged))
+            .or_default()
+            .push(lost.shard);
     }
-    for ((intact, unproven, damaged), shards) in by_copies {
+    for ((intact, unproven, unused, damaged), shards) in by_copies {
         say!("Lost: {}.", numbers(&shards))?;
         if !intact.is_empty() {
             say!("  Intact copies remain on {}.", intact.join(", "))?;
         }
         if !unproven.is_empty() {
             say!("  Copies that may be out of date remain on {}.", unproven.join(", "))?;
+        }
+        if !unused.is_empty() {
+            say!(
+                "  The superseded copies on {} cannot be used, because no link joins two nodes of one region. \
+                 They are kept until those nodes are given these shards again.",
+                unused.join(", ")
+            )?;
         }
         if !damaged.is_empty() {
             say!(

@@ -12,7 +12,7 @@ const COPY: &str = "the cluster has refused this node: us-east-1 is already runn
 const RETIRED: &str = "the cluster has refused this node: eu-east-2 has been retired";
 
 /// Copies of the machines' disks, on other machines. The originals are running again afterwards.
-async fn snapshots(nodes: &mut [Machine]) -> Vec<Machine> {
+pub async fn snapshots(nodes: &mut [Machine]) -> Vec<Machine> {
     let mut copies = Vec::new();
     for node in nodes.iter_mut() {
         node.kill().await;
@@ -102,7 +102,7 @@ async fn peers_refuse_the_old_machine_of_a_node_that_has_moved() {
 }
 
 /// Starts a copy at an address of its own, and waits until these peers take it for the node.
-async fn stand_in(copy: &mut Machine, peers: &[Machine]) {
+pub async fn stand_in(copy: &mut Machine, peers: &[Machine]) {
     copy.settings = format!("advertise = {:?}", copy.peer());
     copy.start();
     for node in peers {

@@ -38,8 +38,8 @@ pub fn new_host() -> Ipv4Addr {
     static NEXT: AtomicU32 = AtomicU32::new(0);
     let [_, _, high, low] = std::process::id().to_be_bytes();
     let number = NEXT.fetch_add(1, Relaxed);
-    assert!(number < 250, "the tests have used up their addresses");
-    Ipv4Addr::new(127, 1 + high % 250, low, 2 + number as u8)
+    assert!(number < 1250, "the tests have used up their addresses");
+    Ipv4Addr::new(127, 1 + high % 50 + 50 * (number / 250) as u8, low, 2 + (number % 250) as u8)
 }
 
 impl Machine {
@@ -150,6 +150,13 @@ impl Machine {
         fs::remove_dir_all(self.dir.path().join("memory")).unwrap();
     }
 
+    /// Stops the node in an orderly way, and switches the machine off.
+    pub async fn shut_down(&mut self) {
+        self.signal(Signal::SIGTERM);
+        self.process.take().unwrap().wait().await.unwrap();
+        self.power_off().await;
+    }
+
     pub async fn wipe(&mut self) {
         self.power_off().await;
         fs::remove_dir_all(self.data()).unwrap();
@@ -162,6 +169,13 @@ impl Machine {
         copy.settings = self.settings.clone();
         copy_folder(&self.data(), &copy.data());
         copy
+    }
+
+    /// Ends the process, and replaces its data folder with the copy's.
+    pub async fn put_back(&mut self, copy: &Machine) {
+        self.kill().await;
+        fs::remove_dir_all(self.data()).unwrap();
+        copy_folder(&copy.data(), &self.data());
     }
 
     pub fn log(&self) -> String {

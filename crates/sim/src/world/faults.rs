@@ -1,6 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{Mandate, NodeId, Shard, Slot};
+use quorate_protocol::{Handover, Mandate, NodeId, Shard, Slot};
 
 use super::machine::Machine;
 use super::time::Clock;
@@ -72,13 +72,17 @@ pub enum Fault {
     /// Wipes disks however many are lost already. The checks still fail if a replica then recovers without a
     /// write.
     Destroy(Nodes),
-    /// Puts each node's backup in the place of its disk, however many are lost already. Its freshness counter must
-    /// prove that, and its power cannot fail until it has saved the proof.
+    /// Puts each node's backup in the place of its disk, however many are lost already. There must be a proof of
+    /// that: the machine has not been rebooted since the backup, or the node has been in good standing under a later
+    /// incarnation. Its power cannot fail until it has saved the proof.
     RollBack(Nodes),
     /// An operator accepts, at these nodes, the loss that keeps their replicas from recovering. The checks
     /// allow no write to be lost, so this is within the fault model only while the disks that are left have
     /// them all.
     Salvage(Nodes),
+    /// An operator salvages every shard that needs it, whatever has been lost. From then on the checks demand, of each
+    /// group, the entries that the disks which are left hold without a gap.
+    GiveUp,
 }
 
 impl World {
@@ -101,10 +105,8 @@ impl World {
         match fault {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
             Fault::RollBack(nodes) => nodes.iter().all(|node| {
-                let Machine { backup, counter, .. } = &self.machines[node.index()];
-                let stamps = backup.as_ref().map(|backup| backup.stamp).zip(*counter);
-                stamps
-                    .is_some_and(|(backup, counter)| backup.life == counter.life && backup.seq < counter.seq)
+                let Machine { backup, has_rebooted, .. } = &self.machines[node.index()];
+                backup.as_ref().is_some_and(|backup| !has_rebooted || self.has_served_since(node, backup))
             }),
             // Three old disks that nothing proves to be old are outside the model.
             Fault::PowerOff(nodes) => nodes.iter().all(|node| {
@@ -115,6 +117,7 @@ impl World {
             Fault::Replace(old, new) => old.region() == new.region() && self.can_lose_disk(old),
             Fault::Rebuild(old, new) => old.region() == new.region() && self.may_rebuild(old),
             Fault::Salvage(_) => self.has_a_copy_of_everything(),
+            Fault::GiveUp => self.shards().any(|shard| self.needs_salvage(shard)),
             Fault::Vouch(node) => self.is_awake(node) && self.is_intact(node),
             Fault::Overrule(node, group) => {
                 self.is_awake(node) && !self.disk(node).is_damaged(names::group(group))
@@ -182,11 +185,25 @@ impl World {
                 }
             }
             Fault::Salvage(nodes) => {
-                for node in (nodes & self.awake()).iter() {
-                    for shard in self.shards() {
-                        self.call(node, |host, now| host.salvage(now, shard));
+                for shard in self.shards() {
+                    let has_votes = |&node: &Node| {
+                        let replica = self.host(node).and_then(|host| host.replica(shard));
+                        replica.and_then(|replica| replica.handover).is_some_and(Handover::has_votes)
+                    };
+                    let leftovers = Vec::from_iter(self.awake().iter().filter(has_votes).map(Node::id));
+                    for node in (nodes & self.awake()).iter() {
+                        self.call(node, |host, now| host.salvage(now, shard, &leftovers));
                     }
                 }
+            }
+            Fault::GiveUp => {
+                self.awake().iter().for_each(|node| self.sync_all(node));
+                for shard in self.shards() {
+                    if self.needs_salvage(shard) {
+                        self.give_up(shard);
+                    }
+                }
+                self.cause(Fault::Salvage(Nodes::ALL));
             }
             Fault::Misapply(nodes) => {
                 for node in nodes.iter() {
@@ -241,14 +258,14 @@ impl World {
         self.crash(node);
         let now = self.now();
         let machine = self.machine(node);
-        machine.counter = None;
+        (machine.counter, machine.has_rebooted) = (Default::default(), true);
         machine.clock.restart(now);
     }
 
     fn back_up(&mut self, node: Node) {
         self.sync_some(node);
         let machine = self.machine(node);
-        machine.backup = Some(machine.drive.durable.clone());
+        (machine.backup, machine.has_rebooted) = (Some(machine.drive.durable.clone()), false);
     }
 
     fn swap_disk(&mut self, node: Node, image: Option<Image>) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use quorate_protocol::{GroupId, Host, Instant, Output, Report, Stamp, Ticket};
+use quorate_protocol::{GroupId, Host, Instant, Output, Report, Stamp, Ticket, Trail};
 
 use super::clients::Pending;
 use super::storage::Stage;
@@ -19,9 +19,11 @@ pub struct Machine {
     pub clock: Clock,
     pub drive: Drive,
     /// The freshness counter: it outlives the process, but not a reboot.
-    pub counter: Option<Stamp>,
+    pub counter: Trail,
     /// An older copy of the disk.
     pub backup: Option<Image>,
+    /// Whether the power has failed since that copy was made.
+    pub has_rebooted: bool,
     /// The stamp of the backup that [`Fault::RollBack`](super::Fault::RollBack) last put back.
     pub rolled_back_to: Option<Stamp>,
     /// Added to every sync and job.
@@ -55,7 +57,10 @@ pub struct Process {
 impl Machine {
     pub fn new(node: Node, image: Image, clock: Clock, setup: &Setup) -> Machine {
         // Only a founder is told that its disk is fresh.
-        let counter = (!image.replicas.is_empty()).then_some(image.stamp);
+        let mut counter = Trail::default();
+        if !image.replicas.is_empty() {
+            counter.raise(image.stamp);
+        }
         let first_export = (node.index() as u64) << 32;
         let drive = Drive::new(image, setup.settings.shards, setup.rows_per_page, first_export);
         Machine {
@@ -63,6 +68,7 @@ impl Machine {
             drive,
             counter,
             backup: None,
+            has_rebooted: false,
             rolled_back_to: None,
             disk_delay: 0,
             stalled: false,
@@ -123,7 +129,8 @@ impl World {
         }
         self.catch_counter_up(node);
         let machine = self.machine(node);
-        let saved = machine.drive.durable.saved(machine.counter);
+        let saved = machine.drive.durable.saved(&machine.counter);
+        machine.counter.start_on(saved.stamp);
         machine.lives += 1;
         machine.process = Some(Process {
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),

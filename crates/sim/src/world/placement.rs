@@ -176,6 +176,15 @@ impl World {
         }
     }
 
+    /// Whether the node has been in good standing under later incarnations than this disk knows of.
+    pub(super) fn has_served_since(&self, node: Node, disk: &Image) -> bool {
+        disk.replicas.iter().all(|(shard, record)| {
+            let placement = &self.placements[usize::from(shard.0)][node.region().index()];
+            let known = record.table[node.region().index()].map(|holder| holder.incarnation);
+            placement.last_holder == node && known < Some(placement.incarnation)
+        })
+    }
+
     /// Whether an operator could truthfully say that this disk holds every vote that it sent.
     pub(super) fn is_intact(&self, node: Node) -> bool {
         self.disk(node).replicas.keys().all(|shard| {
@@ -208,6 +217,12 @@ impl World {
     /// Nodes take the replicas that the map gives them, and delete the shards that others have taken over.
     pub(super) fn follow_map(&mut self) {
         for node in self.awake().iter() {
+            for shard in self.call(node, |host, _| host.take_summons()) {
+                let nodes = self.ids(shard);
+                if self.process(node).host.status(shard).is_none() && !nodes.contains(&node.id()) {
+                    self.call(node, |host, now| host.acquire(now, shard, nodes, Mandate::Resume));
+                }
+            }
             for shard in self.shards() {
                 let status = self.process(node).host.status(shard);
                 let nodes = self.ids(shard);
@@ -298,6 +313,37 @@ impl World {
                 .any(|disk| disk.groups.get(&group).is_some_and(|held| held.acceptor.promise >= ballot))
         });
         has_entries && has_ballots
+    }
+
+    pub(super) fn needs_salvage(&self, shard: Shard) -> bool {
+        self.awake().iter().any(|node| {
+            self.host(node).and_then(|host| host.replica(shard)).is_some_and(|it| it.needs_salvage)
+        })
+    }
+
+    /// Forgets what only the shard's lost disks had: entries, ballots and incarnations.
+    pub(super) fn give_up(&mut self, shard: Shard) {
+        let is_left = |&node: &Node| {
+            self.host(node).and_then(|host| host.replica(shard)).is_some_and(|replica| !replica.is_obsolete)
+        };
+        let left: Nodes = self.awake().iter().filter(is_left).collect();
+        for group in Vec::from_iter(self.oracle.logs.keys().copied().filter(|&it| self.shard_of(it) == shard))
+        {
+            let entries = (1..).map(Slot).zip(&self.oracle.logs[&group].entries);
+            let held = entries.take_while(|(slot, (entry, _))| {
+                left.iter().any(|node| self.disk(node).holds(group, *slot, entry))
+            });
+            self.oracle.give_up(group, Slot(held.count() as u64));
+        }
+        for region in RegionId::ALL {
+            let known = left.iter().filter_map(|node| self.host(node)?.table(shard)?[region.index()]).max();
+            let placement = self.placement(shard, region);
+            if !placement.intact {
+                let incarnation = Incarnation::default();
+                placement.announced = known.unwrap_or(Holder { incarnation, ..placement.announced });
+                placement.incarnation = placement.incarnation.min(placement.announced.incarnation);
+            }
+        }
     }
 
     fn check_shard(&self, shard: Shard) {

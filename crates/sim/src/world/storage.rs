@@ -42,7 +42,7 @@ impl World {
                 (20, Stage::RaiseCounter(batch))
             }
             Stage::RaiseCounter(batch) => {
-                self.machine(node).counter = Some(batch.stamp);
+                self.machine(node).counter.raise(batch.stamp);
                 batch.records.iter().for_each(|record| self.hold_to(node, record));
                 (20, Stage::Tell(batch.stamp))
             }
@@ -58,8 +58,9 @@ impl World {
     pub(super) fn catch_counter_up(&mut self, node: Node) {
         let machine = self.machine(node);
         let Image { stamp, groups, .. } = &machine.drive.durable;
-        if machine.counter.is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq) {
-            machine.counter = Some(*stamp);
+        if machine.counter.last().is_some_and(|counter| counter.life == stamp.life && counter.seq < stamp.seq)
+        {
+            machine.counter.raise(*stamp);
             for (id, group) in groups.clone() {
                 self.hold_to(node, &Record::AcceptorState(id, group.acceptor));
                 group.votes.into_values().for_each(|vote| self.hold_to(node, &Record::Vote(id, vote)));
@@ -124,6 +125,10 @@ impl World {
         if let Change::Batch(batch) = change {
             batch.records.iter().for_each(|record| self.recorded(node, record));
         }
+    }
+
+    pub(super) fn sync_all(&mut self, node: Node) {
+        (0..self.machine(node).drive.unsynced.len()).for_each(|_| self.sync_one(node));
     }
 
     /// A disk writes back by itself, at no particular time.

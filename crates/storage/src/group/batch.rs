@@ -37,7 +37,7 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
                 continue;
             }
             Record::Unvote(..) => continue,
-            Record::Replica(shard, replica) => Logged::Replica(shard, Box::new(replica)),
+            Record::Replica(shard, replica) => Logged::Replica(shard, replica),
             Record::Stop(group, stop) => Logged::Stop(group, stop),
             Record::Forget(shard) => Logged::Forget(shard),
         });

@@ -111,7 +111,7 @@ impl<'a> Replica<'a> {
                 ReplicaRecord::founding(RegionId::ALL.map(|region| NodeId { region, number: 0 }));
             record.cursors[0] = Some(Cursor { incarnation: Incarnation::default(), seq: records.stamp.seq });
             records.replicas.insert(shard, record.clone());
-            vec![Record::Replica(shard, record)]
+            vec![Record::Replica(shard, record.into())]
         });
     }
 

@@ -36,7 +36,8 @@ fn scan(
 fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
     let (disk, ada) = (Fixture::new(), group(1));
     let seat = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 1 }));
-    let mut records = vec![Record::AcceptorState(ada, pledge(4)), Record::Replica(Shard(3), seat.clone())];
+    let mut records =
+        vec![Record::AcceptorState(ada, pledge(4)), Record::Replica(Shard(3), seat.clone().into())];
     records.extend((1..=4).map(|slot| Record::Vote(ada, vote(slot))));
     records.extend([Record::Vote(group(2), vote(1)), Record::Unvote(ada, Slot(1))]);
     disk.write(7, records);

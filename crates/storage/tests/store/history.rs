@@ -76,7 +76,7 @@ impl History {
 
 pub fn seat(shard: Shard, standing: ReplicaStatus) -> Record {
     let founding = ReplicaRecord::founding(RegionId::ALL.map(|seat| NodeId { region: seat, number: 0 }));
-    Record::Replica(shard, ReplicaRecord { status: standing, ..founding })
+    Record::Replica(shard, ReplicaRecord { status: standing, ..founding }.into())
 }
 
 pub fn contents(store: &Store) -> Result<Contents> {

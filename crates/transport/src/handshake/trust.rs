@@ -33,7 +33,8 @@ impl Transport {
             Ok(Ok(Greeted { peer, verdict: None, .. }))
                 if peer.membership.is_some() && peer.process != process =>
             {
-                Err(Refusal::Duplicate { name: member.name.clone(), address: address.into() })
+                let is_serving = self.peers.as_ref().is_some_and(|it| it.is_serving(member.id, peer.process));
+                Err(Refusal::Duplicate { name: member.name.clone(), address: address.into(), is_serving })
             }
             _ => Ok(()),
         }
@@ -42,9 +43,9 @@ impl Transport {
     /// Fails if the callee belongs to another creation of the cluster, or to a fork of this one.
     ///
     /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
-    /// serve. Should a copy meet an original later, it has known a newer copy of that original, which in probing
-    /// knows only an older copy of it. Each half happens alone without harm: a node returns after a clone has
-    /// stood in for it, or a node moves. Both at once mean that the two have had different histories.
+    /// serve. Should a copy meet an original later, each knows the other's name from another place. That also
+    /// happens when both have moved, or both return after clones have stood in for them, but then the places lie on
+    /// one path. Otherwise the two have had different histories.
     pub(super) fn check_lineage(
         &self,
         callee: &Identity,
@@ -55,24 +56,33 @@ impl Transport {
             return Ok(());
         };
         let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
-            (ours.arrival.is_move_from(us) && them.is_move_from(theirs.arrival))
-                || (us.is_move_from(ours.arrival) && theirs.arrival.is_move_from(them))
+            let (we, they) = (ours.arrival, theirs.arrival);
+            let have_moved = we.has_come_from(us) && they.has_come_from(them);
+            let have_returned = us.has_come_from(we) && them.has_come_from(they);
+            we.place != us.place && they.place != them.place && !have_moved && !have_returned
         });
         let refusal = match theirs.cluster == ours.cluster {
             false => Refusal::OtherCreation,
             true if has_forked => Refusal::Forked,
             true => return Ok(()),
         };
-        peers.note_verdict(theirs.id, Some(&refusal));
+        peers.note_verdict(theirs.id, Some(&refusal), false);
         Err(refusal)
     }
 
     /// Notes what a callee has said of this node. A retired node's word counts for nothing.
-    pub(super) fn note_verdict(&self, callee: &Identity, verdict: Option<&Refusal>) {
+    pub(super) fn note_verdict(
+        &self,
+        callee: &Identity,
+        verdict: Option<&Refusal>,
+        as_known: Option<Arrival>,
+    ) {
+        let arrivals = as_known.zip(self.me.membership);
+        let has_moved_on = arrivals.is_some_and(|(known, ours)| known.is_move_from(ours.arrival));
         if let Some((peers, theirs)) = self.peers.as_ref().zip(callee.membership)
             && peers.named(&callee.name).is_ok()
         {
-            peers.note_verdict(theirs.id, verdict);
+            peers.note_verdict(theirs.id, verdict, has_moved_on);
         }
     }
 
@@ -117,7 +127,7 @@ impl Transport {
         let member = peers.member(peer)?;
         if member.id == ours.id && peer.process != self.me.process {
             let address = self.me.addresses.first().cloned().unwrap_or(member.address);
-            return Err(Refusal::Duplicate { name: member.name, address });
+            return Err(Refusal::Duplicate { name: member.name, address, is_serving: false });
         }
         if !peers.is_bound(member.id, peer.process) && reached_at != Some(&peers.address(&member)) {
             self.bind_if_sole(peers, &member, peer).await?;

@@ -1,0 +1,116 @@
+//! What the freshness counter remembers of one partition, and what that proves about a disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rules::Rule;
+use crate::{Seq, Stamp};
+
+/// How many earlier lives are remembered one by one.
+const MAX_LIVES: usize = 16;
+
+/// The stamps that have been durable on this machine since the counter began.
+///
+/// A node that starts on an old or an empty disk begins a new life there. The trail keeps the end of the
+/// earlier ones, so that no such start erases the proof that a disk is old.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    last: Option<Stamp>,
+    /// How far each earlier life is known to have gone, oldest first.
+    earlier: Vec<Stamp>,
+    /// A life that is not listed had ended before a disk with this many batches was seen.
+    floor: Seq,
+    /// The disk that this process has started on, until its first batch is durable.
+    #[serde(skip)]
+    found: Option<Stamp>,
+}
+
+impl Trail {
+    /// The most bytes that a trail takes in a compact encoding.
+    pub const MAX_BYTES: usize = 20 * (MAX_LIVES + 2);
+
+    /// The last stamp that became durable.
+    pub fn last(&self) -> Option<Stamp> {
+        self.last
+    }
+
+    /// Notes the stamp of the disk that a process starts on. Its next life continues that one.
+    pub fn start_on(&mut self, disk: Stamp) {
+        self.found = Some(disk).filter(|disk| disk.life != 0);
+    }
+
+    /// Records a stamp that has become durable.
+    pub fn raise(&mut self, stamp: Stamp) {
+        if let Some(last) = self.last.replace(stamp).filter(|last| last.life != stamp.life) {
+            self.remember(last);
+        }
+        if let Some(found) = self.found.take().filter(|found| found.life != stamp.life) {
+            // The first batch of the new life has followed that disk's last.
+            self.remember(Stamp { seq: Seq(found.seq.0 + 1), ..found });
+            self.floor = self.floor.max(found.seq);
+        }
+    }
+
+    fn remember(&mut self, stamp: Stamp) {
+        match self.earlier.iter_mut().find(|known| known.life == stamp.life) {
+            Some(known) => known.seq = known.seq.max(stamp.seq),
+            None => self.earlier.push(stamp),
+        }
+        if self.earlier.len() > MAX_LIVES {
+            self.floor = self.floor.max(self.earlier.remove(0).seq);
+        }
+    }
+
+    /// Whether a disk with this stamp lacks writes that this node has synced. A disk that was only unmounted
+    /// for a time does not. Nor is a store accused that has no life yet, because it is new or has been restored.
+    /// Script: recovery/a_second_start_does_not_erase_the_proof
+    pub fn proves_old(&self, disk: Stamp) -> bool {
+        let earlier = self.earlier.iter().filter(|_| !Rule::ProofOutlastsAStart.is_off());
+        let end = self.last.iter().chain(earlier).filter(|it| it.life == disk.life).map(|it| it.seq).max();
+        let floor = Some(self.floor).filter(|_| !Rule::ProofOutlastsAStart.is_off());
+        disk.life != 0 && end.or(floor).is_some_and(|end| disk.seq < end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stamp(life: u64, seq: u64) -> Stamp {
+        Stamp { life, seq: Seq(seq) }
+    }
+
+    /// A process starts on the disk, and takes it to the second stamp.
+    fn run(trail: &mut Trail, disk: Stamp, end: Stamp) {
+        trail.start_on(disk);
+        trail.raise(Stamp { seq: Seq(disk.seq.0 + 1), ..end });
+        trail.raise(end);
+    }
+
+    #[test]
+    fn starts_on_old_and_empty_disks_erase_no_proof_and_do_not_accuse_the_real_disk() {
+        let mut trail = Trail::default();
+        run(&mut trail, stamp(0, 0), stamp(1, 100));
+        run(&mut trail, stamp(1, 98), stamp(2, 120));
+        run(&mut trail, stamp(0, 0), stamp(3, 200));
+        assert!(trail.proves_old(stamp(1, 98)) && trail.proves_old(stamp(2, 119)));
+        assert!(!trail.proves_old(stamp(1, 100)) && !trail.proves_old(stamp(0, 50)));
+    }
+
+    #[test]
+    fn a_disk_from_before_the_last_reboot_is_old_once_a_later_one_has_been_seen() {
+        let mut trail = Trail::default();
+        run(&mut trail, stamp(0, 0), stamp(9, 500));
+        assert!(!trail.proves_old(stamp(2, 100)), "the disk was not mounted in time");
+        run(&mut trail, stamp(2, 100), stamp(3, 110));
+        assert!(trail.proves_old(stamp(2, 100)) && trail.proves_old(stamp(1, 40)));
+        assert!(!trail.proves_old(stamp(4, 130)), "the folder has served on another machine, and is back");
+    }
+
+    #[test]
+    fn the_proof_outlasts_any_number_of_starts() {
+        let mut trail = Trail::default();
+        run(&mut trail, stamp(0, 0), stamp(1, 100));
+        (2..100).for_each(|life| run(&mut trail, stamp(0, 0), stamp(life, 5)));
+        assert!(trail.proves_old(stamp(1, 99)) && !trail.proves_old(stamp(1, 100)));
+    }
+}

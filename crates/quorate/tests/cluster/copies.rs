@@ -1,0 +1,338 @@
+//! Copies of nodes, old disks and vouching: the guards against an operator's slips.
+
+use nix::sys::signal::Signal;
+
+use crate::identity::{snapshots, stand_in};
+use crate::machines::{
+    Machine, all_become_ready, cluster, create, founders, list_as_founders, new_host, newcomer,
+};
+use crate::rig::eventually;
+
+const REFUSED: &str = "the cluster has refused this node";
+const LOST: &str = "three of the five are empty or have lost writes";
+
+fn signal(nodes: &[Machine], signal: Signal) {
+    nodes.iter().for_each(|node| node.signal(signal));
+}
+
+async fn kill(nodes: &mut [Machine]) {
+    for node in nodes {
+        node.kill().await;
+    }
+}
+
+async fn power_off(nodes: &mut [Machine]) {
+    for node in nodes {
+        node.power_off().await;
+    }
+}
+
+fn start(nodes: &mut [Machine]) {
+    nodes.iter_mut().for_each(Machine::start);
+}
+
+/// Sets a mark in tally 1, and tries again until that is acknowledged.
+async fn mark(node: &Machine, mark: i64) {
+    eventually("a write succeeds", async || node.client().mark(1, mark).await.is_ok()).await;
+}
+
+/// Waits until the node is ready, or says these words. Returns whether it says them.
+async fn ends_up_saying(node: &Machine, words: &str) -> bool {
+    let mut says = false;
+    let is_settled = async || {
+        let readiness = node.readiness().await;
+        says = readiness.as_ref().is_err_and(|why| why.contains(words));
+        says || readiness.is_ok()
+    };
+    eventually(&format!("{} is ready, or says {words:?}", node.name), is_settled).await;
+    says
+}
+
+async fn salvage(node: &Machine) {
+    let is_lost =
+        async || node.order("cluster salvage").await.is_ok_and(|said| said.contains("Lost: shards 0-3."));
+    eventually("all shards are lost", is_lost).await;
+    eventually("a salvage ends", async || {
+        let said = node.order("cluster salvage --accept-data-loss").await;
+        said.is_ok() || said.is_err_and(|why| why.contains("nothing to salvage"))
+    })
+    .await;
+}
+
+/// Bug 256.
+#[tokio::test]
+async fn a_lost_disk_that_knows_later_incarnations_than_the_salvage_stays_out() {
+    let mut nodes = cluster().await;
+    assert_eq!(nodes[4].count(1).await, 1);
+    nodes[4].kill().await;
+    for index in [0, 1, 2, 3].repeat(3) {
+        nodes[index].power_off().await;
+        nodes[index].start();
+        nodes[index].becomes_ready().await;
+    }
+    for number in 2..9 {
+        mark(&nodes[0], number).await;
+    }
+    kill(&mut nodes[..4]).await;
+    let lost_disk = nodes[0].duplicate();
+    for node in &mut nodes[..4] {
+        node.wipe().await;
+    }
+    start(&mut nodes);
+    salvage(&nodes[4]).await;
+    all_become_ready(&nodes).await;
+    let count = nodes[4].count(1).await;
+
+    nodes[0].put_back(&lost_disk).await;
+    nodes[0].start();
+    assert!(ends_up_saying(&nodes[0], "from before a salvage").await);
+    assert_eq!(nodes[1].count(1).await, count);
+}
+
+/// Bug 257.
+#[tokio::test]
+async fn the_old_machines_of_three_nodes_that_have_moved_are_refused() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes[..3]).await;
+    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
+    let mut old: Vec<Machine> = nodes.splice(..3, moved).collect();
+    list_as_founders(&mut nodes);
+    start(&mut nodes[..3]);
+    all_become_ready(&nodes).await;
+    mark(&nodes[0], 2).await;
+
+    start(&mut old);
+    for machine in &old {
+        machine.complains(REFUSED).await;
+    }
+    assert!(nodes[0].count(1).await >= 2);
+}
+
+/// Bug 270. One live node has got an empty disk, and another has moved, since the snapshots were started.
+#[tokio::test]
+async fn a_cluster_of_snapshots_stays_apart_from_live_nodes_that_were_wiped_or_have_moved() {
+    let mut nodes = cluster().await;
+    let mut copies = snapshots(&mut nodes).await;
+    list_as_founders(&mut copies);
+    kill(&mut nodes).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    for number in 2..9 {
+        mark(&copies[0], number).await;
+    }
+    kill(&mut copies).await;
+
+    start(&mut nodes);
+    for (index, is_wiped) in [(1, true), (2, false)] {
+        all_become_ready(&nodes).await;
+        if is_wiped {
+            nodes[index].wipe().await;
+        } else {
+            nodes[index].kill().await;
+            nodes[index].host = new_host();
+            list_as_founders(&mut nodes);
+        }
+        nodes[index].start();
+    }
+    all_become_ready(&nodes).await;
+    nodes[0].kill().await;
+    for index in [1, 2] {
+        copies[0].seeds = vec![nodes[index].peer()];
+        copies[0].start();
+        copies[0].complains("which has served apart from the other's").await;
+        copies[0].kill().await;
+    }
+    nodes[0].start();
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[0].count(1).await, 1);
+}
+
+/// Bug 265. The node learns of its double while it runs, and is then restarted.
+#[tokio::test]
+async fn a_restart_does_not_let_anybody_vouch_for_a_disk_that_was_displaced() {
+    let mut nodes = cluster().await;
+    nodes[0].signal(Signal::SIGSTOP);
+    let mut double = newcomer("us-east-1", &nodes[1..]);
+    stand_in(&mut double, &nodes[1..]).await;
+    double.becomes_ready().await;
+    mark(&double, 2).await;
+    double.wipe().await;
+    kill(&mut nodes[1..3]).await;
+    nodes[0].signal(Signal::SIGCONT);
+    nodes[0].complains("2 answer, 2 in good standing").await;
+
+    nodes[0].kill().await;
+    nodes[0].start();
+    nodes[0].complains("2 answer, 2 in good standing").await;
+    let said = nodes[0].order("vouch us-east-1").await;
+    assert!(said.as_ref().is_err_and(|why| why.contains("without this disk")), "{said:?}");
+}
+
+/// Bug 259.
+#[tokio::test]
+async fn vouching_is_refused_for_a_moved_folder_of_a_node_that_is_being_drained() {
+    let mut nodes = cluster().await;
+    let mut heir = newcomer("us-east-2", &nodes);
+    heir.start();
+    heir.becomes_ready().await;
+    kill(&mut nodes[3..]).await;
+    for order in ["cluster add us-east-2 --no-wait", "cluster drain us-east-1 --no-wait"] {
+        eventually("the order is taken", async || nodes[0].order(order).await.is_ok()).await;
+    }
+    heir.kill().await;
+    nodes[0].kill().await;
+    let mut moved = nodes[0].duplicate();
+    stand_in(&mut moved, &nodes[1..3]).await;
+    moved.becomes_ready().await;
+    // A folder that takes its place for its home does so within a few of these.
+    for _ in 0..50 {
+        let said = moved.order("vouch us-east-1").await;
+        assert!(said.as_ref().is_err_and(|why| why.contains("last served at")), "{said:?}");
+    }
+}
+
+/// Snapshots of three nodes, which have since acknowledged a write that the other two lack. All five are stopped.
+async fn snapshots_that_lack_a_write(nodes: &mut [Machine]) -> Vec<Machine> {
+    let copies = snapshots(&mut nodes[..3]).await;
+    kill(&mut nodes[3..]).await;
+    mark(&nodes[0], 2).await;
+    kill(nodes).await;
+    copies
+}
+
+async fn start_on(nodes: &mut [Machine], copies: &[Machine]) {
+    for (node, copy) in nodes.iter_mut().zip(copies) {
+        node.put_back(copy).await;
+        node.start();
+    }
+}
+
+/// Bugs 180 and 258.
+#[tokio::test]
+async fn snapshots_that_are_put_back_a_second_time_are_still_proved_old() {
+    let mut nodes = cluster().await;
+    let copies = snapshots_that_lack_a_write(&mut nodes).await;
+    start(&mut nodes[3..]);
+    for _ in 0..2 {
+        kill(&mut nodes[..3]).await;
+        start_on(&mut nodes, &copies).await;
+        for node in &nodes[..3] {
+            assert!(ends_up_saying(node, LOST).await);
+        }
+    }
+}
+
+/// Returns whether three nodes notice that they have been rebooted onto snapshots.
+async fn a_rollback_with_a_reboot_is_noticed(mut nodes: Vec<Machine>) -> bool {
+    let copies = snapshots_that_lack_a_write(&mut nodes).await;
+    power_off(&mut nodes[..3]).await;
+    start(&mut nodes[3..]);
+    start_on(&mut nodes, &copies).await;
+    ends_up_saying(&nodes[0], LOST).await
+}
+
+/// Returns whether these nodes serve again after an orderly reboot, while the last ones are off.
+async fn a_reboot_needs_no_operator(mut nodes: Vec<Machine>, rebooted: usize, off: usize) -> bool {
+    kill(&mut nodes[5 - off..]).await;
+    mark(&nodes[2], 2).await;
+    for node in &mut nodes[..rebooted] {
+        node.shut_down().await;
+    }
+    start(&mut nodes[..rebooted]);
+    !ends_up_saying(&nodes[0], &format!("{} answer, 2 in good standing", 4 - off)).await
+}
+
+async fn cluster_with_durable_counters() -> Vec<Machine> {
+    let mut nodes = founders();
+    nodes.iter_mut().for_each(|node| node.settings = "durable_counter_dir = '.'".into());
+    create(&mut nodes).await;
+    nodes
+}
+
+/// Bugs 130 and 261.
+#[tokio::test]
+async fn with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator() {
+    assert!(a_reboot_needs_no_operator(cluster_with_durable_counters().await, 2, 2).await);
+}
+
+/// Bug 262.
+#[tokio::test]
+async fn with_durable_counters_a_rollback_with_a_reboot_is_noticed() {
+    assert!(a_rollback_with_a_reboot_is_noticed(cluster_with_durable_counters().await).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 130:")]
+async fn known_issue_130_two_reboots_beside_a_dark_region_need_no_operator() {
+    assert!(a_reboot_needs_no_operator(cluster().await, 2, 1).await, "known issue 130: four regions wait");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 261:")]
+async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
+    assert!(a_reboot_needs_no_operator(cluster().await, 1, 2).await, "known issue 261: three regions wait");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 262:")]
+async fn known_issue_262_three_rollbacks_with_a_reboot_are_noticed() {
+    let is_noticed = a_rollback_with_a_reboot_is_noticed(cluster().await).await;
+    assert!(is_noticed, "known issue 262: the nodes recover without the write");
+}
+
+/// Bug 253. One original has just been wiped, and the other has just moved.
+#[tokio::test]
+async fn a_displaced_node_returns_although_it_looks_like_the_copy() {
+    let mut nodes = cluster().await;
+    let mut copies = Vec::new();
+    for index in 0..2 {
+        nodes[index].kill().await;
+        copies.push(nodes[index].duplicate());
+        stand_in(&mut copies[index], &nodes[2..]).await;
+        copies[index].becomes_ready().await;
+    }
+    nodes[0].wipe().await;
+    nodes[1].host = new_host();
+    list_as_founders(&mut nodes);
+    for node in &mut nodes[..2] {
+        node.start();
+        node.complains(REFUSED).await;
+    }
+    kill(&mut copies).await;
+    all_become_ready(&nodes).await;
+}
+
+/// Bug 253. The other regions need this one in order to recover.
+#[tokio::test]
+async fn a_displaced_node_returns_after_a_power_cut_that_its_copy_does_not_survive() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let mut copy = nodes[0].duplicate();
+    stand_in(&mut copy, &nodes[1..]).await;
+    copy.becomes_ready().await;
+    assert_eq!(copy.client().mark(1, 2).await.unwrap(), 2);
+    nodes[0].start();
+    nodes[0].complains(REFUSED).await;
+    power_off(&mut nodes[1..]).await;
+    copy.wipe().await;
+    start(&mut nodes[1..]);
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
+/// Bug 272. Two regions take an empty machine for the node, while the other two keep the original.
+#[tokio::test]
+async fn a_copy_that_only_two_regions_have_taken_stands_by() {
+    let nodes = cluster().await;
+    signal(&nodes[3..], Signal::SIGSTOP);
+    nodes[0].signal(Signal::SIGSTOP);
+    let mut copy = newcomer("us-east-1", &nodes[1..3]);
+    stand_in(&mut copy, &nodes[1..3]).await;
+    nodes[0].signal(Signal::SIGCONT);
+    signal(&nodes[3..], Signal::SIGCONT);
+    // On a slow machine a third region may take the copy, and then it is the original that stands by.
+    let is_refused = async |node: &Machine| node.readiness().await.is_err_and(|why| why.contains(REFUSED));
+    eventually("one of the two stands by", async || is_refused(&copy).await || is_refused(&nodes[0]).await)
+        .await;
+    mark(&nodes[1], 2).await;
+}
