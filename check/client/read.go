@@ -8,8 +8,7 @@ import (
 	"time"
 
 	pb "cloud.google.com/go/datastore/apiv1/datastorepb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quorate/check/history"
@@ -79,7 +78,7 @@ func (v *View) Begin() history.Answer {
 	})
 }
 
-// Lookup reads distinct cells by key.
+// Lookup reads distinct cells by key, and follows deferred keys.
 func (v *View) Lookup(cells []string) history.Answer {
 	if v.Mode == ReadOnly || v.Mode == ReadWrite {
 		v.Op.How += ", lookup " + strings.Join(cells, " ") // Which call saw what.
@@ -89,17 +88,20 @@ func (v *View) Lookup(cells []string) history.Answer {
 		request.Keys = append(request.Keys, cellKey(v.Op.Group, cell))
 	}
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api().Lookup(ctx, request)
-		if err != nil {
-			return err
+		whole := &pb.LookupResponse{}
+		for len(request.Keys) > 0 {
+			reply, err := v.Node.api().Lookup(ctx, request)
+			if err != nil {
+				return err
+			}
+			if err := v.adopt(reply.Transaction); err != nil {
+				return err
+			}
+			// The official clients ask for deferred keys with the same options, even if those begin a transaction.
+			whole.Found, whole.Missing = append(whole.Found, reply.Found...), append(whole.Missing, reply.Missing...)
+			request.Keys = reply.Deferred
 		}
-		if len(reply.Deferred) > 0 {
-			return status.Error(codes.Unavailable, "some keys were deferred")
-		}
-		if err := v.adopt(reply.Transaction); err != nil {
-			return err
-		}
-		return v.noteLookup(cells, reply)
+		return v.noteLookup(cells, whole)
 	})
 }
 
@@ -136,36 +138,50 @@ func (v *View) noteLookup(cells []string, reply *pb.LookupResponse) error {
 	return nil
 }
 
-// Query runs scan, and records it with its rows.
+// Query runs scan through all its batches, and records it with its rows.
 func (v *View) Query(scan history.Scan) history.Answer {
 	v.Op.How += ", query"
 	request := &pb.RunQueryRequest{
 		ProjectId:   Project(v.Op.Group),
 		PartitionId: &pb.PartitionId{ProjectId: Project(v.Op.Group)},
-		ReadOptions: v.options(),
 		QueryType:   &pb.RunQueryRequest_Query{Query: query(v.Op.Group, scan)},
 	}
 	return v.Node.call(v.Timeout, func(ctx context.Context) error {
-		reply, err := v.Node.api().RunQuery(ctx, request)
-		if err != nil {
-			return err
-		}
-		for _, result := range reply.GetBatch().GetEntityResults() {
-			row, err := decode(v.Op.Group, result.GetEntity())
+		for rest := request.GetQuery(); rest != nil; {
+			request.ReadOptions, request.QueryType = v.options(), &pb.RunQueryRequest_Query{Query: rest}
+			reply, err := v.Node.api().RunQuery(ctx, request)
 			if err != nil {
 				return err
 			}
-			scan.Rows = append(scan.Rows, row)
-		}
-		if reply.GetBatch().GetMoreResults() == pb.QueryResultBatch_NOT_FINISHED {
-			if len(scan.Rows) == 0 {
-				return status.Error(codes.Unavailable, "the first batch was empty")
+			if err := v.adopt(reply.Transaction); err != nil {
+				return err
 			}
-			scan.Limit = len(scan.Rows) // A first batch claims only to be a prefix.
+			for _, result := range reply.GetBatch().GetEntityResults() {
+				row, err := decode(v.Op.Group, result.GetEntity())
+				if err != nil {
+					return err
+				}
+				scan.Rows = append(scan.Rows, row)
+			}
+			rest = Rest(rest, reply.GetBatch())
 		}
 		v.Op.Scans = append(v.Op.Scans, scan)
-		return v.adopt(reply.Transaction)
+		return nil
 	})
+}
+
+// Rest returns the query that the official clients send after this batch, or nil if it was the last.
+// It has no end cursor, because the Python client sends none.
+func Rest(query *pb.Query, batch *pb.QueryResultBatch) *pb.Query {
+	if batch.GetMoreResults() != pb.QueryResultBatch_NOT_FINISHED {
+		return nil
+	}
+	rest := proto.CloneOf(query)
+	rest.StartCursor, rest.EndCursor, rest.Offset = batch.EndCursor, nil, query.Offset-batch.SkippedResults
+	if rest.Limit != nil {
+		rest.Limit.Value -= int32(len(batch.EntityResults))
+	}
+	return rest
 }
 
 func query(group string, scan history.Scan) *pb.Query {

@@ -42,6 +42,8 @@ const (
 	refusalHalfDone  bug = "a commit that is refused for a limit writes some entities"
 	vagueRefusals    bug = "a refusal names no limit"
 	deferredMovesOn  bug = "a read-only transaction's deferred keys come from a later state"
+	lookupsMoveOn    bug = "one group's keys are deferred outside a transaction"
+	batchesMoveOn    bug = "a query's second batch comes from a later state"
 	dearQueriesStop  bug = "an expensive query makes the other project's calls fail"
 	quietRepair      bug = "a replica differs, and is repaired before any client notices"
 )
@@ -54,6 +56,8 @@ type library struct {
 	groups   map[string]version
 	sessions map[string]*session
 	locked   map[string]bool
+	// unfinished holds the rows that are left of each long query, by the cursor that asks for them.
+	unfinished sync.Map
 	// overwhelmed is set for good by the first expensive query, under dearQueriesStop.
 	overwhelmed atomic.Bool
 }
@@ -144,6 +148,7 @@ func (r replica) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.Loo
 		return r.standIn.Lookup(ctx, request)
 	}
 	reply, size, views := &pb.LookupResponse{}, 0, map[string]version{}
+	mayDeferAny, begun := request.ReadOptions.GetTransaction() != nil || r.bug == lookupsMoveOn, map[string]bool{}
 	for _, key := range request.Keys {
 		group := key.Path[0].GetName()
 		view, err := r.enter(request.ReadOptions, group, func(s *session) { s.keys = append(s.keys, entityName(key)) })
@@ -153,8 +158,9 @@ func (r replica) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.Loo
 		if _, seen := views[group]; !seen {
 			views[group] = view
 		}
+		begun[group] = begun[group] || size <= 2<<20
 		switch entity := views[group][entityName(key)]; {
-		case size > 2<<20:
+		case size > 2<<20 && (mayDeferAny || !begun[group]):
 			reply.Deferred = append(reply.Deferred, key)
 		case entity == nil:
 			reply.Missing = append(reply.Missing, &pb.EntityResult{Entity: &pb.Entity{Key: key}})
@@ -297,13 +303,23 @@ func (r replica) RunQuery(ctx context.Context, request *pb.RunQueryRequest) (*pb
 		return r.standIn.RunQuery(ctx, request)
 	}
 	rows, err := r.ask(request.ReadOptions, request.GetQuery())
+	if left, ok := r.library.unfinished.Load(string(request.GetQuery().StartCursor)); ok {
+		rows, err = left.([]*pb.Entity), nil
+	}
 	if r.bug == oddByReplica && r.first && len(request.GetQuery().Projection) > 1 {
 		slices.Reverse(rows)
 	}
 	batch := &pb.QueryResultBatch{MoreResults: pb.QueryResultBatch_NO_MORE_RESULTS}
-	for _, entity := range rows {
+	count := min(len(rows), 1000)
+	for _, entity := range rows[:count] {
 		batch.EntityResults = append(batch.EntityResults, &pb.EntityResult{Entity: entity, Cursor: []byte(position(entity, request.GetQuery()))})
 		batch.EndCursor = []byte(position(entity, request.GetQuery()))
+	}
+	if count < len(rows) {
+		if batch.MoreResults = pb.QueryResultBatch_NOT_FINISHED; r.bug != batchesMoveOn {
+			batch.EndCursor = []byte(rand.Text())
+			r.library.unfinished.Store(string(batch.EndCursor), rows[count:])
+		}
 	}
 	return &pb.RunQueryResponse{Batch: batch}, err
 }

@@ -171,6 +171,8 @@ func TestEveryBugPlantedForTheHostileClientsIsCaughtAndNamed(t *testing.T) {
 		refusalHalfDone:  {judge.AbortedIsFinal, "masks"},
 		vagueRefusals:    {judge.RetryableErrors, "transforms"},
 		deferredMovesOn:  {judge.CommittedPrefix, "large-entities"},
+		lookupsMoveOn:    {judge.CommittedPrefix, "long-reads"},
+		batchesMoveOn:    {judge.CommittedPrefix, "long-reads"},
 		dearQueriesStop:  {judge.Isolation, "dear-queries"},
 		quietRepair:      {judge.NoDivergence, "forged-ids"},
 	} {

@@ -108,11 +108,11 @@ func (t *Trial) dearDocuments(count int, zone int64) []*pb.Entity {
 	return t.documents(documentKind, count, properties{"values": array(integers(0, mostValues)), "zone": integer(zone)})
 }
 
-// expectIDs runs an expensive query, whose batch must be the start of these results.
+// expectIDs runs an expensive query, which must give these results, or the first of them if it may lag.
 func (t *Trial) expectIDs(c caller, how string, query *pb.Query, want ...int64) *history.Op {
 	op, batch := t.runQuery(c, how, query)
 	got := idsOf(batch)
-	partial := batch == nil || batch.MoreResults == pb.QueryResultBatch_NOT_FINISHED || t.mayLag(c)
+	partial := batch == nil || t.mayLag(c)
 	if !slices.Equal(got, want) && !(partial && len(got) < len(want) && slices.Equal(got, want[:len(got)])) {
 		t.object(judge.ExactQueries, "The query should give "+brief(want)+".", op)
 	}
@@ -250,6 +250,46 @@ func largeEntities(t *Trial) {
 	}
 	c.node.Rollback(t.Group.Name, c.transaction, c.timeout())
 	t.discard(current)
+}
+
+// longReads reads a group outside any transaction, and rewrites all that it reads after the first reply.
+// Whoever follows the cursors or the deferred keys, at any nodes, must be shown one state, or get an error.
+func longReads(t *Trial) {
+	c := caller{node: t.anyNode(), eventual: t.chance(0.3), excuse: history.Expensive}
+	isQuery := t.chance(0.5)
+	edition := func(number int64) []*pb.Entity {
+		if isQuery {
+			return t.documents(documentKind, 2100, properties{"edition": integer(number)})
+		}
+		return t.documents(documentKind, 4, properties{"edition": integer(number), "padding": padding(900_000, 0)})
+	}
+	old := edition(1)
+	t.need(t.store(fmt.Sprintf("writes %d entities", len(old)), old))
+	var ops []*history.Op
+	var found []*pb.EntityResult
+	query, keys := t.query(documentKind), keysOf(old)
+	for query != nil && len(keys) > 0 {
+		if len(ops) == 1 {
+			t.write(history.Expensive, "rewrites them all", each(edition(2), upsert)...)
+			c.node = pick(t, c.node, t.anyNode())
+		}
+		if isQuery {
+			op, batch := t.runBatch(c, "a batch of a long query", query)
+			ops, found, query = append(ops, op), append(found, batch.GetEntityResults()...), client.Rest(query, batch)
+		} else {
+			op, reply := t.lookup(c, nil, keys...)
+			ops, found, keys = append(ops, op), append(found, reply.GetFound()...), reply.GetDeferred()
+		}
+	}
+	last := ops[len(ops)-1]
+	differs := func(r *pb.EntityResult) bool { return !sameProperties(r.Entity, found[0].Entity) }
+	switch isWhole := len(found) == len(old) || len(found) == 0 && c.eventual; {
+	case succeeded(last) && (!isWhole || slices.ContainsFunc(found, differs)):
+		t.object(judge.CommittedPrefix, "The replies to one read do not show one state of the group.", ops...)
+	case last.Answers[0].Code == history.Aborted && t.calm():
+		t.object(judge.Progress, "A long read was aborted by a write, although no fault was active.", ops...)
+	}
+	t.discard(old)
 }
 
 // wideLookups sends small requests for large entities of many groups, from many callers at once.

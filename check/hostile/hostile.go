@@ -44,6 +44,7 @@ var kinds = []kind{
 	{"transforms", transforms, 0},
 	{"index-rows", indexRows, 0},
 	{"large-entities", largeEntities, 0},
+	{"long-reads", longReads, 0},
 	{"wide-lookups", wideLookups, 0},
 	{"many-mutations", manyMutations, 0},
 }

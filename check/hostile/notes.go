@@ -251,13 +251,9 @@ func (s search) window(matches []note) []note {
 
 func noteID(n note) int64 { return n.id }
 
-// find runs a search. It returns no batch unless the answer is whole, as every answer of this size should be.
+// find runs a search.
 func (t *Trial) find(c caller, s search) (*history.Op, *pb.QueryResultBatch) {
-	op, batch := t.runQuery(c, s.String(), t.queryOf(s))
-	if batch.GetMoreResults() == pb.QueryResultBatch_NOT_FINISHED {
-		return op, nil
-	}
-	return op, batch
+	return t.runQuery(c, s.String(), t.queryOf(s))
 }
 
 // shows reports whether a batch has exactly these notes.

@@ -73,13 +73,9 @@ func describe(query *pb.Query) string {
 	return strings.Join(strings.Fields(prototext.MarshalOptions{}.Format(query)), " ")
 }
 
-// whole runs a query that may be refused. It returns no batch unless the answer is whole.
+// whole runs a query that may be refused.
 func (t *Trial) whole(c caller, query *pb.Query) (*history.Op, *pb.QueryResultBatch) {
-	op, batch := t.runQuery(c.excused(history.Irregular), describe(query), query)
-	if batch.GetMoreResults() == pb.QueryResultBatch_NOT_FINISHED {
-		return op, nil
-	}
-	return op, batch
+	return t.runQuery(c.excused(history.Irregular), describe(query), query)
 }
 
 func sameResults(a, b *pb.QueryResultBatch) bool {

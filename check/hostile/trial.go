@@ -174,8 +174,22 @@ func (t *Trial) lookup(c caller, mask *pb.PropertyMask, keys ...*pb.Key) (op *hi
 	return op, reply
 }
 
-// runQuery returns one batch of a query, or nil.
-func (t *Trial) runQuery(c caller, how string, query *pb.Query) (op *history.Op, batch *pb.QueryResultBatch) {
+// runQuery follows a query through its batches, as the official clients do. It returns them as one, or nil.
+func (t *Trial) runQuery(c caller, how string, query *pb.Query) (op *history.Op, whole *pb.QueryResultBatch) {
+	var results []*pb.EntityResult
+	for ; query != nil; query = client.Rest(query, whole) {
+		if op, whole = t.runBatch(c, how, query); whole == nil || t.ctx.Err() != nil && client.Rest(query, whole) != nil {
+			return op, nil
+		}
+		results = append(results, whole.EntityResults...)
+	}
+	whole.EntityResults = results
+	op.Result = brief(idsOf(whole))
+	return op, whole
+}
+
+// runBatch returns one batch of a query, or nil.
+func (t *Trial) runBatch(c caller, how string, query *pb.Query) (op *history.Op, batch *pb.QueryResultBatch) {
 	op = t.probe(c, how, func(ctx context.Context, api pb.DatastoreClient) error {
 		reply, err := api.RunQuery(ctx, &pb.RunQueryRequest{ProjectId: t.project(), ReadOptions: c.readOptions(),
 			QueryType: &pb.RunQueryRequest_Query{Query: query}})

@@ -41,7 +41,7 @@ fn run((key, value, read, body): Input) {
         let _ = (
             read.footprint(),
             read.size(),
-            read.deferred(),
+            Read::defer_all([&read]),
             quorate_entity::read_metered(&rows, applied, &read, &Meter::allowing(32 << 20)),
         );
     }

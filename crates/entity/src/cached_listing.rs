@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::head::HeadSummary;
 use crate::short_bytes::ShortBytes;
-use crate::{Changes, Read, Reply, Rows, layout};
+use crate::{Changes, Read, Reply, Rows, codec, layout};
 
 /// Larger answers are not kept. They are rarely asked for twice, and each would push out many small ones.
 const MAX_BYTES: usize = 64 << 10;
@@ -21,7 +21,8 @@ const MAX_BYTES: usize = 64 << 10;
 /// or the group's rows are replaced.
 #[derive(Debug)]
 pub struct CachedListing {
-    read: Read,
+    /// The read is kept encoded, because only then is it certain how much memory it takes.
+    read: Box<[u8]>,
     /// What the keys of the rows that it depends on begin with.
     depends_on: ShortBytes,
     body: Bytes,
@@ -36,7 +37,8 @@ impl CachedListing {
     pub fn new<R: Rows>(rows: &R, read: &Read, reply: &Reply) -> Option<CachedListing> {
         let (query, has_version) = read.cacheable_query()?;
         // A query that wants an index must go on asking for it.
-        if reply.wish.is_some() || reply.body.len() + read.size() > MAX_BYTES {
+        // An unfinished batch must come with a snapshot for the next one.
+        if reply.wish.is_some() || reply.unfinished.is_some() || reply.body.len() + read.size() > MAX_BYTES {
             return None;
         }
         let version =
@@ -44,8 +46,8 @@ impl CachedListing {
         let every_entity = || ShortBytes::join(&[&[layout::ENTITY]]);
         version.is_none_or(|version| reply.body.ends_with(&varint(version))).then_some(())?;
         let listing = CachedListing {
-            read: read.clone(),
-            depends_on: query.kind.as_ref().map_or_else(every_entity, layout::kind_prefix),
+            read: codec::with_encoded(read, |encoded| encoded.into()),
+            depends_on: query.kind.as_ref().map_or_else(every_entity, layout::kind_prefix)[..].into(),
             body: Bytes::copy_from_slice(&reply.body),
             version,
             checksum: 0,
@@ -61,7 +63,7 @@ impl CachedListing {
 
     /// Whether it is for exactly this request, given that the request is for the same group.
     pub fn is_for(&self, read: &Read) -> bool {
-        self.read == *read
+        read.size() <= MAX_BYTES && codec::with_encoded(read, |encoded| *encoded == *self.read)
     }
 
     /// Whether these changes to the group's rows may change the answer.
@@ -92,7 +94,7 @@ impl CachedListing {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        size_of::<CachedListing>() + self.body.len() + self.read.size()
+        size_of::<CachedListing>() + self.body.len() + self.read.len() + self.depends_on.len()
     }
 }
 

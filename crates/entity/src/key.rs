@@ -20,6 +20,8 @@ pub struct Scope<'a> {
     project: &'a [u8],
     database: &'a [u8],
     is_the_clusters: bool,
+    /// Every key is that of one of the request's own entities, so none can mean another database.
+    has_only_own_keys: bool,
 }
 
 impl<'a> Scope<'a> {
@@ -29,7 +31,7 @@ impl<'a> Scope<'a> {
         require!(!project.is_empty(), "the request names no project");
         check_dimension("project", project, b":~")?;
         check_dimension("database", database, b"")?;
-        Ok(Scope { project, database, is_the_clusters: false })
+        Ok(Scope { project, database, is_the_clusters: false, has_only_own_keys: false })
     }
 
     /// The number that stands for the project wherever a node shares its time among projects.
@@ -42,6 +44,11 @@ impl<'a> Scope<'a> {
     #[must_use]
     pub fn of_the_cluster(self) -> Scope<'a> {
         Scope { is_the_clusters: true, ..self }
+    }
+
+    /// The scope for keys that can only be those of the request's own entities, even where they come as values.
+    pub(crate) fn of_own_keys(self) -> Scope<'a> {
+        Scope { has_only_own_keys: true, ..self }
     }
 
     /// Checks a key for AllocateIds (`complete` false) or ReserveIds, and fills in its partition.
@@ -71,7 +78,7 @@ impl<'a> Scope<'a> {
 
     /// Checks the key of an entity that the request reads or writes, and fills in its partition.
     pub(crate) fn check_own(self, key: &mut Key<'a>, complete: bool) -> Result<(), Invalid> {
-        self.check_any(key)?;
+        self.of_own_keys().check_any(key)?;
         match (complete, key.is_complete()) {
             (true, false) => refuse!("the key {} is incomplete: it needs an id or a name", key.describe()),
             (false, true) => {
@@ -81,14 +88,17 @@ impl<'a> Scope<'a> {
         }
     }
 
-    /// Checks a key that may be incomplete or another project's, and fills in its partition.
+    /// Checks a key that may be incomplete or another project's, and fills in its partition. If it names its project,
+    /// an empty database is the name of the default one.
     pub(crate) fn check_any(self, key: &mut Key<'a>) -> Result<(), Invalid> {
         let partition = key.partition.get_or_insert_default();
-        if partition.project.is_empty() {
+        let is_own =
+            partition.project.is_empty() || (self.has_only_own_keys && partition.project == self.project);
+        if is_own {
             partition.project = self.project;
-        }
-        if partition.database.is_empty() && !self.database.is_empty() && partition.project == self.project {
-            partition.database = self.database;
+            if partition.database.is_empty() {
+                partition.database = self.database;
+            }
         }
         check_dimension("namespace", partition.namespace, b"")?;
         check_path(&key.path)?;

@@ -85,7 +85,7 @@ impl PropertyPath {
         let null = || plain(ValueType::NullValue(0));
         let mut value = entity.property(self.first.as_bytes())?.get_or_insert_with(null);
         for name in &self.rest {
-            value = make_entity(value).entry(name.to_string()).or_insert_with(null);
+            value = make_entity(value, false).entry(name.to_string()).or_insert_with(null);
         }
         Ok(value)
     }
@@ -99,9 +99,8 @@ fn copy(names: &[CompactString], from: Option<&pb::Value>, to: &mut Option<pb::V
         return;
     }
     // A new embedded entity is excluded from indexes if the given one is, or its values could be too long.
-    let exclude_from_indexes = from.is_some_and(|from| from.exclude_from_indexes);
-    let properties =
-        make_entity(to.get_or_insert_with(|| pb::Value { exclude_from_indexes, ..Default::default() }));
+    let is_excluded = from.is_some_and(|from| from.exclude_from_indexes);
+    let properties = make_entity(to.get_or_insert_default(), is_excluded);
     let mut value = properties.remove(name.as_str());
     copy(deeper, child(from, name), &mut value);
     properties.extend(value.map(|value| (name.to_string(), value)));
@@ -118,10 +117,10 @@ fn inner(value: &pb::Value) -> Option<&Properties> {
     }
 }
 
-fn make_entity(value: &mut pb::Value) -> &mut Properties {
-    match &mut value.value_type {
-        Some(ValueType::EntityValue(_)) => {}
-        other => *other = Some(ValueType::EntityValue(pb::Entity::default())),
+/// A value that is no entity is replaced by an empty one, which inherits nothing from it.
+fn make_entity(value: &mut pb::Value, exclude_from_indexes: bool) -> &mut Properties {
+    if inner(value).is_none() {
+        *value = pb::Value { exclude_from_indexes, ..plain(ValueType::EntityValue(pb::Entity::default())) };
     }
     match &mut value.value_type {
         Some(ValueType::EntityValue(entity)) => &mut entity.properties,

@@ -15,6 +15,12 @@ pub(crate) mod cost {
     pub const GET: usize = 2048;
     /// Stepping to the next row of a scan.
     pub const ROW: usize = 512;
+    /// Stepping over a deleted row that waits in memory.
+    pub const DELETED: usize = 32;
+    /// Stepping over a deletion, or an old version of a row, in the store's tables.
+    pub const DEAD_VERSION: usize = 64;
+    /// Reading a stored row that a later change hides.
+    pub const HIDDEN: usize = 128;
     /// Stepping over one property or array element of an encoded entity.
     pub const FIELD: usize = 32;
     /// Decoding one indexed value, and sorting it among the others.
@@ -95,6 +101,12 @@ impl<'a> Meter<'a> {
         let spent = self.spent.get().saturating_add(units as u64);
         self.spent.set(spent);
         if spent < self.checked_until.get() { ControlFlow::Continue(()) } else { self.check(spent) }
+    }
+
+    /// Counts a scan that the store began, and gave up after stepping over so many deletions and old versions.
+    /// If this breaks, the store must not try again.
+    pub fn spend_on_dead_versions(&self, versions: usize) -> ControlFlow<()> {
+        self.spend(2 * cost::SEEK + versions.saturating_mul(cost::DEAD_VERSION))
     }
 
     #[cold]

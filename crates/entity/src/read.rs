@@ -10,17 +10,13 @@ use smallvec::SmallVec;
 
 use crate::error::require;
 use crate::head::HeadSummary;
-use crate::lookup::{LookupKeys, lookup};
+use crate::lookup::{LookupKeys, count_earlier_replies, defer, lookup};
 use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
-use crate::query::{Aggregation, Listing, Query, Searcher};
+use crate::query::{Aggregation, Continuation, CursorNote, Listing, Query, Searcher};
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, layout, pb};
-
-/// A reply takes no more entities once it is this long. One more can add 1 MiB, and some clients
-/// refuse 4 MiB.
-pub(crate) const FULL_REPLY: usize = 2 << 20;
 
 const MAX_KEYS: usize = 1000;
 
@@ -35,7 +31,9 @@ pub struct Read {
     tenant: Tenant,
     observing: bool,
     /// The most bytes that a lookup's reply may have.
-    room: Option<usize>,
+    room: usize,
+    /// A lookup may defer some of its keys.
+    in_parts: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,7 +64,7 @@ impl Read {
         mask: Option<pb::PropertyMask>,
     ) -> Result<Vec<(GroupId, Read)>, Invalid> {
         require!(keys.len() <= MAX_KEYS, "a lookup has {} keys, and the most is {MAX_KEYS}", keys.len());
-        let mask = Mask::parse(mask)?;
+        let (mask, earlier_replies) = (Mask::parse(mask)?, count_earlier_replies(keys)?);
         let mut groups: SmallVec<[(GroupId, LookupKeys); 1]> = SmallVec::new();
         for key in keys {
             let mut key = Key::parse(key)?;
@@ -80,6 +78,7 @@ impl Read {
         }
         let mut reads = Vec::with_capacity(groups.len());
         for (group, keys) in &mut groups {
+            keys.earlier_replies = earlier_replies;
             reads.push(Read::of(scope, *group, Request::Lookup(std::mem::take(keys), mask.clone())));
         }
         Ok(reads)
@@ -105,7 +104,7 @@ impl Read {
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, listing) =
             Listing::parse(scope, partition.map(Partition::from), query, Mask::parse(mask)?)?;
-        Ok(Read::of(scope, group, Request::Listing(Box::new(listing))))
+        Ok(Read::of(scope, group, Request::Listing(Box::new(listing.continued()))))
     }
 
     /// Checks an aggregation query, and returns its ancestor's group with the read.
@@ -119,7 +118,8 @@ impl Read {
     }
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
-        (group, Read { request: request.into(), tenant: scope.tenant(), observing: false, room: None })
+        let (request, tenant) = (request.into(), scope.tenant());
+        (group, Read { request, tenant, observing: false, room: Reply::MAX_BYTES, in_parts: false })
     }
 
     /// The project that asks for the read.
@@ -130,7 +130,22 @@ impl Read {
     /// Makes a lookup answer with [`Reply::needs_room`] instead of a body of more than `bytes`.
     #[must_use]
     pub fn within(self, bytes: usize) -> Read {
-        Read { room: Some(bytes), ..self }
+        Read { room: bytes.min(Reply::MAX_BYTES), ..self }
+    }
+
+    /// Lets a lookup defer the keys that do not fit in its reply. That is right only if the client will ask for them in
+    /// the same snapshot.
+    #[must_use]
+    pub fn in_parts(self) -> Read {
+        Read { in_parts: true, ..self }
+    }
+
+    /// For a query that asks for the rest after an unfinished batch, what that batch's cursor says.
+    pub fn continuation(&self) -> Option<&Continuation> {
+        match &*self.request {
+            Request::Listing(listing) => listing.continuation.as_ref(),
+            _ => None,
+        }
     }
 
     /// Asks for [`Reply::observed`], as a read-write transaction needs.
@@ -162,7 +177,7 @@ impl Read {
     /// The query of such a read, and whether its response ends with the group's version.
     pub(crate) fn cacheable_query(&self) -> Option<(&Query, bool)> {
         match &*self.request {
-            _ if self.observing => None,
+            _ if self.observing || self.continuation().is_some() => None,
             Request::Lookup(..) => None,
             Request::Listing(listing) => Some((&listing.query, true)),
             Request::Aggregation(aggregation) => Some((&aggregation.over.query, false)),
@@ -176,16 +191,27 @@ impl Read {
                 keys.iter().map(|key| key.size()).sum::<usize>() + mask.as_ref().map_or(0, Mask::size)
             }
             Request::Listing(listing) => listing.size(),
-            Request::Aggregation(aggregation) => aggregation.over.size(),
+            Request::Aggregation(aggregation) => aggregation.size(),
         }
     }
 
-    /// For a lookup, an encoded `LookupResponse` that defers all of its keys.
-    pub fn deferred(&self) -> Bytes {
-        let mut response = Vec::new();
-        if let Request::Lookup(keys, _) = &*self.request {
-            keys.iter().for_each(|sought| sought.defer(&mut response));
+    fn keys(&self) -> Option<&LookupKeys> {
+        match &*self.request {
+            Request::Lookup(keys, _) => Some(keys),
+            _ => None,
         }
+    }
+
+    /// For a lookup, how many bytes its keys take in a response that defers them.
+    pub fn deferred_size(&self) -> usize {
+        self.keys().into_iter().flat_map(LookupKeys::iter).map(|sought| sought.deferred_size()).sum()
+    }
+
+    /// An encoded `LookupResponse` that defers all keys of these lookups, which come from one request.
+    pub fn defer_all<'a>(reads: impl IntoIterator<Item = &'a Read>) -> Bytes {
+        let (mut groups, mut response) = (reads.into_iter().filter_map(Read::keys).peekable(), Vec::new());
+        let earlier_replies = groups.peek().map_or(0, |keys| keys.earlier_replies);
+        defer(groups.flat_map(LookupKeys::iter), earlier_replies, &mut response);
         response.into()
     }
 }
@@ -194,14 +220,19 @@ impl Read {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reply {
     /// An encoded `LookupResponse`, `RunQueryResponse` or `RunAggregationQueryResponse` of at most
-    /// about 3 MiB, with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
+    /// [`Reply::MAX_BYTES`], with no `transaction` or `read_time`. Protobuf merges messages joined end to end.
     pub body: Bytes,
     /// What the read saw, for its transaction's commit to check. It is empty unless the read was
     /// [observing](Read::observing).
     pub observed: ReadSet,
     /// If this is set, the body is empty. It would have about this many bytes, which is more than
-    /// [`Read::within`] allowed.
+    /// a reply may have, or than [`Read::within`] allowed.
     pub needs_room: Option<usize>,
+    /// For a query that continues another, the version of the state that it shows.
+    pub version: Option<u64>,
+    /// If this is set, the body is a batch that says `NOT_FINISHED`, and its end cursor has a blank [`CursorNote`] at
+    /// this offset.
+    pub unfinished: Option<usize>,
     /// The work that the read took, as its [`Meter`] counted it.
     pub work: u64,
     /// What would have shortened the scan, if it was long.
@@ -210,6 +241,15 @@ pub struct Reply {
 }
 
 impl Reply {
+    /// Several clients refuse a message of over 4 MiB. This leaves room for the id of a transaction.
+    pub const MAX_BYTES: usize = (4 << 20) - 1024;
+
+    /// Fills in the note of an unfinished batch's end cursor, in a `copy` of the body.
+    pub fn write_note(&self, copy: &mut [u8], note: &CursorNote) {
+        let blank = self.unfinished.and_then(|offset| copy.get_mut(offset..)?.first_chunk_mut());
+        blank.into_iter().for_each(|blank| *blank = *note);
+    }
+
     /// The index that the read asks for, if the group has room for it.
     pub fn wanted(&self) -> Option<Index> {
         match &self.wish {
@@ -254,8 +294,7 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
     let mut observed = read.observing.then(|| ReadSet::at(applied));
     let reply = match &*read.request {
         Request::Lookup(keys, mask) => {
-            let room = read.room.unwrap_or(usize::MAX);
-            match lookup(rows, keys, mask.as_ref(), room, meter, observed.as_mut())? {
+            match lookup(rows, keys, mask.as_ref(), (read.room, read.in_parts), meter, observed.as_mut())? {
                 Ok(body) => Reply { body: body.into(), ..Reply::default() },
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
@@ -264,7 +303,10 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
             search(rows, meter, &mut observed, listing, |searcher, version| listing.run(searcher, version))?
         }
         Request::Aggregation(aggregation) => {
-            search(rows, meter, &mut observed, &aggregation.over, |searcher, _| aggregation.run(searcher))?
+            search(rows, meter, &mut observed, &aggregation.over, |searcher, _| {
+                let (body, stopped) = aggregation.run(searcher)?;
+                Ok((Reply { body, ..Reply::default() }, stopped))
+            })?
         }
     };
     Ok(Reply { observed: observed.unwrap_or_default(), work: meter.spent(), ..reply })
@@ -276,13 +318,13 @@ fn search<R: Rows>(
     meter: &Meter,
     observed: &mut Option<ReadSet>,
     listing: &Listing,
-    run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Bytes, Option<Edge>), R::Error>,
+    run: impl FnOnce(&mut Searcher<R>, u64) -> Result<(Reply, Option<Edge>), R::Error>,
 ) -> Result<Reply, R::Error> {
     let head = HeadSummary::load(rows)?;
     let mut searcher = Searcher::new(rows, &head.indexes, meter);
-    let (body, stopped) = run(&mut searcher, head.version)?;
+    let (reply, stopped) = run(&mut searcher, head.version)?;
     if let Some(observed) = observed.as_mut().filter(|_| meter.stopped().is_none()) {
         observed.add_query(&mut searcher, listing.query.read_up_to(stopped))?;
     }
-    Ok(Reply { body, wish: searcher.wish, ..Reply::default() })
+    Ok(Reply { wish: searcher.wish, ..reply })
 }

@@ -7,6 +7,7 @@ use std::ops::{ControlFlow, Range};
 use bytes::Bytes;
 
 use crate::Corrupt;
+use crate::meter::{Meter, cost};
 use crate::short_bytes::ShortBytes;
 
 /// A function that is shown a row's key and value, and breaks to end the scan. It may call [`Rows::get`].
@@ -22,6 +23,18 @@ pub trait Rows {
 
     /// Visits the rows in `range`, which is never empty, until `visit` breaks.
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), Self::Error>;
+
+    /// The same for a client's read. It charges `meter` for the deleted rows that it steps over, which `visit` never
+    /// sees, and ends early if the meter stops. Replicas differ in which deleted rows they still have.
+    fn scan_metered(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        _meter: &Meter,
+        visit: &mut Visit<'_>,
+    ) -> Result<(), Self::Error> {
+        self.scan(range, reverse, visit)
+    }
 }
 
 /// Rows to put (`Some`) and to delete (`None`), all in one atomic write.
@@ -69,16 +82,21 @@ pub(crate) fn within<'a, V>(
     std::iter::from_fn(move || if reverse { entries.next_back() } else { entries.next() })
 }
 
-/// Visits what `scan` finds, as it would be after `changes`, which come in the order of the scan.
+/// Visits what `scan` finds, as it would be after `changes`, which come in the order of the scan. A `meter` is
+/// charged for the deletions, and for the rows that the changes hide.
 pub fn scan_changed<'a, E>(
     changes: impl Iterator<Item = RowChange<'a>>,
     reverse: bool,
+    meter: Option<&Meter>,
     visit: &mut Visit<'_>,
     scan: impl FnOnce(&mut Visit<'_>) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut changes = changes.peekable();
-    let mut show =
-        |key: &[u8], value: Option<&[u8]>| value.map_or(ControlFlow::Continue(()), |value| visit(key, value));
+    let spend = |units| meter.map_or(ControlFlow::Continue(()), |meter| meter.spend(units));
+    let mut show = |key: &[u8], value: Option<&[u8]>| match value {
+        Some(value) => visit(key, value),
+        None => spend(cost::DELETED + key.len() / 8),
+    };
     let mut flow = ControlFlow::Continue(());
     scan(&mut |key, value| {
         let comes_first = |changed: &[u8]| if reverse { changed > key } else { changed < key };
@@ -87,6 +105,10 @@ pub fn scan_changed<'a, E>(
             flow?;
         }
         let replaced = changes.next_if(|(changed, _)| *changed == key);
+        if replaced.is_some() {
+            flow = spend(cost::HIDDEN + key.len() + value.len());
+            flow?;
+        }
         flow = show(key, replaced.map_or(Some(value), |(_, value)| value));
         flow
     })?;
@@ -101,11 +123,30 @@ pub(crate) fn try_scan<R: Rows>(
     rows: &R,
     range: &Range<ShortBytes>,
     reverse: bool,
-    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
+    visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
 ) -> Result<(), R::Error> {
+    try_visit(range, visit, |range, visit| rows.scan(range, reverse, visit))
+}
+
+/// The same for [`Rows::scan_metered`].
+pub(crate) fn try_scan_metered<R: Rows>(
+    rows: &R,
+    range: &Range<ShortBytes>,
+    reverse: bool,
+    meter: &Meter,
+    visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, R::Error>,
+) -> Result<(), R::Error> {
+    try_visit(range, visit, |range, visit| rows.scan_metered(range, reverse, meter, visit))
+}
+
+fn try_visit<E>(
+    range: &Range<ShortBytes>,
+    mut visit: impl FnMut(&[u8], &[u8]) -> Result<ControlFlow<()>, E>,
+    scan: impl FnOnce(Range<&[u8]>, &mut Visit<'_>) -> Result<(), E>,
+) -> Result<(), E> {
     let mut result = Ok(());
     if !range.is_empty() {
-        rows.scan(&range.start[..]..&range.end[..], reverse, &mut |key, value| {
+        scan(&range.start[..]..&range.end[..], &mut |key, value| {
             visit(key, value).unwrap_or_else(|error| {
                 result = Err(error);
                 ControlFlow::Break(())

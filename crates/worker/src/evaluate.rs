@@ -39,7 +39,7 @@ const MAX_WAIT: Duration = Duration::from_secs(3);
 const NANOS_PER_REPLY_BYTE: u64 = 2;
 /// A larger reply is counted by its bytes. The memory of smaller ones is bounded by the number of requests in
 /// progress.
-pub(crate) const LARGE_REPLY: usize = 16 << 10;
+pub const LARGE_REPLY: usize = 16 << 10;
 
 /// One try at a read, which can be sent to another thread.
 struct Attempt {

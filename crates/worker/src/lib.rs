@@ -46,6 +46,7 @@ pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use batch_window::wake_for;
 pub use counter::Counter;
 pub use driver::Driver;
+pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
 pub use mailbox::PerWorker;
 pub use pool::Pool;

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
+use quorate_entity::Reply;
 use quorate_protocol::{Answer, Footprint, Freshness, GroupId, ReplicaStatus};
 use quorate_storage::Reach;
 
 use crate::evaluate::{Evaluation, LARGE_REPLY};
+use crate::snapshots::Reader;
 use crate::{AttemptError, Consistency, Driver, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker};
 
 impl Worker {
@@ -55,11 +57,14 @@ impl Worker {
         if let SnapshotUse::Reuse(id) = snapshot {
             let view =
                 self.snapshots.borrow_mut().view(id.number, group).ok_or(AttemptError::SnapshotLost)?;
-            let pending = match self.evaluate(request, Ok(view), deadline)? {
-                Evaluation::Done(reply, _) => return Ok((reply, Some(id))),
-                Evaluation::Pending(pending) => pending,
+            let reply = match self.evaluate(request, Ok(view), deadline)? {
+                Evaluation::Done(reply, _) => reply,
+                Evaluation::Pending(pending) => pending.await?.0,
             };
-            return Ok((pending.await?.0, Some(id)));
+            if reply.unfinished.is_none() {
+                self.snapshots.borrow_mut().finish_query(id.number);
+            }
+            return Ok((reply, Some(id)));
         }
         self.check_in_service()?;
         if consistency == Consistency::ForUpdate {
@@ -96,14 +101,19 @@ impl Worker {
             }
             return Ok((reply, None));
         }
-        let finish = move |(reply, view)| {
+        let finish = move |(reply, view): (Reply, _)| {
             if driver.deletions() != deletions {
                 return Err(AttemptError::Elsewhere);
             }
-            let kept = (snapshot == SnapshotUse::Keep).then(|| SnapshotId {
+            let reader = match snapshot {
+                SnapshotUse::Keep => Some(Reader::Transaction),
+                SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),
+                _ => None,
+            };
+            let kept = reader.map(|reader| SnapshotId {
                 node: self.options().me,
                 partition,
-                number: self.snapshots.borrow_mut().keep(view, tenant),
+                number: self.snapshots.borrow_mut().keep(view, tenant, reader),
             });
             Ok((reply, kept))
         };

@@ -16,7 +16,7 @@ pub enum Consistency {
     Snapshot,
 }
 
-/// Names a snapshot of one group, which is held by the worker that served a transaction's first read.
+/// Names a snapshot of one group, which is held by the worker that served a transaction's first read, or a query's first batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotId {
     /// The node that holds it.
@@ -25,13 +25,15 @@ pub struct SnapshotId {
     pub(crate) number: u64,
 }
 
-/// What a read has to do with a transaction's snapshot.
+/// What a read has to do with a snapshot that outlives it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotUse {
     /// Nothing.
     None,
     /// The state that the read sees is kept, and its [`SnapshotId`] is returned.
     Keep,
+    /// The same if the read is a query whose batch is unfinished, and otherwise nothing.
+    KeepIfUnfinished,
     /// The read sees that state again, and its consistency is ignored.
     Reuse(SnapshotId),
 }

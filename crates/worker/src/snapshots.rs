@@ -1,4 +1,4 @@
-//! The snapshots that open transactions read from.
+//! The snapshots that open transactions and unfinished queries read from.
 
 use std::time::{Duration, Instant};
 
@@ -6,9 +6,6 @@ use quorate_protocol::{GroupId, Tenant};
 use quorate_storage::View;
 use rustc_hash::FxHashMap;
 
-/// Datastore's limits on a transaction's life.
-const MAX_AGE: Duration = Duration::from_secs(270);
-const MAX_IDLE: Duration = Duration::from_secs(60);
 /// Beyond this some are dropped, so that abandoned transactions keep no new ones out.
 const MAX_SNAPSHOTS: usize = 65_536;
 
@@ -16,7 +13,32 @@ const MAX_SNAPSHOTS: usize = 65_536;
 #[derive(Default)]
 pub struct Snapshots(FxHashMap<u64, Snapshot>);
 
+/// Whom a snapshot is kept for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reader {
+    Transaction,
+    /// A query that has more batches to come.
+    Query,
+    /// A query whose last batch has been sent. That reply may be lost, and asked for again.
+    FinishedQuery,
+}
+
+impl Reader {
+    /// For how long the snapshot is kept in all, and after its last use.
+    fn life(self) -> [Duration; 2] {
+        match self {
+            // These are Datastore's limits.
+            Reader::Transaction => [270, 60],
+            // A client asks for the next batch only when its caller has dealt with a thousand results.
+            Reader::Query => [3600, 600],
+            Reader::FinishedQuery => [3600, 60],
+        }
+        .map(Duration::from_secs)
+    }
+}
+
 struct Snapshot {
+    reader: Reader,
     view: View,
     tenant: Tenant,
     taken: Instant,
@@ -25,14 +47,14 @@ struct Snapshot {
 
 impl Snapshots {
     /// Keeps a view. Numbers are random, so that one from before a restart finds nothing.
-    pub fn keep(&mut self, view: View, tenant: Tenant) -> u64 {
+    pub fn keep(&mut self, view: View, tenant: Tenant, reader: Reader) -> u64 {
         let (number, now) = (rand::random(), Instant::now());
         if self.0.len() >= MAX_SNAPSHOTS {
             for number in to_drop(self.0.iter().map(|(&number, it)| (number, it.tenant, it.used))) {
                 self.0.remove(&number);
             }
         }
-        self.0.insert(number, Snapshot { view, tenant, taken: now, used: now });
+        self.0.insert(number, Snapshot { reader, view, tenant, taken: now, used: now });
         number
     }
 
@@ -43,6 +65,13 @@ impl Snapshots {
         Some(snapshot.view.clone())
     }
 
+    /// Takes note that a read of the snapshot has left nothing to ask for. That means nothing to a transaction's.
+    pub fn finish_query(&mut self, number: u64) {
+        if let Some(snapshot) = self.0.get_mut(&number).filter(|snapshot| snapshot.reader == Reader::Query) {
+            snapshot.reader = Reader::FinishedQuery;
+        }
+    }
+
     /// Drops a snapshot, if it is still kept.
     pub fn remove(&mut self, number: u64) {
         self.0.remove(&number);
@@ -50,7 +79,10 @@ impl Snapshots {
 
     /// Drops the snapshots that are too old, and those whose memory the store wants back.
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|_, it| now <= it.taken + MAX_AGE && now <= it.used + MAX_IDLE && !it.view.is_burden());
+        self.0.retain(|_, it| {
+            let [max_age, max_idle] = it.reader.life();
+            now <= it.taken + max_age && now <= it.used + max_idle && !it.view.is_burden()
+        });
     }
 }
 

@@ -30,6 +30,7 @@ public class ClientTest {
     Key key = newCounter(client);
     expect("a conflict is retried", List.of(2L, 11L), increment(client, key, () -> client.put(counter(key, 10))));
     expect("a query is paged", List.of(List.of(4L, 3L), List.of(2L, 1L), List.of(0L)), pages(client));
+    longReadsShowOneState(client);
     droppedAnswersApplyOnce();
     noUpdateIsLost("runInTransaction", client, counter -> increment(client, counter, () -> {}));
     noUpdateIsLost("newTransaction", client, counter -> {
@@ -109,6 +110,28 @@ public class ClientTest {
       query.setStartCursor(results.getCursorAfter());
     }
     return pages;
+  }
+
+  /** The first message and the last always have the same number, and are rewritten in the middle of each read. */
+  static void longReadsShowOneState(Datastore client) {
+    Key parent = newCounter(client);
+    var messages = new Entity[2500];
+    java.util.Arrays.setAll(messages, n -> counter(Key.newBuilder(parent, "Message", n + 1).build(), 0));
+    Key first = messages[0].getKey(), last = messages[messages.length - 1].getKey();
+    var body = BlobValue.newBuilder(Blob.copyFrom(new byte[950_000])).setExcludeFromIndexes(true).build();
+    for (int n = 1; n <= 3; n++) messages[n] = Entity.newBuilder(messages[n]).set("body", body).build();
+    client.put(messages);
+    var query = Query.newEntityQueryBuilder().setKind("Message").setFilter(PropertyFilter.hasAncestor(parent));
+    var edition = new AtomicLong();
+    java.util.function.BiConsumer<Integer, java.util.Iterator<Entity>> read = (count, results) -> {
+      List<Long> seen = new ArrayList<>(List.of(results.next().getLong("n")));
+      client.put(counter(first, edition.incrementAndGet()), counter(last, edition.get()));
+      results.forEachRemaining(message -> seen.add(message.getLong("n")));
+      expect("a read of several megabytes shows one state", List.of(count, seen.get(0)), List.of(seen.size(), seen.get(seen.size() - 1)));
+    };
+    read.accept(2500, client.run(query.build()));
+    read.accept(2500, client.run(query.setLimit(2500).build()));
+    read.accept(5, client.get(first, messages[1].getKey(), messages[2].getKey(), messages[3].getKey(), last));
   }
 
   /** A proxy passes commits on, and then says UNAVAILABLE as a load balancer that lost the answer would. */

@@ -89,12 +89,22 @@ def test_no_two_nodes_allocate_the_same_id(regions):
     assert len(set(ids)) == 1000 and max(ids) < 2**53
 
 
-@pytest.mark.parametrize("one_group", [True, False])
-def test_more_than_the_client_takes_in_one_reply_comes_in_several(client, user, one_group):
-    parent = user if one_group else None
+def large_bodies(client, parent):
     bodies = [entity(client.key("Body", uuid.uuid4().hex, parent=parent), body=b"x" * 10**6) for _ in range(6)]
     client.put_multi(bodies)
-    assert len(client.get_multi([body.key for body in bodies])) == 6
+    return [body.key for body in bodies]
+
+
+def test_more_than_the_client_takes_in_one_reply_comes_in_several(client):
+    assert len(client.get_multi(large_bodies(client, None))) == 6
+
+
+def test_so_much_of_one_group_needs_a_transaction(client, user):
+    keys = large_bodies(client, user)
+    with pytest.raises(exceptions.InvalidArgument, match="begin the transaction first"):
+        client.get_multi(keys)
+    with client.transaction(read_only=True):
+        assert len(client.get_multi(keys)) == 6
 
 
 def test_what_is_missing_says_what_to_do_instead(client, user):

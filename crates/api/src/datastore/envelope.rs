@@ -9,8 +9,12 @@ use super::request::{MUTATIONS_FIELD, Method, PROJECT_FIELD};
 
 /// The number of `transaction` in a commit.
 const TRANSACTION_FIELD: u32 = 1;
+/// The number of `keys` in the requests for ids.
+const KEYS_FIELD: u32 = 1;
 /// The most keys or mutations in a request.
-const MAX_FIELDS: usize = 100_000;
+const MAX_ITEMS: usize = 100_000;
+/// The most other fields. No request has more than a few, unless it repeats them.
+const MAX_OTHER_FIELDS: usize = 100;
 /// Protobuf's own limit.
 const MAX_NESTING: usize = 100;
 /// What any string or message weighs, beside its content.
@@ -29,12 +33,19 @@ impl<'a> Envelope<'a> {
     /// Steps over the request's outermost fields.
     pub fn of(method: Method, mut request: &'a [u8]) -> Result<Envelope<'a>, Status> {
         let (mut project, mut ends_a_transaction) = (&[][..], false);
-        for _ in 0..=MAX_FIELDS {
+        let (items_field, mut items) = (method.bulk_field().unwrap_or(KEYS_FIELD), 0);
+        for _ in 0..=MAX_ITEMS + MAX_OTHER_FIELDS {
+            if items > MAX_ITEMS {
+                break;
+            }
             if request.is_empty() {
                 let project = str::from_utf8(project).map_err(|error| method.malformed(error))?;
                 return Ok(Envelope { project, ends_a_transaction });
             }
-            match next_field(&mut request).ok_or_else(|| method.malformed("it is not valid protobuf"))? {
+            let field =
+                next_field(&mut request).ok_or_else(|| method.malformed("it is not valid protobuf"))?;
+            items += usize::from(field.0 == items_field);
+            match field {
                 (PROJECT_FIELD, Some(name)) => project = name,
                 (TRANSACTION_FIELD, _) => {
                     ends_a_transaction = matches!(method, Method::Commit | Method::Rollback)
@@ -43,7 +54,7 @@ impl<'a> Envelope<'a> {
             }
         }
         Err(Status::invalid_argument(format!(
-            "the request has more than {MAX_FIELDS} keys or mutations. Nothing was written. Split it up."
+            "the request has more than {MAX_ITEMS} keys or mutations. Nothing was written. Split it up."
         )))
     }
 }
@@ -180,6 +191,18 @@ mod tests {
 
     fn entity(inner: pb::Value) -> pb::Entity {
         pb::Entity { key: None, properties: [("a".to_owned(), inner)].into() }
+    }
+
+    #[test]
+    fn a_commit_may_have_exactly_the_most_mutations_whatever_else_it_has() {
+        let is_taken = |count| {
+            let (project_id, database_id) = ("mail".into(), "archive".into());
+            let mutations = vec![pb::Mutation::default(); count];
+            let request =
+                pb::CommitRequest { project_id, database_id, mode: 2, mutations, ..Default::default() };
+            Envelope::of(Method::Commit, &request.encode_to_vec()).is_ok()
+        };
+        assert!(is_taken(100_000) && !is_taken(100_001));
     }
 
     /// Each way to a value must be known here, or that way would hide any amount of memory.

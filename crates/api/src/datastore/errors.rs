@@ -39,6 +39,21 @@ pub fn several_groups() -> Status {
     )
 }
 
+pub fn lookup_too_large() -> Status {
+    Status::invalid_argument(
+        "the lookup asks for more than one reply can hold: the entities of one group and the keys of all others \
+         exceed the limit of 4 MiB. Nothing was read. Ask for fewer keys at a time, or begin the transaction first: \
+         one that BeginTransaction has begun, which may be read-only, shows one state of a group in several replies.",
+    )
+}
+
+pub fn query_outlived_its_state() -> Status {
+    Status::aborted(
+        "the query cannot go on, because the state that its earlier batches showed is no longer kept, and the group \
+         has changed. Run the query again. To go on from this cursor in the present state, give the query a new limit.",
+    )
+}
+
 pub fn read_time() -> Status {
     Status::unimplemented(
         "read_time is not supported yet. To see one group at one moment, use a read-only transaction without it.",

@@ -2,34 +2,38 @@
 //!
 //! The groups are asked in waves. Each is given a part of the room that the reply has left, and answers either
 //! within it, or with how much it would need. In that case it is asked again, with that much, if that is left.
-//! A group's answer is taken whole or not at all, so it shows one state of the group.
+//! A group's answer is taken whole or not at all, so it shows one state of the group. The groups that are left over
+//! are deferred, and room for their keys is set aside from the start.
 
 use std::collections::VecDeque;
 
 use futures_util::StreamExt;
 use quorate_admission::{Class, Request};
-use quorate_entity::{Meter, Read};
+use quorate_entity::{Meter, Read, Reply};
 use quorate_protocol::GroupId;
-use quorate_worker::Consistency;
+use quorate_worker::{Consistency, LARGE_REPLY};
 use tonic::Status;
 
-use super::{Call, in_slices};
+use super::{Call, errors, in_slices};
 use crate::message::Message;
 
-/// The Python client refuses 4 MiB, so a lookup defers the groups that would take it beyond this.
-const MAX_REPLY_BYTES: usize = 7 << 19;
 const GROUPS_AT_ONCE: usize = 128;
 /// The room that a group is given at least, before anything is known of it.
 const FIRST_GUESS: usize = 2 << 10;
 /// A lookup of more groups than this is charged to its project, at this much for each.
 const FREE_GROUPS: usize = 16;
 const MICROS_PER_GROUP: u64 = 20;
+/// A lookup that the node has no memory for defers the rest, if it has answered one in this many of its groups.
+/// Otherwise it is refused, since it would take too many replies.
+const LEAST_SHARE: usize = 16;
 
 /// A group that has not answered yet.
 struct Pending {
     group: GroupId,
     read: Read,
-    /// The bytes that its answer is expected to take.
+    /// The bytes that its keys take if they are deferred.
+    keys: usize,
+    /// The bytes that its answer is expected to take beyond those.
     needs: usize,
 }
 
@@ -41,11 +45,21 @@ impl Call<'_> {
         how: Consistency,
     ) -> Result<Message, Status> {
         let at_once = self.widen(reads.len().min(GROUPS_AT_ONCE));
-        let mut pending: VecDeque<_> =
-            reads.into_iter().map(|(group, read)| Pending { group, read, needs: FIRST_GUESS }).collect();
-        let (mut bodies, mut size, mut work) = (Vec::new(), 0, 0);
+        let groups = reads.len();
+        let pending = |(group, read): (_, Read)| Pending {
+            group,
+            keys: read.deferred_size(),
+            read,
+            needs: FIRST_GUESS,
+        };
+        let mut pending: VecDeque<_> = reads.into_iter().map(pending).collect();
+        // The size of the reply if it were sent now.
+        let mut size: usize = pending.iter().map(|one| one.keys).sum();
+        let (mut bodies, mut work, mut passed_over) = (Vec::new(), 0, 0);
+        // A large answer comes with a permit for its memory. The small ones need permits here, once they add up.
+        let (mut permits, mut uncounted) = (Vec::new(), 0);
         while let Some(first) = pending.front() {
-            let room = MAX_REPLY_BYTES.saturating_sub(size);
+            let room = Reply::MAX_BYTES.checked_sub(size).ok_or_else(errors::lookup_too_large)?;
             if !bodies.is_empty() && (first.needs > room || work >= Meter::BATCH_WORK) {
                 break;
             }
@@ -56,37 +70,57 @@ impl Call<'_> {
                 let admitted = self.router.worker().admission().admit(request.by(self.deadline)).await;
                 admitted.map_err(|why| self.refusal(why))?;
             }
-            // A lookup always returns something, or its client would ask for ever.
-            let is_unbounded = bodies.is_empty() && (count == 1 || work >= Meter::BATCH_WORK);
-            let wave: Vec<_> = match is_unbounded {
-                true => vec![(first.group, first.read.clone())],
-                false => pending
-                    .range(..count)
-                    .map(|one| (one.group, one.read.clone().within(one.needs + spare)))
-                    .collect(),
+            // A lookup always returns something, or its client would ask for ever. So one group may have all the room.
+            let has_all_room = bodies.is_empty() && (count == 1 || work >= Meter::BATCH_WORK);
+            let ask = |one: &Pending, room| (one.group, one.read.clone().within(one.keys + room));
+            let wave: Vec<_> = match has_all_room {
+                true => vec![ask(first, room)],
+                false => pending.range(..count).map(|one| ask(one, room.min(one.needs + spare))).collect(),
             };
             let mut replies =
                 in_slices(wave).map(|(group, read)| self.read_group(group, how, read)).buffered(count);
-            let (mut again, mut wanted) = (Vec::new(), 0);
+            let (mut again, mut wanted, mut no_memory) = (Vec::new(), 0, None);
             while let Some(reply) = replies.next().await.transpose()? {
                 let asked = pending.pop_front().expect("each reply is for a pending group");
-                work += reply.work;
-                wanted += reply.needs_room.unwrap_or(reply.body.len());
+                let needs = reply.needs_room.unwrap_or(reply.body.len()).saturating_sub(asked.keys);
+                (work, wanted) = (work + reply.work, wanted + needs);
                 match reply.needs_room {
-                    Some(needs) => again.push(Pending { needs, ..asked }),
+                    // It may fit in a later reply, which has fewer keys to defer.
+                    Some(needs) if has_all_room => {
+                        passed_over += 1;
+                        if needs > Reply::MAX_BYTES || passed_over == groups || work >= Meter::MAX_WORK {
+                            return Err(errors::lookup_too_large());
+                        }
+                        pending.push_back(Pending { needs, ..asked });
+                    }
+                    Some(_) => again.push(Pending { needs, ..asked }),
                     None => {
-                        size += reply.body.len();
+                        size += needs;
+                        uncounted += if reply.body.len() <= LARGE_REPLY { reply.body.len() } else { 0 };
                         bodies.push(reply.body);
                     }
                 }
+                if uncounted > LARGE_REPLY {
+                    let request =
+                        Request::new(Class::Reply, self.tenant).holding(std::mem::take(&mut uncounted));
+                    match self.router.worker().admission().admit(request).await {
+                        Ok(permit) => permits.push(permit),
+                        Err(why) => no_memory = Some(why),
+                    }
+                }
                 // The rest of the wave would be read in vain.
-                if wanted >= room || work >= Meter::BATCH_WORK {
+                if wanted >= room || work >= Meter::BATCH_WORK || no_memory.is_some() {
                     break;
                 }
             }
             again.into_iter().rev().for_each(|one| pending.push_front(one));
+            match no_memory {
+                Some(why) if bodies.len() * LEAST_SHARE < groups => return Err(self.refusal(why)),
+                Some(_) => break,
+                None => {}
+            }
         }
-        bodies.extend(pending.iter().map(|one| one.read.deferred()));
+        bodies.push(Read::defer_all(pending.iter().map(|one| &one.read)));
         Ok(Message::build(size, |out| bodies.iter().for_each(|body| out.extend_from_slice(body))))
     }
 }

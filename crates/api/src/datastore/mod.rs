@@ -1,5 +1,6 @@
 //! What each Datastore method means, whichever protocol carried it.
 
+mod batches;
 mod commit;
 mod envelope;
 mod errors;

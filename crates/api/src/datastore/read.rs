@@ -35,6 +35,8 @@ impl Call<'_> {
             Some(ConsistencyType::ReadTime(_)) => return Err(errors::read_time()),
             Some(ConsistencyType::Transaction(_)) => {
                 let handle = self.handle.expect("the request names a transaction");
+                // The client will ask for the deferred keys in this transaction, and so in the same snapshot.
+                let reads = reads.into_iter().map(|(group, read)| (group, read.in_parts())).collect();
                 return Ok(splice(&Box::pin(self.read_within(handle, reads)).await?, None));
             }
             Some(ConsistencyType::NewTransaction(options)) => {
@@ -48,7 +50,7 @@ impl Call<'_> {
         if reads.len() == 1
             && let Some((group, read)) = reads.pop()
         {
-            return Ok(splice(&self.read_group(group, how, read).await?.body, None));
+            return self.read_alone(group, how, read).await;
         }
         Box::pin(self.read_groups(reads, how)).await
     }
@@ -99,6 +101,9 @@ impl Call<'_> {
             let mut transactions = self.transactions.borrow_mut();
             if let Some(open) = transactions.touch(handle.id, uptime()) {
                 open.snapshot = open.snapshot.or(taken);
+                if reply.needs_room.is_some() {
+                    return Err(errors::lookup_too_large());
+                }
                 transactions.observe(handle.id, reply.observed)?.map_err(errors::invalid)?;
                 return Ok(reply.body);
             }

@@ -6,9 +6,12 @@ use bytes::Bytes;
 use prost::Message;
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::exact_sum::ExactSum;
 use super::filter::checked_name;
+use super::listing::Shape;
+use super::search::Hit;
 use super::{KEY_PROPERTY, Listing, Order, Searcher};
 use crate::error::{refuse, require};
 use crate::indexed::each_indexed;
@@ -23,6 +26,8 @@ use crate::value::{check_property_name, plain};
 use crate::{Corrupt, Invalid, Meter, Rows, Scope, pb};
 
 const MAX_MEASURES: usize = 5;
+/// What it costs to remember that an entity has counted. The rate keeps that memory under 16 MiB.
+const WORK_TO_REMEMBER: usize = 4096;
 
 /// A validated aggregation query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -59,8 +64,13 @@ impl Aggregation {
             && query.start_cursor.is_empty()
             && query.end_cursor.is_empty());
         let properties: BTreeSet<_> = measures.values().map(Measure::property).collect();
+        let is_projection = query
+            .projection
+            .iter()
+            .any(|one| one.property.as_ref().is_some_and(|it| it.name != KEY_PROPERTY));
         if is_cut
             && !is_placed
+            && !is_projection
             && !query.kind.is_empty()
             && let [Some(name)] = Vec::from_iter(properties)[..]
         {
@@ -69,15 +79,55 @@ impl Aggregation {
                 .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
         let (group, mut over) = Listing::parse(scope, partition, &query.encode_to_vec(), None)?;
-        // Each entity counts once. With a result for each value, the arrays of a projection could multiply
-        // without bound.
-        over.query.columns.iter_mut().for_each(|column| column.spread = false);
+        if !is_projection {
+            // The projection that was added above only sets the order, and each entity still counts once.
+            over.shape = Shape::Whole(None);
+            over.query.columns.iter_mut().for_each(|column| column.spread = false);
+        }
         let needed = measures.values().try_fold(0, |most: usize, measure| match measure {
             Measure::Count { up_to } => up_to.map(|up_to| up_to.max(most)),
             _ => None,
         });
         over.limit = over.limit.into_iter().chain(needed).min();
         Ok((group, Aggregation { over, measures }))
+    }
+
+    /// About how many bytes it holds.
+    pub fn size(&self) -> usize {
+        let names =
+            self.measures.iter().map(|(alias, measure)| alias.len() + measure.property().map_or(0, str::len));
+        self.over.size() + names.sum::<usize>()
+    }
+
+    /// Adds one result to the totals. A result of a projection has one value of each projected property. Any other
+    /// property counts with all its values, but once for each entity, and `met` has the entities that have counted.
+    fn add(
+        &self,
+        hit: &Hit,
+        totals: &mut [Total],
+        met: &mut BTreeSet<u128>,
+        meter: &Meter,
+    ) -> Result<(), Corrupt> {
+        let (stored, names) = (Stored::parse(hit.row)?, self.over.shape.projected());
+        let mut is_first = (!self.over.query.is_spread()).then_some(true);
+        for (measure, total) in self.measures.values().zip(totals) {
+            let Some(property) = measure.property() else {
+                total.count += 1;
+                continue;
+            };
+            if names.iter().any(|name| name == property) {
+                total.add(&self.over.project(names, hit, meter)?.encode_to_vec(), property, meter)?;
+                continue;
+            }
+            let key = stored.encoded_key()?;
+            if *is_first.get_or_insert_with(|| {
+                meter.note(WORK_TO_REMEMBER + key.len());
+                met.insert(xxh3_128(key))
+            }) {
+                total.add(stored.entity, property, meter)?;
+            }
+        }
+        Ok(())
     }
 
     /// Returns an encoded `RunAggregationQueryResponse`, and the edge at which it stopped early, if it did.
@@ -87,16 +137,12 @@ impl Aggregation {
         let order = if *offset == 0 && limit.is_none() { Order::Any } else { Order::Kept };
         let mut totals = Vec::from_iter(self.measures.keys().map(|_| Total::default()));
         let mut stopped = (needs == 0).then(|| query.start.clone());
-        let (mut seen, meter) = (0, searcher.meter);
+        let (mut seen, mut met, meter) = (0, BTreeSet::new(), searcher.meter);
         if needs > 0 {
             searcher.each(query, order, needs, &mut |hit| {
                 seen += 1;
                 if seen > *offset {
-                    let entity = Stored::parse(hit.row)?;
-                    self.measures
-                        .values()
-                        .zip(&mut totals)
-                        .try_for_each(|(measure, total)| total.add(measure, entity, meter))?;
+                    self.add(&hit, &mut totals, &mut met, meter)?;
                 }
                 stopped = (seen == needs).then(|| Edge::past(hit.identity));
                 Ok(continue_if(stopped.is_none()))
@@ -179,12 +225,9 @@ struct Total {
 }
 
 impl Total {
-    fn add(&mut self, measure: &Measure, entity: Stored, meter: &Meter) -> Result<(), Corrupt> {
-        let Some(property) = measure.property() else {
-            self.count += 1;
-            return Ok(());
-        };
-        each_indexed(entity.entity, &[property], meter, &mut |found| {
+    /// Adds the numbers that an encoded `Entity` has in a property.
+    fn add(&mut self, entity: &[u8], property: &str, meter: &Meter) -> Result<(), Corrupt> {
+        each_indexed(entity, &[property], meter, &mut |found| {
             match found.content {
                 Content::Integer(integer) => self.integers += i128::from(integer),
                 Content::Double(double) => self.doubles.get_or_insert_default().add(double),

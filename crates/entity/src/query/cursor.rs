@@ -3,6 +3,9 @@
 //! The fingerprint catches mistakes, and not forgeries. A forged cursor only names a place among results that
 //! its holder may read anyway. That place must be a whole position, so a cursor that was cut short or
 //! padded is refused. The plans do not rely on that, because they are exact for any bytes.
+//!
+//! The end cursor of a batch that says `NOT_FINISHED` also holds a [`Continuation`], between its header and its position.
+//! The clients send that cursor back without telling their caller, who takes all the batches for one answer.
 
 use quorate_protocol::GroupId;
 use serde::{Deserialize, Serialize};
@@ -16,8 +19,38 @@ use crate::{Invalid, codec};
 const FORMAT: u8 = 1;
 const PAST: u8 = 1;
 const DESCENDING: u8 = 2;
+const UNFINISHED: u8 = 4;
 /// How many bytes of a cursor come before its position.
 pub(super) const HEADER: usize = 10;
+/// No value that can be indexed is longer than this in a position. The longest is a key of 6 KiB, all of it escaped.
+const MAX_COLUMN_BYTES: usize = 16 << 10;
+
+const DAMAGED: &str =
+    "the cursor is damaged: pass it on exactly as it was returned, or start the query again";
+
+/// Room in a [`Continuation`] for whoever sends the reply, to say where the batch's snapshot is kept. A client can forge it.
+pub type CursorNote = [u8; 24];
+
+/// What the next batch of a query must know of the last one, beside its position.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Continuation {
+    /// As [`Reply::write_note`](crate::Reply::write_note) left it, and otherwise all zeros.
+    pub note: CursorNote,
+    /// The version of the state that the last batch showed.
+    pub version: u64,
+    /// What is left of the query's limit. A request with another limit is a new query, for which the cursor is only a position.
+    pub(super) limit: Option<usize>,
+    /// The query's end, which the Python client sends only with its first request.
+    pub(super) end: Edge,
+}
+
+impl Continuation {
+    /// A checksum of all but the note, which is filled in later.
+    fn seal(&self) -> [u8; 4] {
+        let hash = codec::with_encoded(&(self.version, self.limit, &self.end), xxhash_rust::xxh3::xxh3_64);
+        (hash as u32).to_le_bytes()
+    }
+}
 
 /// What ties a cursor to its query. A query and its exact reverse share a hash, so that a cursor can page
 /// backwards.
@@ -51,18 +84,48 @@ impl QueryFingerprint {
         header
     }
 
-    /// The edge that a cursor of `query` names, or `None` for an empty cursor.
-    pub(super) fn open(self, query: &Query, cursor: &[u8]) -> Result<Option<Edge>, Invalid> {
+    /// The end cursor of an unfinished batch. Its note comes right after the header.
+    pub(super) fn unfinished(self, edge: &Edge, continuation: &Continuation) -> Vec<u8> {
+        let mut header = self.header(edge.past);
+        header[1] |= UNFINISHED;
+        codec::with_encoded(&(continuation, continuation.seal()), |sealed| {
+            [&header, sealed, &edge.at].concat()
+        })
+    }
+
+    /// The edge that a cursor of `query` names, or `None` for an empty cursor. The cursor's continuation comes with it,
+    /// if it has one, and the query has not been reversed.
+    pub(super) fn open(
+        self,
+        query: &Query,
+        cursor: &[u8],
+    ) -> Result<Option<(Edge, Option<Continuation>)>, Invalid> {
         match cursor.split_first_chunk::<HEADER>() {
             None if cursor.is_empty() => Ok(None),
-            Some(([FORMAT, flags, hash @ ..], at)) if *hash == self.hash => {
-                let edge = Edge { at: at.into(), past: flags & PAST != 0 };
-                let edge = if (flags & DESCENDING != 0) == self.descending { edge } else { edge.inverted() };
+            Some(([FORMAT, flags, hash @ ..], mut at)) if *hash == self.hash => {
+                require!(flags & !(PAST | DESCENDING | UNFINISHED) == 0, "{DAMAGED}");
+                let mut continuation = None;
+                if flags & UNFINISHED != 0 {
+                    let Ok(((found, seal), rest)) = postcard::take_from_bytes::<(Continuation, [u8; 4])>(at)
+                    else {
+                        refuse!("{DAMAGED}")
+                    };
+                    require!(seal == found.seal(), "{DAMAGED}");
+                    (continuation, at) = (Some(found), rest);
+                }
+                let mut edge = Edge { at: at.into(), past: flags & PAST != 0 };
+                if (flags & DESCENDING != 0) != self.descending {
+                    (edge, continuation) = (edge.inverted(), None);
+                }
+                let is_possible = |edge: &Edge| {
+                    query.is_whole(edge)
+                        && query.split(&edge.at).0.iter().all(|column| column.len() <= MAX_COLUMN_BYTES)
+                };
                 require!(
-                    flags & !(PAST | DESCENDING) == 0 && query.is_whole(&edge),
-                    "the cursor is damaged: pass it on exactly as it was returned, or start the query again"
+                    is_possible(&edge) && continuation.iter().all(|it| is_possible(&it.end)),
+                    "{DAMAGED}"
                 );
-                Ok(Some(edge))
+                Ok(Some((edge, continuation)))
             }
             _ => refuse!(
                 "the cursor is not from this query: its ancestor, kind, filters and order must stay the same"

@@ -62,6 +62,7 @@ pub(super) fn clauses<'a>(filter: Option<&'a Filter>) -> Result<(Key<'a>, Vec<Cl
         // Some clients list their filters in a different order each time, and cursors must not mind.
         clause.sort_unstable();
         clause.dedup();
+        clause.shrink_to_fit();
         clauses.push(clause);
     }
     clauses.sort_unstable();

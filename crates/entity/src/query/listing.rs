@@ -1,13 +1,14 @@
 //! One batch of a query's results, as an encoded response.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use bytes::{Buf, Bytes};
 use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use super::cursor::{HEADER, QueryFingerprint};
+use super::cursor::{Continuation, HEADER, QueryFingerprint};
 use super::search::Hit;
 use super::{Query, Searcher};
 use crate::indexed::each_indexed;
@@ -17,15 +18,18 @@ use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
 use crate::pb::entity_result::ResultType;
 use crate::pb::query_result_batch::MoreResultsType as More;
-use crate::read::FULL_REPLY;
 use crate::rows::continue_if;
 use crate::short_bytes::ShortBytes;
 use crate::stored::{self, Stored};
-use crate::{Corrupt, Rows, pb};
+use crate::{Corrupt, Reply, Rows, pb};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 const MAX_RETURNED: usize = 1000;
 const MAX_SKIPPED: usize = 10_000;
+/// A batch takes no more results once it is this long.
+const FULL_BATCH: usize = 2 << 20;
+/// More than a batch takes beside its results and the positions in its cursors.
+const FRAMING: usize = 256;
 
 /// The results are written after this many bytes, where their header is put once its length is known.
 const HEADER_ROOM: usize = 8;
@@ -53,6 +57,8 @@ pub struct Listing {
     pub(super) offset: usize,
     /// The most results that are returned after those.
     pub(super) limit: Option<usize>,
+    /// It is set if the query asks for exactly the rest after an unfinished batch.
+    pub continuation: Option<Continuation>,
 }
 
 /// Which part of each result a query returns.
@@ -97,12 +103,12 @@ impl Listing {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
     }
 
-    /// Returns an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
+    /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
     pub fn run<R: Rows>(
         &self,
         searcher: &mut Searcher<R>,
         version: u64,
-    ) -> Result<(Bytes, Option<Edge>), R::Error> {
+    ) -> Result<(Reply, Option<Edge>), R::Error> {
         let most = self.needs().min(if self.offset > MAX_SKIPPED {
             MAX_SKIPPED
         } else {
@@ -110,46 +116,66 @@ impl Listing {
         });
         let mut batch = Vec::with_capacity(128 + most.min(32) * 512);
         batch.extend_from_slice(&[0; HEADER_ROOM]);
-        let (full, cursor_header) = (HEADER_ROOM + FULL_REPLY, self.fingerprint.header(true));
+        let (full, cursor_header) = (HEADER_ROOM + FULL_BATCH, self.fingerprint.header(true));
         let mut edge = self.query.start.clone();
-        let (mut seen, mut paused, meter) = (0, None, searcher.meter);
+        let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
         if most > 0 {
             paused = searcher.batch(&self.query, most, &mut |hit| {
-                seen += 1;
-                edge.at.truncate(0);
-                edge.at.append(hit.identity);
-                edge.past = true;
-                if seen > self.offset {
+                if seen >= self.offset {
                     let result = match self.shape {
                         Shape::Whole(None) => Cow::Borrowed(hit.row),
                         _ => self.result(&hit, meter)?,
                     };
+                    // A position can be long, and the last one is sent twice.
+                    let cursors = 2 * hit.identity.len() + self.query.end.at.len() + FRAMING;
+                    if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
+                        is_full = true;
+                        return Ok(ControlFlow::Break(()));
+                    }
                     put_result(&mut batch, &result, &cursor_header, hit.identity);
-                } else if seen == self.offset {
+                } else if seen + 1 == self.offset {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
-                Ok(continue_if(seen < most && batch.len() < full))
+                seen += 1;
+                edge.at.truncate(0);
+                edge.at.append(hit.identity);
+                edge.past = true;
+                is_full = batch.len() >= full;
+                Ok(continue_if(seen < most && !is_full))
             })?;
         }
-        let stopped = seen == most || batch.len() >= full || paused.is_some();
+        let stopped = seen == most || is_full || paused.is_some();
         let edge = paused.unwrap_or(edge);
         let more = match stopped {
             true if seen == self.needs() => More::MoreResultsAfterLimit,
             true => More::NotFinished,
-            false if self.query.end != Edge::LAST => More::MoreResultsAfterCursor,
+            // The ndb client counts by asking until it is told that there are no more results, so an empty batch says so.
+            false if self.query.end != Edge::LAST && seen > 0 => More::MoreResultsAfterCursor,
             false => More::NoMoreResults,
         };
         let end_cursor = [&self.fingerprint.header(edge.past)[..], &edge.at];
         if seen < self.offset && (seen > 0 || more == More::NotFinished) {
             wire::put_bytes(&mut batch, SKIPPED_CURSOR, &end_cursor);
         }
-        wire::put_bytes(&mut batch, END_CURSOR, &end_cursor);
+        let mut note_at = None;
+        if more == More::NotFinished {
+            let limit = self.limit.map(|limit| limit - seen.saturating_sub(self.offset));
+            let rest = Continuation { note: Default::default(), version, limit, end: self.query.end.clone() };
+            let cursor = self.fingerprint.unfinished(&edge, &rest);
+            wire::put_bytes(&mut batch, END_CURSOR, &[&cursor]);
+            note_at = Some(batch.len() - cursor.len() + HEADER);
+        } else {
+            wire::put_bytes(&mut batch, END_CURSOR, &end_cursor);
+        }
         wire::put_number(&mut batch, SKIPPED, seen.min(self.offset) as u64);
         wire::put_number(&mut batch, RESULT_TYPE, self.shape.result_type() as u64);
         wire::put_number(&mut batch, MORE_RESULTS, more as u64);
         // This comes last, so that a `CachedListing` can replace it.
         wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
-        Ok((into_response(batch), stopped.then_some(edge)))
+        let (length, body) = (batch.len(), into_response(batch));
+        let unfinished = note_at.map(|offset| offset - (length - body.len()));
+        let version = self.continuation.is_some().then_some(version);
+        Ok((Reply { body, unfinished, version, ..Reply::default() }, stopped.then_some(edge)))
     }
 
     /// An encoded `EntityResult`, without its cursor.
@@ -167,7 +193,12 @@ impl Listing {
     }
 
     /// Finds the entity's values that the position was made of. Some are missing if `meter` stops.
-    fn project(&self, names: &[CompactString], hit: &Hit, meter: &Meter) -> Result<pb::Entity, Corrupt> {
+    pub(super) fn project(
+        &self,
+        names: &[CompactString],
+        hit: &Hit,
+        meter: &Meter,
+    ) -> Result<pb::Entity, Corrupt> {
         const DAMAGED: Corrupt = Corrupt("a projected entity");
         let stored = Stored::parse(hit.row)?;
         let key = pb::Key::from(&stored.key()?);

@@ -5,7 +5,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use super::{Condition, KEY_PROPERTY, Query, Test};
+use super::{Column, Condition, KEY_PROPERTY, Query, Test};
 use crate::indexed::each_indexed;
 use crate::meter::{Meter, cost};
 use crate::short_bytes::ShortBytes;
@@ -23,6 +23,9 @@ pub struct Position {
 
 /// A function that is offered positions in rising order, and breaks when it wants no later one.
 pub type Offer<'a> = dyn FnMut(&Position) -> ControlFlow<()> + 'a;
+
+/// For each column, the values that it can take under one clause, in its order.
+type Choices<'a> = Vec<Vec<&'a [u8]>>;
 
 /// A query, prepared for being tried against one entity after another.
 pub struct Matcher<'q> {
@@ -108,7 +111,7 @@ impl<'q> Matcher<'q> {
 
     /// Breaks if the meter has stopped.
     fn offer_positions(&self, meter: &Meter, offer: &mut Offer) -> ControlFlow<()> {
-        let mut first: Option<Position> = None;
+        let (mut first, mut spread) = (None::<Position>, Vec::new());
         for clause in &self.clauses {
             if !self.satisfies(clause, meter)? {
                 continue;
@@ -120,8 +123,13 @@ impl<'q> Matcher<'q> {
                 first = first.into_iter().chain([position]).min();
             } else if let Some(choices) = self.choices(clause) {
                 meter.spend(choices.iter().map(|values| 16 * values.len()).sum())?;
-                let _ = self.combine(&choices, 0, &mut Position::default(), meter, offer);
+                spread.push(choices);
             }
+        }
+        for choices in &spread {
+            meter.spend(cost::CONDITION * (spread.len() - 1))?;
+            let rivals = Vec::from_iter(spread.iter().filter(|other| self.sorts_before(other, choices)));
+            let _ = self.combine(choices, 0, &rivals, &mut Position::default(), meter, offer);
         }
         // The entity's position must not depend on the cursor, or a later page would return it again.
         first
@@ -170,8 +178,8 @@ impl<'q> Matcher<'q> {
         Some(position)
     }
 
-    /// For each column, the values that it can take, in its order. `None` if one can take none.
-    fn choices<'a>(&'a self, clause: &'a [Rule]) -> Option<Vec<Vec<&'a [u8]>>> {
+    /// `None` if some column can take no value.
+    fn choices<'a>(&'a self, clause: &'a [Rule]) -> Option<Choices<'a>> {
         // Only a column that has no value fails, and it is found before any long list is made.
         (0..self.columns.len()).try_for_each(|place| self.sorted_by(clause, place).next().map(drop))?;
         let choices = self.query.columns.iter().enumerate().map(|(place, column)| {
@@ -185,11 +193,23 @@ impl<'q> Matcher<'q> {
         Some(choices.collect())
     }
 
+    /// Whether one clause's choices put a combination of projected values before where another's put it. Clauses can
+    /// differ in the value by which they sort an array that is not projected.
+    fn sorts_before(&self, these: &Choices, those: &Choices) -> bool {
+        let columns = self.query.columns.iter().zip(these.iter().zip(those));
+        let mut differing = columns.filter(|(column, (a, b))| !column.spread && a[0] != b[0]);
+        differing.next().is_some_and(|(column, (a, b))| (a[0] < b[0]) != column.sort.descending)
+    }
+
     /// There can be billions of combinations, so those outside the window are never made.
+    ///
+    /// A combination of projected values is one result, at its first position. So it is left to the `rivals` if one of
+    /// them has it too. They are the clauses that sort the entity earlier, and have all the values chosen so far.
     fn combine(
         &self,
-        choices: &[Vec<&[u8]>],
+        choices: &Choices,
         place: usize,
+        rivals: &[&Choices],
         position: &mut Position,
         meter: &Meter,
         offer: &mut Offer,
@@ -203,13 +223,21 @@ impl<'q> Matcher<'q> {
             return ControlFlow::Continue(());
         }
         let Some(values) = choices.get(place) else {
-            return if position.bytes >= *start { offer(position) } else { ControlFlow::Continue(()) };
+            return if position.bytes >= *start && rivals.is_empty() {
+                offer(position)
+            } else {
+                ControlFlow::Continue(())
+            };
         };
         values.iter().try_for_each(|value| {
-            meter.spend(cost::CONDITION + value.len() + length / 16)?;
+            meter.spend((cost::CONDITION + value.len()) * (1 + 4 * rivals.len()) + length / 16)?;
+            let Column { sort, spread } = &self.query.columns[place];
+            let order = |other: &&[u8]| if sort.descending { value.cmp(other) } else { other.cmp(value) };
+            let has_it = |rival: &&Choices| !spread || rival[place].binary_search_by(order).is_ok();
+            let rivals = Vec::from_iter(rivals.iter().copied().filter(has_it));
             position.bytes.truncate(length);
             self.push(position, place, value);
-            self.combine(choices, place + 1, position, meter, offer)
+            self.combine(choices, place + 1, &rivals, position, meter, offer)
         })
     }
 

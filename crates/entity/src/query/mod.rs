@@ -19,6 +19,7 @@ mod top_results;
 
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
+pub use cursor::{Continuation, CursorNote};
 pub use listing::Listing;
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
 pub use search::{Order, Searcher};

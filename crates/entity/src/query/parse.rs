@@ -64,14 +64,26 @@ impl Listing {
         );
         let group = ancestor.group()?;
         let fingerprint = cursor::QueryFingerprint::of(group, &query);
-        query.start = fingerprint.open(&query, request.start_cursor)?.unwrap_or(Edge::FIRST);
-        query.end = fingerprint.open(&query, request.end_cursor)?.unwrap_or(Edge::LAST);
+        let (start, continuation) =
+            fingerprint.open(&query, request.start_cursor)?.unwrap_or((Edge::FIRST, None));
+        query.start = start;
+        query.end = fingerprint.open(&query, request.end_cursor)?.map_or(Edge::LAST, |(end, _)| end);
         let (Ok(offset), Ok(limit)) =
             (request.offset.try_into(), request.limit.map(usize::try_from).transpose())
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        Ok((group, Listing { query, shape, fingerprint, offset, limit }))
+        let continuation =
+            continuation.filter(|rest| rest.limit == limit && [&Edge::LAST, &rest.end].contains(&&query.end));
+        Ok((group, Listing { query, shape, fingerprint, offset, limit, continuation }))
+    }
+
+    /// Gives a query that continues another that one's end. An aggregation continues nothing.
+    pub fn continued(mut self) -> Listing {
+        if let Some(continuation) = &mut self.continuation {
+            self.query.end = std::mem::replace(&mut continuation.end, Edge::LAST);
+        }
+        self
     }
 }
 
@@ -137,14 +149,10 @@ fn columns(
     let implied = distinct.iter().copied().chain(ranged).chain(projected.iter().map(CompactString::as_str));
     sorts.extend(implied.chain([KEY_PROPERTY]).map(|property| (property, false)));
 
-    // Each clause may sort a filtered array by another value, so a projection treats it as projected.
-    let varies =
-        |property: &str| clauses.len() > 1 && clauses.iter().flatten().any(|on| on.property == property);
     let mut columns: Vec<Column> = Vec::with_capacity(2);
     for &(property, descending) in &sorts {
         if columns.iter().all(|column| column.sort.property != property) {
-            let shown = is_projected(property) || (!projected.is_empty() && varies(property));
-            let spread = shown && (distinct.is_empty() || columns.len() < distinct.len());
+            let spread = is_projected(property) && (distinct.is_empty() || columns.len() < distinct.len());
             columns.push(Column { sort: Sort { property: property.into(), descending }, spread });
         }
     }

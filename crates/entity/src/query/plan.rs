@@ -9,13 +9,14 @@ use super::{Condition, KEY_PROPERTY, Query, Test, conditions_on, has_inequality}
 use crate::index::{GroupIndex, Sort, State};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
-use crate::rows::try_scan;
+use crate::rows::try_scan_metered;
 use crate::short_bytes::ShortBytes;
 use crate::{Index, Rows, layout};
 
 /// A plan's memory beyond this is counted as work, at a rate that keeps the plan under 8 MiB.
 const FREE_PLAN_BYTES: usize = 64 << 10;
-const WORK_PER_PLAN_BYTE: usize = (Meter::MAX_WORK >> 23) as usize;
+const WORK_PER_PLAN_BYTE: usize = Meter::MAX_WORK as usize / MAX_PLAN_BYTES;
+const MAX_PLAN_BYTES: usize = 8 << 20;
 
 /// One scan of a plan.
 pub struct Source {
@@ -54,6 +55,10 @@ impl Query {
         }
         let Some(kind) = &self.kind else { return self.plan_every_kind(rows, meter) };
         let kind = layout::kind_prefix(kind);
+        // Each scan has its own copy of both cursors.
+        if self.clauses.len() * edges > MAX_PLAN_BYTES {
+            return Ok(vec![self.over_entities(&kind, self.only_clause())]);
+        }
         let each_clause = self.clauses.iter().map(|clause| {
             if conditions_on(clause, KEY_PROPERTY).any(|condition| condition.test == Test::Equal) {
                 return Some(self.over_entities(&kind, Some(clause)));
@@ -64,9 +69,12 @@ impl Query {
                 .max_by_key(|held| held.index.columns.len())
                 .map(|held| self.over_index(&kind, held, clause))
         });
-        Ok(each_clause
-            .collect::<Option<_>>()
-            .unwrap_or_else(|| vec![self.over_entities(&kind, self.only_clause())]))
+        let Some(mut sources) = each_clause.collect::<Option<Vec<_>>>() else {
+            return Ok(vec![self.over_entities(&kind, self.only_clause())]);
+        };
+        // Clauses that differ only in what their index lacks would each pay for the same rows, deleted ones too.
+        sources.dedup_by(|later, earlier| (&later.range, later.prefix) == (&earlier.range, earlier.prefix));
+        Ok(sources)
     }
 
     /// One scan for each kind that the group has. The kinds are found by hopping from one to the next.
@@ -75,7 +83,7 @@ impl Query {
         let mut rest = Span::all(&[layout::ENTITY]).range;
         while meter.spend(cost::SEEK + 2 * self.size()).is_continue() {
             let mut next = None;
-            try_scan(rows, &rest, false, |row, entity| {
+            try_scan_metered(rows, &rest, false, meter, |row, entity| {
                 meter.note(cost::ROW + row.len() + entity.len());
                 next = Some(layout::split_entity_row(row)?.0.to_vec());
                 Ok(ControlFlow::Break(()))

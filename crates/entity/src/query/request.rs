@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::KEY_PROPERTY;
 use crate::message::wire::{self, Field, take_field};
 use crate::message::{Irregular, Nesting, Value};
 use crate::{Invalid, Scope, value};
@@ -145,7 +146,7 @@ impl<'a> Filter<'a> {
         mut encoded: &'a [u8],
         nesting: Nesting,
     ) -> Result<Filter<'a>, Invalid> {
-        let (mut property, mut operator, mut value) = (None, 0, Vec::new());
+        let (mut property, mut operator, mut given) = (None, 0, None);
         while let Some(field) = take_field(&mut encoded)? {
             match field {
                 (1, Field::Bytes(reference)) if property.is_none() => {
@@ -153,12 +154,15 @@ impl<'a> Filter<'a> {
                     property = Some(property_name(reference)?);
                 }
                 (2, Field::Number(number)) => operator = number as i32,
-                (3, Field::Bytes(given)) if value.is_empty() => {
-                    value = Vec::with_capacity(given.len() + 32);
-                    value::normalize(scope, Value::parse(given)?, nesting.inner()?, &mut value)?;
-                }
+                (3, Field::Bytes(value)) if given.is_none() => given = Some(value),
                 _ => return Err(Irregular.into()),
             }
+        }
+        let mut value = Vec::new();
+        if let Some(given) = given {
+            let scope = if property == Some(KEY_PROPERTY) { scope.of_own_keys() } else { scope };
+            value.reserve(given.len() + 32);
+            value::normalize(scope, Value::parse(given)?, nesting.inner()?, &mut value)?;
         }
         Ok(Filter::Comparison(Comparison { property: property.unwrap_or_default(), operator, value }))
     }

@@ -13,7 +13,7 @@ use super::top_results::TopResults;
 use crate::index::{self, GroupIndex};
 use crate::meter::{Meter, cost};
 use crate::ordered::{self, Edge};
-use crate::rows::{continue_if, try_scan};
+use crate::rows::{continue_if, try_scan_metered};
 use crate::short_bytes::ShortBytes;
 use crate::stored::Stored;
 use crate::{Corrupt, IndexRequest, Rows, layout};
@@ -236,7 +236,7 @@ impl<'a, R: Rows> Searcher<'a, R> {
             return Ok(());
         }
         let reverse = matches!(source.target, ScanTarget::Entities { reverse: true });
-        try_scan(self.rows, &source.range, reverse, |key, value| {
+        try_scan_metered(self.rows, &source.range, reverse, self.meter, |key, value| {
             if self.meter.spend(cost::ROW + key.len() + value.len()).is_break() {
                 return Ok(ControlFlow::Break(()));
             }

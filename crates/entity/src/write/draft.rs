@@ -57,7 +57,9 @@ impl<'a> Draft<'a> {
         budget: &mut Budget,
     ) -> Result<Effect, Interrupt<R::Error>> {
         let refuse = |outcome| Err(Interrupt::Refused(outcome));
-        let row = match self.revisions.get(&change.row[..]) {
+        let revision = self.revisions.get(&change.row[..]);
+        let is_revised = revision.is_some();
+        let row = match revision {
             Some(revision) => revision.after.clone(),
             None => rows.get(&change.row).map_err(Interrupt::Failed)?,
         };
@@ -69,7 +71,7 @@ impl<'a> Draft<'a> {
         let age = |earlier| version.saturating_sub(earlier);
 
         if let Some(precondition) =
-            change.precondition.filter(|&precondition| !holds(precondition, current, head))
+            change.precondition.filter(|&precondition| !holds(precondition, current, is_revised, head))
         {
             if precondition.fatal {
                 return refuse(Outcome::Conflict { key: change.describe() });
@@ -134,11 +136,15 @@ impl<'a> Draft<'a> {
 }
 
 /// Whether an entity has the version that a precondition expects. A missing entity has version 0, and also the
-/// version of any snapshot in which it is sure to be missing.
-fn holds(precondition: Precondition, current: Option<Stored>, head: &Head) -> bool {
+/// version of any snapshot in which it is sure to be missing. There is no such snapshot if the entity `is_revised`,
+/// since it is then this very transaction that has deleted it.
+fn holds(precondition: Precondition, current: Option<Stored>, is_revised: bool, head: &Head) -> bool {
     let Precondition { version, may_be_missing, .. } = precondition;
     match current {
         Some(current) => current.version == version,
-        None => may_be_missing && (version == 0 || (head.missing_since..=head.version).contains(&version)),
+        None => {
+            may_be_missing
+                && (version == 0 || (!is_revised && (head.missing_since..=head.version).contains(&version)))
+        }
     }
 }

@@ -34,7 +34,7 @@ impl<R: Rows> Rows for Overlay<'_, R> {
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<(), R::Error> {
         let changes = within(&self.changes, range.clone(), reverse);
         let changes = changes.map(|(key, value)| (&key[..], value.as_deref()));
-        scan_changed(changes, reverse, visit, |visit| self.base.scan(range, reverse, visit))
+        scan_changed(changes, reverse, None, visit, |visit| self.base.scan(range, reverse, visit))
     }
 }
 

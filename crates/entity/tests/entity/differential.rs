@@ -11,7 +11,7 @@ use quorate_entity::pb::mutation::Operation;
 use quorate_entity::{Meter, Outcome, Read, ReadSet, Signal, describe, pb};
 
 use crate::build::{aggregation, int, mutation, scope};
-use crate::replica::{Replica, follow, listing, txn};
+use crate::replica::{Replica, follow, listing, txn, without_version};
 use crate::{generate, naive};
 
 /// One group on three replicas: with no index, born with many, and for ever changing its indexes.
@@ -83,7 +83,7 @@ impl World {
     }
 
     fn expected(&self, query: &pb::Query) -> Vec<pb::Entity> {
-        naive::evaluate(self.entities.values(), query, false).into_iter().map(|(_, shown)| shown).collect()
+        naive::evaluate(self.entities.values(), query).into_iter().map(|(_, shown)| shown).collect()
     }
 
     /// Returns how many rows each replica scanned.
@@ -163,11 +163,24 @@ impl World {
         paused
     }
 
-    /// Aggregations go over exactly the entities that the query returns.
+    /// Aggregations go over exactly the results of the query.
     fn check_aggregation(&self, query: &pb::Query) {
-        let all = naive::evaluate(self.entities.values(), query, true);
+        // Of two values that sort as equal, a projection may show a number or not, so the results come from the engine.
+        let results = self.replicas[0].results(query);
+        let all = naive::evaluate(self.entities.values(), query);
         let found = window(query, &all);
-        let values: Vec<_> = found.iter().flat_map(|(entity, _)| naive::values(entity, "a")).collect();
+        assert_same(query, &results, &Vec::from_iter(found.iter().map(|(_, shown)| shown.clone())));
+        let summed: BTreeMap<_, _> = match naive::projected(query).contains(&"a") {
+            true => results
+                .iter()
+                .map(|result| (result.cursor.to_vec(), result.entity.as_ref().unwrap()))
+                .collect(),
+            false => found
+                .iter()
+                .map(|&(entity, _)| (entity.key.as_ref().unwrap().encode_to_vec(), entity))
+                .collect(),
+        };
+        let values: Vec<_> = summed.values().flat_map(|entity| naive::values(entity, "a")).collect();
         let sum = naive::sum(&values);
         for replica in &self.replicas {
             let totals = replica.aggregate(aggregation(query.clone(), "a"));
@@ -201,15 +214,11 @@ impl World {
         };
         touched.retain(|name, _| written(name));
         let now = self.entities.iter().filter(|(name, _)| written(name)).map(|(_, entity)| entity);
-        let overlaps = !naive::evaluate(touched.values().chain(now), query, true).is_empty();
+        let overlaps = !naive::evaluate(touched.values().chain(now), query).is_empty();
 
         let outcomes = self.apply(vec![(ReadSet::default(), writes), (observed, Vec::new())]);
         let aborted = matches!(outcomes[1], Outcome::Aborted { .. });
-        let after = pb::QueryResultBatch {
-            snapshot_version: before.snapshot_version,
-            ..self.replicas[0].batch(query)
-        };
-        let changed = prost::Message::encode_to_vec(&before) != prost::Message::encode_to_vec(&after);
+        let changed = without_version(before) != without_version(self.replicas[0].batch(query));
         assert!(aborted || !changed, "a change got through: {query:?}");
         assert!(overlaps || !aborted, "aborted for nothing: {query:?}");
         aborted

@@ -105,7 +105,8 @@ fn copy(path: &[&str], from: Option<&Properties>, to: &mut Properties) {
     copy(&path[1..], from.and_then(|from| within(from, parent)), &mut inner);
     let is_excluded =
         |properties: &Properties| properties.get(*parent).map(|value| value.exclude_from_indexes);
-    let exclude_from_indexes = is_excluded(to).or(from.and_then(is_excluded)).unwrap_or(false);
+    let exclude_from_indexes =
+        within(to, parent).and(is_excluded(to)).or(from.and_then(is_excluded)).unwrap_or(false);
     let key = None;
     let embedded = value(ValueType::EntityValue(pb::Entity { key, properties: inner }));
     to.insert(parent.to_string(), pb::Value { exclude_from_indexes, ..embedded });

@@ -10,7 +10,7 @@ use quorate_protocol::{Effort, Entry, Slot};
 
 use crate::build::{aggregation, mutation, scope};
 use crate::generate;
-use crate::replica::{Replica, listing, txn};
+use crate::replica::{Replica, listing, txn, without_version};
 
 /// An open transaction, and a way to ask again for what it was told.
 struct Open {
@@ -33,8 +33,7 @@ fn answer(replica: &Replica, read: &Read, is_listing: bool) -> Vec<u8> {
     if !is_listing {
         return body.into();
     }
-    let batch = pb::RunQueryResponse::decode(body).unwrap().batch.unwrap();
-    pb::QueryResultBatch { snapshot_version: 0, ..batch }.encode_to_vec()
+    without_version(pb::RunQueryResponse::decode(body).unwrap().batch.unwrap())
 }
 
 /// Begins a transaction with an aggregation, a query from a cursor, or a query whose batch is paused.

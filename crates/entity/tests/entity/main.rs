@@ -17,6 +17,7 @@ mod once;
 mod queries;
 mod read_budgets;
 mod replica;
+mod replies;
 mod scramble;
 mod transactions;
 mod validate;

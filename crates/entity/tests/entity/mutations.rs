@@ -6,7 +6,7 @@ use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Outcome, Read, ReadSet, pb, timestamp};
 
 use crate::build::*;
-use crate::replica::{Replica, START, lookup};
+use crate::replica::{Replica, START, id, lookup};
 
 const ADA: &str = "User/ada";
 
@@ -192,5 +192,55 @@ fn no_result_is_longer_than_its_mutation_allows_for() {
         };
         let reply = pb::CommitResponse { mutation_results: vec![result], ..Default::default() };
         assert!(prost::Message::encoded_len(&reply) <= mutation.max_result_bytes(), "{reply:?}");
+    }
+}
+
+#[test]
+fn a_base_version_does_not_pass_after_the_same_commit_has_deleted_the_entity() {
+    let mut replica = Replica::default();
+    let version = replica.write([upsert(ADA, &[])]).version as i64;
+    let results = replica.write([delete(ADA), based_on(version, upsert(ADA, &[]))]).results();
+    assert!(results[1].conflict_detected && replica.entity(ADA).is_none());
+}
+
+#[test]
+fn an_embedded_entity_that_replaces_an_unindexed_value_is_indexed() {
+    let masked =
+        pb::Mutation { property_mask: mask(&["e.x"]), ..upsert(ADA, &[("e", embedded(&[("x", int(1))]))]) };
+    for write in [masked, increment(ADA, "e.x")] {
+        let mut replica = Replica::default();
+        replica.write([upsert(ADA, &[("e", pb::Value { exclude_from_indexes: true, ..null() })])]);
+        replica.write([write]);
+        assert_eq!(replica.keys(&query(ADA, "User", vec![filter("e.x", Op::Equal, int(1))], &[])), [ADA]);
+    }
+}
+
+#[test]
+fn a_key_value_that_names_the_default_database_keeps_it() {
+    let archive = quorate_entity::Scope::new("mail", "archive").unwrap();
+    let reference = |project: &str, database: &str| {
+        let partition = pb::PartitionId {
+            project_id: project.into(),
+            database_id: database.into(),
+            ..Default::default()
+        };
+        value(ValueType::KeyValue(pb::Key { partition_id: Some(partition), ..key("User/bob") }))
+    };
+    let given = [("default", reference("mail", "")), ("unsaid", reference("", ""))];
+    let mutations = vec![Mutation::new(archive, upsert(ADA, &given), || 0).unwrap()];
+    let mut replica = Replica::default();
+    replica
+        .apply(&[quorate_entity::Commit::new(id(1), START, START, ReadSet::default(), mutations).into_txn()]);
+    let stored = replica.entity(ADA).unwrap().properties;
+    assert_eq!((&stored["default"], &stored["unsaid"]), (&given[0].1, &reference("mail", "archive")));
+
+    // The ancestor leaves its database out too, but it can only be one of the request's own entities.
+    let about =
+        |database| query(ADA, "User", vec![filter("default", Op::Equal, reference("mail", database))], &[]);
+    for (database, count) in [("", 1), ("archive", 0)] {
+        let (group, read) = Read::query(archive, None, about(database), None).unwrap();
+        assert_eq!(group, Read::lookups(archive, vec![key(ADA)], None).unwrap()[0].0);
+        let response: pb::RunQueryResponse = prost::Message::decode(replica.read(&read).body).unwrap();
+        assert_eq!(response.batch.unwrap().entity_results.len(), count);
     }
 }

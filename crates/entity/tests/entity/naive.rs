@@ -120,22 +120,7 @@ fn satisfies(entity: &pb::Entity, case: &[Test]) -> bool {
     })
 }
 
-/// Whether any two cases are really different.
-fn differ<'a>(cases: &'a [Vec<Test<'a>>]) -> bool {
-    let singly = |case: &'a [Test<'a>]| {
-        let each = |&(name, op, operand): &Test<'a>| match op {
-            Op::NotIn => items(operand).map(|item| (name, Op::NotEqual, item)).collect(),
-            _ => vec![(name, op, operand)],
-        };
-        case.iter().flat_map(each).collect::<Vec<_>>()
-    };
-    let within = |a: &[Test], b: &[Test]| {
-        a.iter().all(|x| b.iter().any(|y| (x.0, x.1) == (y.0, y.1) && compare(x.2, y.2).is_eq()))
-    };
-    cases.iter().any(|a| cases.iter().any(|b| !within(&singly(a), &singly(b))))
-}
-
-fn projected(query: &pb::Query) -> Vec<&str> {
+pub fn projected(query: &pb::Query) -> Vec<&str> {
     let names = query.projection.iter().map(|one| one.property.as_ref().unwrap().name.as_str());
     names.filter(|&name| name != "__key__").collect()
 }
@@ -162,11 +147,10 @@ fn order<'a>(query: &'a pb::Query, cases: &[Vec<Test<'a>>]) -> Vec<(&'a str, boo
     order
 }
 
-/// All results before cursors, offset and limit. `per_entity` keeps arrays from multiplying them.
+/// All results before cursors, offset and limit.
 pub fn evaluate<'a>(
     entities: impl Iterator<Item = &'a pb::Entity>,
     query: &pb::Query,
-    per_entity: bool,
 ) -> Vec<(&'a pb::Entity, pb::Entity)> {
     let cases = cases(query.filter.as_ref().unwrap());
     let (order, projected) = (order(query, &cases), projected(query));
@@ -195,12 +179,9 @@ pub fn evaluate<'a>(
     });
 
     let is_distinct = |name: &str| query.distinct_on.iter().any(|on| on.name == name);
-    let varies = |name: &str| cases.iter().flatten().any(|test| test.0 == name) && differ(&cases);
-    let multiplies = |name: &str| {
-        (projected.contains(&name) || (!projected.is_empty() && varies(name)))
-            && (query.distinct_on.is_empty() || is_distinct(name))
-    };
-    keep_first(&mut rows, &order, |name| name == "__key__" || (!per_entity && multiplies(name)));
+    let multiplies =
+        |name: &str| projected.contains(&name) && (query.distinct_on.is_empty() || is_distinct(name));
+    keep_first(&mut rows, &order, |name| name == "__key__" || multiplies(name));
     if !query.distinct_on.is_empty() {
         keep_first(&mut rows, &order, is_distinct);
     }

@@ -43,8 +43,8 @@ fn large_entities_come_in_several_replies() {
     for order in ["__key__", "n"] {
         assert_eq!(replica.keys(&query("User/ada", "Body", vec![], &[order])), paths);
     }
-    let response = replica.lookup(&lookup(&paths.iter().map(String::as_str).collect::<Vec<_>>()));
-    assert_eq!((response.found.len(), response.deferred.len()), (3, 4));
+    let response = replica.lookup(&lookup(&paths.iter().map(String::as_str).collect::<Vec<_>>()).in_parts());
+    assert_eq!((response.found.len(), response.deferred.len()), (4, 3));
 }
 
 #[test]
@@ -179,4 +179,52 @@ fn sums_of_random_doubles_are_rounded_once() {
         let totals = replica.aggregate(aggregation(query("User/ada", "User", vec![], &[]), "a"));
         assert_eq!(totals[1], double(numbers.iter().sum::<i128>() as f64));
     }
+}
+
+fn events() -> Replica {
+    let event = |id, title, days: &[i64]| {
+        let days = array(days.iter().copied().map(int));
+        upsert(
+            &format!("User/ada/Event/{id}"),
+            &[
+                ("title", text(title)),
+                ("calendar", text("work")),
+                ("days", days),
+                ("rooms", array([int(1), int(2)])),
+            ],
+        )
+    };
+    let mut replica = Replica::default();
+    replica.write([
+        event(1, "Standup", &[10, 11, 12, 13, 14]),
+        event(2, "Review", &[14, 15]),
+        event(3, "Party", &[10]),
+    ]);
+    replica
+}
+
+#[test]
+fn a_projection_has_one_result_for_each_combination_of_the_projected_values_alone() {
+    let replica = events();
+    let titles = |filters, order: &[&str]| {
+        let query =
+            pb::Query { projection: projection(&["title"]), ..query("User/ada", "Event", filters, order) };
+        let results = replica.results(&query).into_iter();
+        Vec::from_iter(results.map(|result| result.entity.unwrap().properties["title"].clone()))
+    };
+    let calendars = filter("calendar", Op::In, array([text("work"), text("unused")]));
+    let expected = ["Party", "Standup", "Review"].map(text);
+    assert_eq!(titles(vec![calendars, filter("days", Op::GreaterThanOrEqual, int(10))], &[]), expected);
+    assert_eq!(titles(vec![filter("days", Op::In, array([10, 11, 14].map(int)))], &["days"]), expected);
+}
+
+#[test]
+fn an_aggregation_over_a_projection_goes_over_its_results() {
+    let replica = events();
+    let days = pb::Query { projection: projection(&["days"]), ..query("User/ada", "Event", vec![], &[]) };
+    assert_eq!(replica.aggregate(aggregation(days.clone(), "days"))[..2], [int(8), int(99)]);
+    let distinct = pb::Query { distinct_on: vec![property("days")], ..days.clone() };
+    assert_eq!(replica.aggregate(aggregation(distinct, "days"))[..2], [int(6), int(75)]);
+    // A property that is not projected counts once for each entity.
+    assert_eq!(replica.aggregate(aggregation(days, "rooms"))[..2], [int(8), int(9)]);
 }

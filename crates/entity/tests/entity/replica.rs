@@ -194,6 +194,14 @@ impl Replica {
     }
 }
 
+/// A batch without the group's version, which every write changes. An unfinished one has it in its end cursor too.
+pub fn without_version(mut batch: pb::QueryResultBatch) -> Vec<u8> {
+    if batch.more_results() == MoreResultsType::NotFinished {
+        batch.end_cursor.clear();
+    }
+    pb::QueryResultBatch { snapshot_version: 0, ..batch }.encode_to_vec()
+}
+
 /// The results of all of a query's batches.
 pub fn follow(
     query: &pb::Query,

@@ -107,14 +107,7 @@ impl Router {
     /// Reads one group. It may be dropped at any time.
     pub async fn read(&self, request: ReadRequest, deadline: Instant) -> Result<ReadResult, Error> {
         let (tenant, request) = (request.read.tenant(), &Arc::new(request));
-        let attempt = |node, is_overflow, deadline| async move {
-            if node == self.me {
-                return self.worker.read(request, deadline).await;
-            }
-            let question = WorkerRequest::Read { request: request.clone(), is_overflow };
-            let (reply, snapshot): ReadResult = Box::pin(question.ask(&self.client, node, deadline)).await?;
-            Ok((Reply { body: self.worker.count_reply(tenant, reply.body).await?, ..reply }, snapshot))
-        };
+        let attempt = |node, is_overflow, deadline| self.read_at(node, request, is_overflow, deadline);
         let SnapshotUse::Reuse(snapshot) = request.snapshot else {
             return self.route(tenant, self.shard_of(request.group), false, deadline, attempt).await;
         };
@@ -124,6 +117,72 @@ impl Router {
             Ok(result) => result.map_err(|_| Error::SnapshotLost),
             Err(_) => Err(Error::Deadline { sent: false }),
         }
+    }
+
+    async fn read_at(
+        &self,
+        node: NodeId,
+        request: &Arc<ReadRequest>,
+        is_overflow: bool,
+        deadline: Instant,
+    ) -> Result<ReadResult, AttemptError> {
+        if node == self.me {
+            return self.worker.read(request, deadline).await;
+        }
+        let question = WorkerRequest::Read { request: request.clone(), is_overflow };
+        let (reply, snapshot): ReadResult = Box::pin(question.ask(&self.client, node, deadline)).await?;
+        Ok((
+            Reply { body: self.worker.count_reply(request.read.tenant(), reply.body).await?, ..reply },
+            snapshot,
+        ))
+    }
+
+    /// Reads a later batch of a query, which must show the group at `version` as the earlier ones did. It comes from
+    /// their `snapshot`, which a client has named, or else from any replica at which the group is still the same.
+    ///
+    /// It fails with [`Error::SnapshotLost`] only if that state is gone for good.
+    pub async fn read_later_batch(
+        &self,
+        request: ReadRequest,
+        (snapshot, version): (Option<SnapshotId>, u64),
+        deadline: Instant,
+    ) -> Result<ReadResult, Error> {
+        let (give_up, mut failure) =
+            (deadline.min(Instant::now() + search::ROUTE_TIMEOUT), Error::SnapshotLost);
+        let out_of_time = || match give_up < deadline {
+            true => Error::Unavailable {
+                why: "the query's next batch could not be read in time".into(),
+                sent: false,
+            },
+            false => Error::Deadline { sent: false },
+        };
+        if let Some(snapshot) = snapshot.filter(|snapshot| self.directory.member(snapshot.node).is_some()) {
+            let again = Arc::new(ReadRequest { snapshot: SnapshotUse::Reuse(snapshot), ..request.clone() });
+            let answer =
+                timeout_at(give_up.into(), self.read_at(snapshot.node, &again, false, give_up)).await;
+            match answer.map_err(|_| out_of_time())? {
+                Ok(answer) if answer.0.version == Some(version) => return Ok(answer),
+                Err(AttemptError::Refused(rejected)) => {
+                    return Err(self.refusal_by(snapshot.node, rejected, false));
+                }
+                Err(AttemptError::TooMuchWork) => return Err(Error::too_much_work()),
+                Err(AttemptError::Unreachable { .. }) => {
+                    let holder = self.directory.name(snapshot.node);
+                    let why = format!("{holder} holds the state that this query shows, and does not answer");
+                    failure = Error::Unavailable { why, sent: false };
+                }
+                _ => {}
+            }
+        }
+        let (reply, kept) = match self.read(request, give_up).await {
+            Err(Error::Deadline { .. }) => return Err(out_of_time()),
+            answer => answer?,
+        };
+        if reply.version == Some(version) {
+            return Ok((reply, kept));
+        }
+        kept.into_iter().for_each(|snapshot| self.drop_snapshot(snapshot));
+        Err(failure)
     }
 
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.

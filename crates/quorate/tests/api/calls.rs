@@ -116,9 +116,24 @@ impl Client {
 
     /// The first batch of a query.
     pub async fn run(&self, query: pb::Query) -> Result<pb::QueryResultBatch, Status> {
+        self.run_with(pb::read_options::ReadConsistency::Strong, query).await
+    }
+
+    pub async fn run_with(
+        &self,
+        consistency: pb::read_options::ReadConsistency,
+        query: pb::Query,
+    ) -> Result<pb::QueryResultBatch, Status> {
         let query_type = Some(pb::run_query_request::QueryType::Query(query));
-        let request =
-            pb::RunQueryRequest { project_id: self.project.into(), query_type, ..Default::default() };
+        let read_options = Some(pb::ReadOptions {
+            consistency_type: Some(ConsistencyType::ReadConsistency(consistency.into())),
+        });
+        let request = pb::RunQueryRequest {
+            project_id: self.project.into(),
+            query_type,
+            read_options,
+            ..Default::default()
+        };
         Ok(self.stub().run_query(self.signed(request)).await?.into_inner().batch.unwrap())
     }
 

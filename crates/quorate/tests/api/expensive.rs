@@ -11,7 +11,7 @@ use crate::Running;
 use crate::calls::{Client, add, code, key};
 use crate::security::Secure;
 
-fn value(content: ValueType) -> pb::Value {
+pub fn value(content: ValueType) -> pb::Value {
     pb::Value { value_type: Some(content), ..Default::default() }
 }
 
@@ -23,16 +23,16 @@ fn numbers(count: i64) -> pb::Value {
     array((0..count).map(ValueType::IntegerValue).map(value))
 }
 
-fn blob(length: usize) -> pb::Value {
+pub fn blob(length: usize) -> pb::Value {
     pb::Value { exclude_from_indexes: true, ..value(ValueType::BlobValue(vec![7; length].into())) }
 }
 
-fn put(path: &str, property: pb::Value) -> pb::Mutation {
+pub fn put(path: &str, property: pb::Value) -> pb::Mutation {
     let entity = pb::Entity { key: Some(key(path)), properties: [("a".into(), property)].into() };
     pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() }
 }
 
-fn filter(name: &str, operator: Operator, value: pb::Value) -> pb::Filter {
+pub fn filter(name: &str, operator: Operator, value: pb::Value) -> pb::Filter {
     let property = Some(pb::PropertyReference { name: name.into() });
     let filter = pb::PropertyFilter { property, op: operator.into(), value: Some(value) };
     pb::Filter { filter_type: Some(FilterType::PropertyFilter(filter)) }
@@ -58,7 +58,7 @@ async fn endless_query(client: &Client) -> pb::Query {
 }
 
 /// Asks again while the node says that it is too busy, or could not learn an outcome in time.
-async fn patiently<T>(call: impl AsyncFn() -> Result<T, Status>) -> Result<T, Status> {
+pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Status>) -> Result<T, Status> {
     for _ in 0..20 {
         match call().await {
             Err(status) if matches!(status.code(), Code::Unavailable | Code::DeadlineExceeded) => {}
@@ -142,27 +142,8 @@ async fn what_exceeds_a_limit_on_work_or_memory_is_refused_by_name() {
     );
 }
 
-/// Outside a transaction the deferred keys may come from a later state, as the guarantees say.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_read_only_transaction_shows_its_deferred_keys_from_the_same_state() {
-    let running = Running::start(|_| {}).await;
-    let client = Client::plain(&running.nodes[0]);
-    let paths = ["user/1", "user/2", "user/3", "user/4"];
-    let write = async |length| client.commit(None, &paths.map(|path| put(path, blob(length)))).await.unwrap();
-    write(900_000).await;
-
-    let first = client.lookup_read_only(None, paths.map(key).into()).await.unwrap();
-    assert!(!first.deferred.is_empty());
-    write(1).await;
-    let rest = client.lookup_read_only(Some(first.transaction), first.deferred).await.unwrap();
-    let found = first.found.into_iter().chain(rest.found);
-    let is_old: Vec<_> =
-        found.map(|result| result.entity.unwrap().properties["a"] == blob(900_000)).collect();
-    assert_eq!(is_old, [true; 4]);
-}
-
 /// The most memory that a process has had so far, in MiB.
-fn peak_memory(pid: u32) -> u64 {
+pub fn peak_memory(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB")).unwrap();
     peak.trim().parse::<u64>().unwrap() >> 10

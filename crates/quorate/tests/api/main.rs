@@ -5,6 +5,7 @@ mod commits;
 mod expensive;
 mod first_reads;
 mod hostile;
+mod long_reads;
 mod over_http;
 mod revocation;
 mod security;

@@ -4,6 +4,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use quorate_entity::Meter;
 use quorate_protocol::{AcceptorState, GroupId};
 use rocksdb::{ReadOptions, ReadTier, Snapshot};
 use serde::de::DeserializeOwned;
@@ -14,6 +15,10 @@ use crate::group::record::GroupRecord;
 use crate::{Error, Result};
 
 const MAX_ROWS_FROM_MEMORY: usize = 1000;
+/// So many deletions and old versions between two rows take about as long as a row does, and are not charged.
+const FREE_DEAD_VERSIONS: usize = 32;
+/// What RocksDB says when it has stepped over as many of those as it was allowed to.
+const TOO_MANY_SKIPPED: &str = "Too many internal keys skipped";
 
 /// Where a read may look.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,10 +161,67 @@ impl Reader<'_> {
 
     /// Visits the keys of a span in order. In `Rows`, the span must lie within one group.
     pub fn scan(self, family: Family, span: Range<Vec<u8>>, reverse: bool, visit: Visit<'_>) -> Result<()> {
+        let status = self.iterate(family, &span, reverse, None, visit)?;
+        status.map_or(Ok(()), |status| self.check(family, &span.start, status))
+    }
+
+    /// [`Reader::scan`] for a client's read, which charges `meter` for the deletions and old versions that it steps
+    /// over, and ends early if the meter stops.
+    ///
+    /// RocksDB does not say how many it has stepped over. It can only be told to give up after some number in a row,
+    /// and does not say where it was then. So a long run of them is tried again and again, with four times the limit.
+    /// That repeats some work, but no attempt takes more than a few times what has been charged before it.
+    pub fn scan_metered(
+        self,
+        family: Family,
+        mut span: Range<Vec<u8>>,
+        reverse: bool,
+        meter: &Meter,
+        visit: Visit<'_>,
+    ) -> Result<()> {
+        let (mut limit, mut last) = (FREE_DEAD_VERSIONS, Vec::new());
+        loop {
+            let mut is_past_the_run = false;
+            let status = self.iterate(family, &span, reverse, Some(limit), &mut |key, value| {
+                key.clone_into(&mut last);
+                let flow = visit(key, value)?;
+                // The rows behind a long run must not be read with its high limit.
+                is_past_the_run = flow.is_continue() && limit > FREE_DEAD_VERSIONS;
+                Ok(if is_past_the_run { ControlFlow::Break(()) } else { flow })
+            })?;
+            let Some(status) = status else { return Ok(()) };
+            let gave_up = status.as_ref().is_err_and(|error| error.as_ref().contains(TOO_MANY_SKIPPED));
+            self.check(family, &span.start, if gave_up { Ok(()) } else { status })?;
+            limit = match gave_up {
+                true if meter.spend_on_dead_versions(limit).is_continue() => limit.saturating_mul(4),
+                false if is_past_the_run => FREE_DEAD_VERSIONS,
+                _ => return Ok(()),
+            };
+            match std::mem::take(&mut last) {
+                none if none.is_empty() => {}
+                last if reverse => span.end = last,
+                last => span.start = [&last[..], &[0]].concat(),
+            }
+        }
+    }
+
+    /// Returns how RocksDB's iterator ended, which the caller must [check](Reader::check), or `None` if the span is
+    /// empty. The iterator fails if it meets more than `max_skipped` deletions and old versions in a row.
+    fn iterate(
+        self,
+        family: Family,
+        span: &Range<Vec<u8>>,
+        reverse: bool,
+        max_skipped: Option<usize>,
+        visit: Visit<'_>,
+    ) -> Result<Option<std::result::Result<(), rocksdb::Error>>> {
         if span.is_empty() {
-            return Ok(());
+            return Ok(None);
         }
         let mut options = options(&self.tables.snapshot, self.reach);
+        if let Some(max_skipped) = max_skipped {
+            options.set_max_skippable_internal_keys(max_skipped as u64);
+        }
         options.set_iterate_lower_bound(span.start.as_slice());
         options.set_iterate_upper_bound(span.end.as_slice());
         let mut cursor = self.engine.db.raw_iterator_cf_opt(self.engine.family(family), options);
@@ -180,7 +242,7 @@ impl Reader<'_> {
                 cursor.next();
             }
         }
-        self.check(family, &span.start, cursor.status())
+        Ok(Some(cursor.status()))
     }
 
     /// [`Reader::scan`], forwards and to the end.

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quorate_entity::{Rows, Visit, scan_changed};
+use quorate_entity::{Meter, Rows, Visit, scan_changed};
 use quorate_protocol::{GroupId, Head, Slot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -201,6 +201,33 @@ impl View {
         reverse: bool,
         visit: &mut Visit<'_>,
     ) -> Result<()> {
+        self.scan_beyond_record(range, reverse, None, visit)
+    }
+
+    fn scan_all(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        meter: Option<&Meter>,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        self.check_record()?;
+        let within = self.record.rows().filter(|(key, _)| range.contains(key));
+        let mut in_record: Vec<_> = within.map(|(key, value)| (key, Some(value))).collect();
+        if reverse {
+            in_record.reverse();
+        }
+        let beyond = |visit: &mut Visit<'_>| self.scan_beyond_record(range, reverse, meter, visit);
+        scan_changed(in_record.into_iter(), reverse, meter, visit, beyond)
+    }
+
+    fn scan_beyond_record(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        meter: Option<&Meter>,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
         if range.is_empty() {
             return Ok(());
         }
@@ -217,7 +244,7 @@ impl View {
                         ControlFlow::Break(())
                     }
                 };
-                self.scan_layers(changed, tables, range, reverse, &is_broken, &mut visit)?;
+                self.scan_layers(changed, tables, range, reverse, (&is_broken, meter), &mut visit)?;
                 if is_broken.get() { Err(self.broken()) } else { Ok(()) }
             }
             _ => Ok(()),
@@ -230,22 +257,26 @@ impl View {
         tables: &Tables,
         range: Range<&[u8]>,
         reverse: bool,
-        is_broken: &Cell<bool>,
+        (is_broken, meter): (&Cell<bool>, Option<&Meter>),
         visit: &mut Visit<'_>,
     ) -> Result<()> {
         let Some((newest, older)) = changed.split_first() else {
             let span = self.key(range.start)..self.key(range.end);
             let mut visit = |key: &[u8], value: &[u8]| Ok(visit(&key[ROW_PREFIX_LEN..], value));
-            return tables.within(self.reach).scan(Family::Rows, span, reverse, &mut visit);
+            let reader = tables.within(self.reach);
+            return match meter {
+                Some(meter) => reader.scan_metered(Family::Rows, span, reverse, meter, &mut visit),
+                None => reader.scan(Family::Rows, span, reverse, &mut visit),
+            };
         };
         let below = |visit: &mut Visit<'_>| match newest.is_cleared {
             true => Ok(()),
-            false => self.scan_layers(older, tables, range.clone(), reverse, is_broken, visit),
+            false => self.scan_layers(older, tables, range.clone(), reverse, (is_broken, meter), visit),
         };
         if newest.is_empty() {
             return below(visit);
         }
-        scan_changed(newest.within(range.clone(), reverse, is_broken), reverse, visit, below)
+        scan_changed(newest.within(range.clone(), reverse, is_broken), reverse, meter, visit, below)
     }
 }
 
@@ -265,12 +296,16 @@ impl Rows for View {
     }
 
     fn scan(&self, range: Range<&[u8]>, reverse: bool, visit: &mut Visit<'_>) -> Result<()> {
-        self.check_record()?;
-        let within = self.record.rows().filter(|(key, _)| range.contains(key));
-        let mut in_record: Vec<_> = within.map(|(key, value)| (key, Some(value))).collect();
-        if reverse {
-            in_record.reverse();
-        }
-        scan_changed(in_record.into_iter(), reverse, visit, |visit| self.scan_overflow(range, reverse, visit))
+        self.scan_all(range, reverse, None, visit)
+    }
+
+    fn scan_metered(
+        &self,
+        range: Range<&[u8]>,
+        reverse: bool,
+        meter: &Meter,
+        visit: &mut Visit<'_>,
+    ) -> Result<()> {
+        self.scan_all(range, reverse, Some(meter), visit)
     }
 }

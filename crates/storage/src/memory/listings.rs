@@ -14,7 +14,7 @@ use crate::parts::Parts;
 
 /// A group keeps the answers to this many different queries, such as one for each of a few folders.
 const MAX_PER_GROUP: usize = 4;
-/// What the cache, the allocator and a parsed query take for each answer.
+/// What the cache and the allocator take for each answer, at most.
 const OVERHEAD_BYTES: usize = 600;
 
 #[derive(Clone)]
@@ -40,6 +40,7 @@ impl Listings {
     pub fn note_write(&mut self, group: GroupId, changes: Option<&Changes>) {
         if let Some(mut listings) = self.0.peek_mut(&group) {
             listings.retain(|listing| changes.is_some_and(|changes| !listing.is_changed_by(changes)));
+            listings.shrink_to_fit();
         }
     }
 

@@ -12,7 +12,7 @@ use crate::history::folder_with;
 const BY_TIME: &str =
     "indexes: [{kind: Message, ancestor: yes, properties: [{name: time, direction: desc}]}]";
 
-fn query(user: i64, kind: Option<&str>, limit: i32) -> pb::Query {
+pub fn query(user: i64, kind: Option<&str>, limit: i32) -> pb::Query {
     let property = |name: &str| Some(pb::PropertyReference { name: name.into() });
     let ancestor = pb::PropertyFilter {
         property: property("__key__"),

@@ -4,6 +4,7 @@ mod bad_blocks;
 mod bad_memory;
 mod checkpoints;
 mod damage;
+mod deleted_rows;
 mod fixture;
 mod gaps;
 mod groups;

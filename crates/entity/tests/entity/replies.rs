@@ -1,0 +1,144 @@
+//! Reads of several replies, followed as the official clients follow them.
+
+use prost::Message;
+use quorate_entity::pb::query_result_batch::MoreResultsType as More;
+use quorate_entity::{Read, pb};
+
+use crate::build::*;
+use crate::cost::mailbox;
+use crate::replica::{Replica, follow, listing, lookup};
+
+fn messages() -> pb::Query {
+    query("User/ada", "Message", vec![], &[])
+}
+
+/// The Python client sends the end cursor only with its first request.
+#[test]
+fn a_query_stops_at_its_end_although_its_later_requests_name_none() {
+    let replica = mailbox("", 3000);
+    let mut end_cursor = replica.results(&messages())[2199].cursor.clone();
+    let forgetful = follow(&messages(), |query| {
+        replica.batch(&pb::Query { end_cursor: std::mem::take(&mut end_cursor), ..query.clone() })
+    });
+    assert_eq!(forgetful.len(), 2200);
+}
+
+#[test]
+fn the_cursor_of_an_unfinished_batch_is_only_a_position_for_any_other_query() {
+    let replica = mailbox("", 1500);
+    let end_cursor = replica.results(&messages())[1099].cursor.clone();
+    let cursor = replica.batch(&pb::Query { end_cursor, ..messages() }).end_cursor;
+    let from = |query| pb::Query { start_cursor: cursor.clone(), ..query };
+    assert_eq!(replica.results(&from(messages())).len(), 100);
+    assert_eq!(replica.results(&from(pb::Query { limit: Some(400), ..messages() })).len(), 400);
+    assert_eq!(replica.results(&from(query("User/ada", "Message", vec![], &["-__key__"]))).len(), 1000);
+    assert_eq!(replica.results(&pb::Query { end_cursor: cursor.clone(), ..messages() }).len(), 1000);
+    assert_eq!(replica.aggregate(aggregation(from(messages()), "time"))[0], int(500));
+    for length in 11..cursor.len() {
+        let cut = pb::Query { start_cursor: cursor.slice(..length), ..messages() };
+        let Ok((_, read)) = Read::query(scope(), None, cut, None) else { continue };
+        // What is left may be the start of the order, as for any cursor.
+        replica.read(&read);
+    }
+}
+
+/// The ndb client counts by skipping, until it is told that there are no more results.
+#[test]
+fn an_empty_batch_before_an_end_cursor_says_that_there_are_no_more_results() {
+    let replica = mailbox("", 10);
+    let end_cursor = replica.results(&messages())[4].cursor.clone();
+    let skipping = pb::Query { end_cursor, offset: 10_000, limit: Some(1), ..messages() };
+    let first = replica.batch(&skipping);
+    assert_eq!((first.skipped_results, first.more_results()), (5, More::MoreResultsAfterCursor));
+    let second = replica.batch(&pb::Query { start_cursor: first.end_cursor, ..skipping });
+    assert_eq!((second.skipped_results, second.more_results()), (0, More::NoMoreResults));
+}
+
+/// The last position of a batch is sent twice, and here each has 0.7 MB.
+#[test]
+fn a_batch_with_long_positions_fits_in_a_reply() {
+    let far =
+        value(pb::value::ValueType::KeyValue(key(&vec![format!("K/{}", "\0".repeat(1400)); 4].join("/"))));
+    let names = Vec::from_iter((0..60).map(|number| format!("p{number}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let mut replica = Replica::default();
+    for (id, size) in [(1, 1), (2, 1), (3, 1), (4, 700_000)] {
+        let properties = names.iter().map(|name| (*name, far.clone())).chain([("text", filler(size))]);
+        replica.write([upsert(&format!("User/ada/Doc/{id}"), &Vec::from_iter(properties))]);
+    }
+    // `Replica::batch` looks at the size.
+    assert_eq!(replica.results(&query("User/ada", "Doc", vec![], &names)).len(), 4);
+}
+
+fn bodies(count: usize, name: &str, size: usize) -> (Replica, Vec<pb::Key>) {
+    let paths = Vec::from_iter((0..count).map(|number| format!("User/ada/Body/{name}{number}")));
+    let mut replica = Replica::default();
+    for path in &paths {
+        replica.write([upsert(path, &[("text", filler(size))])]);
+    }
+    (replica, paths.iter().map(|path| key(path)).collect())
+}
+
+#[test]
+fn a_lookup_of_one_group_is_answered_whole_or_not_at_all() {
+    let (replica, _) = bodies(5, "b", 900_000);
+    let paths =
+        ["User/ada/Body/b0", "User/ada/Body/b1", "User/ada/Body/b2", "User/ada/Body/b3", "User/ada/Body/b4"];
+    assert_eq!(replica.lookup(&lookup(&paths[..4])).found.len(), 4);
+    let too_large = replica.read(&lookup(&paths));
+    assert!(too_large.body.is_empty() && too_large.needs_room.is_some());
+}
+
+/// Follows the deferred keys of a transaction's lookup, and returns how many entities each reply had.
+fn follow_deferred(replica: &Replica, mut keys: Vec<pb::Key>) -> Result<Vec<usize>, String> {
+    let mut replies = Vec::new();
+    while !keys.is_empty() {
+        let read = Read::lookups(scope(), keys, None).map_err(|why| why.to_string())?.remove(0).1;
+        let body = replica.read(&read.in_parts()).body;
+        assert!(body.len() <= 4 << 20, "a reply has {} bytes", body.len());
+        let response = pb::LookupResponse::decode(body).unwrap();
+        replies.push(response.found.len());
+        keys = response.deferred;
+    }
+    Ok(replies)
+}
+
+#[test]
+fn a_reply_leaves_room_for_the_keys_that_it_defers() {
+    let name = ["n".repeat(1000).as_str(); 2].join("/Body/");
+    let (replica, keys) = bodies(1000, &name, 20_000);
+    assert_eq!(follow_deferred(&replica, keys).unwrap().iter().sum::<usize>(), 1000);
+}
+
+/// The Python client stops after 128 replies, and says nothing of the keys that are left.
+#[test]
+fn a_lookup_ends_within_the_replies_that_every_client_follows_or_is_refused() {
+    let (mut replica, mut keys) = bodies(1, "b", 1_000_000);
+    // All the entities share the memory of one row.
+    let (row, entity) =
+        replica.rows.0.first_key_value().map(|(row, entity)| (row.clone(), entity.clone())).unwrap();
+    let name = row.windows(2).rposition(|bytes| bytes == b"b0").unwrap();
+    for number in 1..600 {
+        let own = [&row[..name], format!("b{number}").as_bytes(), &row[name + 2..]].concat();
+        replica.rows.0.insert(own, entity.clone());
+        keys.push(key(&format!("User/ada/Body/b{number}")));
+    }
+    assert_eq!(follow_deferred(&replica, keys[..380].into()).unwrap().iter().sum::<usize>(), 380);
+    let refusal = follow_deferred(&replica, keys).map(|replies| replies.len()).unwrap_err();
+    assert!(refusal.contains("has taken 112 replies"), "{refusal}");
+}
+
+#[test]
+fn a_cursor_with_a_value_that_no_entity_can_have_is_refused() {
+    let mut replica = Replica::default();
+    replica.write([upsert("User/ada/Doc/mmmm", &[])]);
+    let docs = query("User/ada", "Doc", vec![], &[]);
+    let cursor = replica.batch(&docs).end_cursor;
+    let name = cursor.windows(4).rposition(|bytes| bytes == b"mmmm").unwrap();
+    let with_name = |length| {
+        let start_cursor = [&cursor[..name], &vec![b'm'; length], &cursor[name + 4..]].concat().into();
+        pb::Query { start_cursor, ..docs.clone() }
+    };
+    replica.read(&listing(&with_name(1500)));
+    assert!(Read::query(scope(), None, with_name(1_000_000), None).is_err());
+}

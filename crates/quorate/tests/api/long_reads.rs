@@ -1,0 +1,198 @@
+//! A query or a lookup that takes several replies shows one state of a group, or fails.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use quorate_entity::pb;
+use quorate_entity::pb::property_filter::Operator;
+use quorate_entity::pb::query_result_batch::MoreResultsType;
+use quorate_entity::pb::read_options::ReadConsistency::{self, Eventual, Strong};
+use quorate_entity::pb::value::ValueType;
+use quorate_lab::Fault;
+use tokio::task::JoinSet;
+use tonic::{Code, Status};
+
+use crate::Running;
+use crate::calls::{Client, code, key};
+use crate::expensive::{blob, filter, patiently, peak_memory, put, value};
+
+const MESSAGES: usize = 2500;
+
+async fn write(client: &Client, mutations: impl IntoIterator<Item = pb::Mutation>) {
+    let mutations = Vec::from_iter(mutations);
+    patiently(async || client.commit(None, &mutations).await).await.unwrap();
+}
+
+/// Gives every message the same `edition`, in one commit.
+async fn rewrite(client: &Client, edition: i64) {
+    let message = |number| put(&format!("ada/{number:04}"), value(ValueType::IntegerValue(edition)));
+    write(client, (0..MESSAGES).map(message)).await;
+}
+
+async fn batch(
+    client: &Client,
+    how: ReadConsistency,
+    start: &Bytes,
+    limit: Option<i32>,
+) -> Result<pb::QueryResultBatch, Status> {
+    let filter = Some(filter("__key__", Operator::HasAncestor, value(ValueType::KeyValue(key("ada")))));
+    client.run_with(how, pb::Query { filter, start_cursor: start.clone(), limit, ..Default::default() }).await
+}
+
+fn editions(batch: &pb::QueryResultBatch) -> BTreeSet<i64> {
+    let edition = |result: &pb::EntityResult| match result.entity.as_ref().unwrap().properties["a"].value_type
+    {
+        Some(ValueType::IntegerValue(edition)) => edition,
+        _ => unreachable!("only numbers are written"),
+    };
+    batch.entity_results.iter().map(edition).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked_for() {
+    let running = Running::start(|_| {}).await;
+    let (clients, mut edition) = (Vec::from_iter(running.nodes.iter().map(Client::plain)), 1);
+    rewrite(&clients[0], edition).await;
+    for (how, mut limit) in [(Strong, None), (Eventual, None), (Strong, Some(2400))] {
+        let expected = limit.map_or(MESSAGES, |limit| limit as usize);
+        // A snapshot read must find the messages too.
+        patiently(async || batch(&clients[0], Strong, &Bytes::new(), Some(1)).await).await.unwrap();
+        let (mut cursor, mut seen, mut count) = (Bytes::new(), BTreeSet::new(), 0);
+        for client in &clients {
+            let found = patiently(async || batch(client, how, &cursor, limit).await).await.unwrap();
+            seen.extend(editions(&found));
+            count += found.entity_results.len();
+            if found.more_results() != MoreResultsType::NotFinished {
+                break;
+            }
+            (cursor, limit) =
+                (found.end_cursor, limit.map(|limit| limit - found.entity_results.len() as i32));
+            edition += 1;
+            rewrite(&clients[4], edition).await;
+        }
+        assert_eq!((seen.len(), count), (1, expected), "{how:?} showed the editions {seen:?}");
+    }
+
+    // A new query from such a cursor is as fresh as it asks to be.
+    for (first, limit) in [(Strong, Some(50)), (Eventual, None)] {
+        let cursor = patiently(async || batch(&clients[0], first, &Bytes::new(), None).await)
+            .await
+            .unwrap()
+            .end_cursor;
+        edition += 1;
+        rewrite(&clients[0], edition).await;
+        let page = patiently(async || batch(&clients[0], Strong, &cursor, limit).await).await.unwrap();
+        assert_eq!(editions(&page), [edition].into());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_the_group_is_unchanged() {
+    let running = Running::start(|_| {}).await;
+    let (first, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
+    rewrite(&other, 1).await;
+    let cursor =
+        patiently(async || batch(&first, Strong, &Bytes::new(), None).await).await.unwrap().end_cursor;
+    let region = running.nodes[0].region;
+    running.demo.inject(Fault::Dark { region }).await.unwrap();
+    let next = patiently(async || batch(&other, Strong, &cursor, None).await).await.unwrap();
+    assert_eq!(editions(&next), [1].into());
+
+    rewrite(&other, 2).await;
+    match batch(&other, Strong, &cursor, None).await {
+        // On a busy machine, the first batch may have come from another region.
+        Ok(hedged) => assert_eq!(editions(&hedged), [1].into()),
+        Err(refusal) => assert_eq!(refusal.code(), Code::Unavailable, "{refusal}"),
+    }
+
+    // The bytes after the header say where the snapshot is. Without them it is as good as expired.
+    let mut expired = next.end_cursor.to_vec();
+    expired[10..34].fill(0);
+    let expired = Bytes::from(expired);
+    assert_eq!(code(patiently(async || batch(&other, Strong, &expired, None).await).await), Code::Aborted);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_transaction_that_was_begun_earlier_gets_the_keys_of_one_group_in_parts() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let paths = ["user/1", "user/2", "user/3", "user/4", "user/5"];
+    let keys = |paths: &[&str]| Vec::from_iter(paths.iter().map(|path| key(path)));
+    write(&client, paths.map(|path| put(path, blob(900_000)))).await;
+
+    let whole = patiently(async || client.lookup(keys(&paths[..4])).await).await.unwrap();
+    assert_eq!((whole.found.len(), whole.deferred.len()), (4, 0));
+    assert_eq!(code(patiently(async || client.lookup(keys(&paths)).await).await), Code::InvalidArgument);
+    let beginning = patiently(async || client.lookup_read_only(None, keys(&paths)).await).await;
+    assert_eq!(code(beginning), Code::InvalidArgument);
+    let mut left = keys(&[&paths[..], &["other"]].concat());
+    let refusal = loop {
+        match patiently(async || client.lookup(left.clone()).await).await {
+            Ok(reply) if reply.found.is_empty() && reply.deferred.len() == paths.len() => {
+                left = reply.deferred
+            }
+            answer => break code(answer),
+        }
+    };
+    assert_eq!(refusal, Code::InvalidArgument);
+
+    let begun =
+        patiently(async || client.lookup_read_only(None, keys(&["user"])).await).await.unwrap().transaction;
+    let read = async |keys: Vec<_>| {
+        patiently(async || client.lookup_read_only(Some(begun.clone()), keys.clone()).await).await.unwrap()
+    };
+    let first = read(keys(&paths)).await;
+    assert!(!first.deferred.is_empty());
+    write(&client, paths.map(|path| put(path, blob(1)))).await;
+    let found = first.found.into_iter().chain(read(first.deferred).await.found);
+    let is_old = Vec::from_iter(found.map(|result| result.entity.unwrap().properties["a"] == blob(900_000)));
+    assert_eq!(is_old, [true; 5]);
+}
+
+/// The client refuses a reply of over 4 MiB, and these keys alone have 1.4 MB.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lookup_of_many_groups_leaves_room_for_the_keys_that_it_defers() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let paths = Vec::from_iter((0..1000).map(|n| format!("{}/{n}{}", n % 25, "u".repeat(1400))));
+    for some in paths.chunks(250) {
+        write(&client, some.iter().map(|path| put(path, blob(5000)))).await;
+    }
+    let (mut left, mut found) = (Vec::from_iter(paths.iter().map(|path| key(path))), 0);
+    while !left.is_empty() {
+        let reply = patiently(async || client.lookup(left.clone()).await).await.unwrap();
+        (left, found) = (reply.deferred, found + reply.found.len());
+    }
+    assert_eq!(found, paths.len());
+}
+
+/// No group's answer is large, but each lookup gathers 3.4 MB of them.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_small_answers_that_wide_lookups_gather_are_counted() {
+    let running = Running::start(|options| {
+        // With so few places, each lookup asks one group at a time, and they all advance side by side.
+        (options.partitions, options.settings) =
+            (Some(1), vec!["workers=1".into(), "max_requests=400".into()]);
+    })
+    .await;
+    let (client, node) = (Client::plain(&running.nodes[0]), running.nodes[0].pid.unwrap());
+    let groups = Vec::from_iter((0..220).map(|n| n.to_string()));
+    for some in groups.chunks(16) {
+        write(&client, some.iter().map(|group| put(group, blob(15_000)))).await;
+    }
+    let keys = Vec::from_iter(groups.iter().map(|group| key(group)));
+    patiently(async || client.lookup(keys.clone()).await).await.unwrap();
+    let (before, mut callers) = (peak_memory(node), JoinSet::new());
+    for client in [(); 20].map(|()| Client::plain(&running.nodes[0])).iter().cycle().take(300) {
+        let (client, keys) = (client.clone(), keys.clone());
+        callers.spawn(async move { code(client.lookup(keys).await) });
+    }
+    let codes = callers.join_all().await;
+    let growth = peak_memory(node) - before;
+    println!(
+        "{} lookups succeeded, and the node grew by {growth} MiB",
+        codes.iter().filter(|&&it| it == Code::Ok).count()
+    );
+    assert!(codes.contains(&Code::Ok) && !codes.contains(&Code::InvalidArgument), "{codes:?}");
+    assert!(growth < 500, "the node's peak memory grew by {growth} MiB");
+}

@@ -1,0 +1,75 @@
+"""What the Python client hands to its caller when a read takes several replies, while the mailbox is being written."""
+
+import contextlib
+import itertools
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from test_client import client, entity, regions, user  # noqa: F401
+
+MESSAGES = 5000
+
+
+@contextlib.contextmanager
+def busy(write):
+    """Starts twenty writes a second, whether or not the earlier ones have ended. It yields a way to wait for one more."""
+    stop, done = threading.Event(), threading.Semaphore(0)
+
+    def pace(pool):
+        for number in itertools.count(1):
+            if stop.wait(0.05):
+                return
+            pool.submit(write, number).add_done_callback(lambda future: future.cancelled() or future.exception() or done.release())
+
+    def await_a_write():
+        while done.acquire(blocking=False):
+            pass
+        assert done.acquire(timeout=120)
+
+    pool = ThreadPoolExecutor(8)
+    pacer = threading.Thread(target=pace, args=(pool,))
+    pacer.start()
+    try:
+        yield await_a_write
+    finally:
+        stop.set()
+        pacer.join()
+        pool.shutdown(cancel_futures=True)
+
+
+def mailbox(client, user, count):
+    keys = [client.key("Message", n, parent=user) for n in range(1, count + 1)]
+    client.put_multi([entity(key, edition=0) for key in keys])
+    return keys
+
+
+@pytest.mark.parametrize("how", [{}, {"eventual": True}, {"limit": MESSAGES - 1, "offset": 1}])
+def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, client, user, how):
+    keys = mailbox(client, user, MESSAGES)
+    client.get(keys[0])
+    marked = keys[1::999]
+    with busy(lambda number: regions[1].put_multi([entity(key, edition=number) for key in marked])) as await_a_write:
+        messages = []
+        for page in client.query(kind="Message", ancestor=user).fetch(**how).pages:
+            messages += page
+            await_a_write()
+    assert [message.key for message in messages] == keys[how.get("offset", 0) :]
+    assert len({message["edition"] for message in messages if message.key in marked}) == 1
+
+
+def test_a_large_lookup_in_a_busy_mailbox_shows_one_state(regions, client, user):
+    keys = [client.key("Part", n, parent=user) for n in range(1, 6)]
+    client.put_multi([entity(key, body=b"x" * 950_000) for key in keys[1:4]] + [entity(key, edition=0) for key in keys[::4]])
+    with busy(lambda number: regions[1].put_multi([entity(key, edition=number) for key in keys[::4]])):
+        for _ in range(20):
+            parts = client.get_multi(keys)
+            assert len(parts) == 5 and len({part["edition"] for part in parts if "edition" in part}) == 1
+
+
+def test_a_long_query_stops_at_its_end_cursor(client, user):
+    keys = mailbox(client, user, 2000)
+    query = client.query(kind="Message", ancestor=user)
+    first = query.fetch(limit=1200)
+    assert len(list(first)) == 1200
+    assert [message.key for message in query.fetch(end_cursor=first.next_page_token)] == keys[:1200]
