@@ -6,10 +6,12 @@
 
 **How it was fixed.** A replica that has asked every peer five times, and has been told that the slots are decided, records that in its acceptor state with the log's digest, and finishes
 its recovery. The record stands in for its votes as a head does. The replica refuses the group and goes on looking for it. We did not install a damaged copy instead, because that
-would destroy an older sound one, which the return of a region can make useful again. A move does not leave a group behind while the old node may have a better copy.
+would destroy an older sound one, which the return of a region can make useful again. A move does not leave a group behind while the old node may have a better copy,
+and it compares its first copy with three peers before it fences, since one peer may not know what is missing.
 
-**Which test shows it.** The scripts `damage/a_lost_group_holds_up_no_recovery`, `a_lost_group_holds_up_no_move` and `a_move_keeps_the_last_readable_copy`. The random runs require every shard to recover,
+**Which test shows it.** The scripts `damage/a_lost_group_holds_up_no_recovery`, `a_lost_group_holds_up_no_move`, `a_move_looks_beyond_a_peer_that_is_behind` and `a_move_keeps_the_last_readable_copy`. The random runs require every shard to recover,
 whatever groups are lost.
 
 **What the fix cost.** One byte in each stored acceptor state, and 40 in each group in memory. A lost group delays a recovery by about four seconds, stays in memory, and costs a small fetch every
 600 ms and a rare Prepare. A replica may now be in good standing without a group whose only sound copy is in a region that is away. It fetches the group when that region returns.
+A move in a shard with damage lists seven inventories in place of four, though none of the new ones while the replica is out of use.

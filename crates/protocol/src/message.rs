@@ -102,6 +102,8 @@ pub struct Claim {
     pub displaced: Vec<Holder>,
     /// As in [`ReplicaRecord::has_lost_writes`](crate::ReplicaRecord::has_lost_writes).
     pub has_lost_writes: bool,
+    /// As in [`ReplicaState::has_damage`](crate::ReplicaState::has_damage), up to a second ago.
+    pub has_damage: bool,
     /// The newest holder of each region's replica that the sender has heard of.
     pub table: Table,
     /// As in [`ReplicaRecord::served`](crate::ReplicaRecord::served).

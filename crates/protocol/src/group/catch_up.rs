@@ -92,6 +92,11 @@ impl CatchUp {
         self.missing.is_some() && self.misses >= STRANDED_AFTER && !self.is_repairing()
     }
 
+    /// Whether a repair has asked its sources as often, and has had nothing of use.
+    pub fn is_repair_in_vain(&self) -> bool {
+        self.is_repairing() && self.misses >= STRANDED_AFTER
+    }
+
     /// Begins, changes or ends a repair. It drops whatever is under way, because a repair takes pages that
     /// catching up would refuse.
     pub fn repair_from(&mut self, sources: RegionSet) {

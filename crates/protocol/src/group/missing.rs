@@ -119,6 +119,10 @@ impl Group {
     pub(super) fn review_stranding(&mut self, cx: &mut Cx) {
         let Some(missing) = self.catch_up.missing.as_ref().filter(|_| self.catch_up.is_stranded()) else {
             cx.env.backlog.stranded.remove(&self.id);
+            // A repair that finds no state far enough on holds its entries back, so it would keep its place for ever too.
+            if self.catch_up.is_repair_in_vain() && cx.replica.is_good() {
+                cx.env.backlog.note_applied(self.id, self.learner.heard);
+            }
             return;
         };
         let (furthest, futile) = (missing.furthest, missing.futile);

@@ -176,11 +176,12 @@ impl Host {
 
     /// Acts on a group's dispute, and lets the group follow if that stops it, or begins or ends its repair.
     pub(super) fn with_dispute(&mut self, group: GroupId, act: impl FnOnce(&mut Env, &Replica)) {
-        let Some(replica) = self.replicas.get(group.shard(self.env.settings.shards)) else { return };
+        let Some(replica) = self.replicas.get_mut(group.shard(self.env.settings.shards)) else { return };
         let state = |env: &Env| (env.disputes.stop(group), env.disputes.sources(group));
         let before = state(&self.env);
         act(&mut self.env, replica);
         if state(&self.env) != before {
+            replica.review_damage(&mut self.env);
             self.enter(group, Input::Poll);
         }
     }

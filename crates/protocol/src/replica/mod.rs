@@ -37,6 +37,8 @@ pub(crate) struct Replica {
     displaced: Vec<Holder>,
     /// As in [`ReplicaRecord::has_lost_writes`].
     has_lost_writes: bool,
+    /// What the claims say about damage.
+    claims_damage: bool,
     pub table: Table,
     /// As in [`ReplicaRecord::served`].
     served: Table,
@@ -85,6 +87,7 @@ impl Replica {
             handover: record.handover,
             displaced: record.displaced,
             has_lost_writes: record.has_lost_writes,
+            claims_damage: false,
             table: record.table,
             served: record.served,
             salvage: record.salvage,
@@ -362,6 +365,7 @@ impl Replica {
         let &Replica { status, handover, has_lost_writes, table, served, salvage, life, .. } = self;
         let displaced = self.displaced.clone();
         ShardMessage::Claim(Box::new(Claim {
+            has_damage: self.claims_damage,
             status,
             handover,
             displaced,
@@ -447,6 +451,19 @@ impl Replica {
         self.marks.len() + self.copies.len() + env.backlog.admitted.range(first..=last).count()
     }
 
+    fn has_damage(&self, env: &Env) -> bool {
+        let (first, last) = self.shard.bounds(env.settings.shards);
+        env.disputes.has_damage(first..=last) || self.stranded_groups(env) > 0
+    }
+
+    /// Tells the peers if the replica has come to lack a group, or no longer does.
+    pub fn review_damage(&mut self, env: &mut Env) {
+        if self.claims_damage != self.has_damage(env) {
+            self.claims_damage = !self.claims_damage;
+            self.announce(env);
+        }
+    }
+
     fn stranded_groups(&self, env: &Env) -> usize {
         let (first, last) = self.shard.bounds(env.settings.shards);
         env.backlog.stranded.range(first..=last).count()
@@ -471,9 +488,8 @@ impl Replica {
     }
 
     pub fn state(&self, env: &Env) -> ReplicaState {
-        let (first, last) = self.shard.bounds(env.settings.shards);
         ReplicaState {
-            has_damage: env.disputes.has_damage(first..=last) || self.stranded_groups(env) > 0,
+            has_damage: self.has_damage(env),
             status: self.status,
             handover: self.handover,
             occupant: self.table[env.me.region.index()],

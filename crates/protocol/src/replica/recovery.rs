@@ -36,6 +36,8 @@ pub(super) struct Recovery {
     begins_after: Seq,
     /// Whether the first, long copy has been made, or is not needed.
     warm: bool,
+    /// Whether a replica that is to displace another node has also compared its copy with enough peers' inventories.
+    has_surveyed: bool,
     /// How often each region's replica has held an attempt up. Those that have done so least are chosen first.
     pub stalls: [u8; REGIONS],
     /// A random number that names this attempt.
@@ -52,7 +54,8 @@ pub(super) struct Recovery {
 enum Step {
     /// Waits for enough peers.
     Gathering,
-    /// Copies from one peer before it fences anybody, so that the replica is out of use only briefly.
+    /// Copies from one peer before it fences anybody, so that the replica is out of use only briefly. A replica that moves
+    /// then does so a second time, from all the peers that it would count, if any of them has damage.
     Warming,
     Recording,
     /// Copies from every counted peer, while the grants of and to the old incarnation run out.
@@ -71,6 +74,7 @@ impl Recovery {
             salvage: None,
             begins_after: env.writer.open(),
             warm: false,
+            has_surveyed: false,
             stalls: [0; REGIONS],
             token: env.random.draw(),
             counted: Vec::new(),
@@ -87,6 +91,10 @@ impl Recovery {
     /// The holder that the replica is about to be in good standing as.
     pub fn ends_as(&self) -> Option<Holder> {
         self.drawn.filter(|_| self.is_ending())
+    }
+
+    fn is_about_to_displace(&self, replica: &Replica, me: NodeId) -> bool {
+        self.mandate.predecessor().is_some() && replica.holder(me.region) != Some(me)
     }
 
     fn may_replace(&self, holder: NodeId, me: NodeId) -> bool {
@@ -179,8 +187,7 @@ impl Replica {
 
     /// Whether the replica is yet to fence another node, whose disk counts as a copy until then.
     pub fn is_about_to_displace(&self, me: NodeId) -> bool {
-        self.recovery.as_ref().is_some_and(|recovery| recovery.mandate.predecessor().is_some())
-            && self.holder(me.region) != Some(me)
+        self.recovery.as_ref().is_some_and(|recovery| recovery.is_about_to_displace(self, me))
     }
 
     pub(super) fn on_recorded(&mut self, env: &Env, peer: NodeId, token: u64, grants: Grants) {
@@ -224,9 +231,10 @@ impl Replica {
         match recovery.step {
             Step::Gathering if env.writer.synced() < recovery.begins_after => {}
             Step::Gathering if !recovery.warm => self.begin_warming(env, recovery),
+            Step::Gathering if self.needs_survey(env, recovery) => self.begin_survey(env, recovery),
             Step::Gathering => self.begin_recording(env, recovery),
             Step::Warming if copied => {
-                recovery.warm = true;
+                recovery.has_surveyed = std::mem::replace(&mut recovery.warm, true);
                 recovery.counted.clear();
                 recovery.step = Step::Gathering;
             }
@@ -259,6 +267,22 @@ impl Replica {
         } else {
             // An old disk has little to copy, and a peer that is recovering itself is a poor source.
             recovery.warm = self.choose_counted(env, recovery).is_ok();
+        }
+    }
+
+    /// The peer that gave the first copy may itself lack slots of which the old node has the last readable copy. That must
+    /// come out while the old node still counts. Script: damage/a_move_looks_beyond_a_peer_that_is_behind
+    fn needs_survey(&self, env: &Env, recovery: &Recovery) -> bool {
+        !recovery.has_surveyed
+            && recovery.is_about_to_displace(self, env.me)
+            && self.claims.values().any(|claim| claim.has_damage)
+    }
+
+    fn begin_survey(&mut self, env: &mut Env, recovery: &mut Recovery) {
+        if let Ok(counted) = self.choose_counted(env, recovery) {
+            recovery.counted = counted;
+            recovery.pull_inventories();
+            recovery.step = Step::Warming;
         }
     }
 
@@ -345,7 +369,7 @@ impl Replica {
         let candidates = env.me.region.others().filter_map(|region| self.candidate(env, region));
         let good = candidates.filter(|(_, claim)| claim.status == ReplicaStatus::Good).map(|(node, _)| node);
         let good: Vec<NodeId> = good.collect();
-        let needed = if recovery.step == Step::Warming { 1 } else { MAJORITY };
+        let needed = if recovery.warm { MAJORITY } else { 1 };
         let mut is_held_up = false;
         for peer in &mut recovery.counted {
             let others = good.iter().filter(|&&node| node != peer.node);

@@ -5,7 +5,7 @@ use std::mem;
 use fastrand::Rng;
 use quorate_protocol::{
     Answer, Freshness, GroupId, Host, LeasePolicy, MAJORITY, REGIONS, RegionId, RegionSet, ReplicaStatus,
-    Report, Settings, Shard, Slot,
+    Report, Settings, Shard, Slot, Stop,
 };
 
 use super::Plan;
@@ -169,7 +169,9 @@ impl Healing<'_> {
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
             let copy = |node: Node| self.world.disk(node).groups.get(&group);
-            let can_catch_up = |node: Node| can_catch_up(self.world, group, node, &holders);
+            // A copy that was executed wrongly offers no digest against which votes could be checked.
+            let votes_count = stops.iter().all(|&stop| stop == Stop::Damaged);
+            let can_catch_up = |node: Node| can_catch_up(self.world, group, node, &holders, votes_count);
             let serves = |node: Node| self.world.host(node).is_some_and(|host| host.stop(group).is_none());
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
             if is_lost(self.world, group, RegionSet::ALL) {
@@ -300,12 +302,13 @@ fn keepers(world: &World, group: GroupId, regions: RegionSet) -> Vec<Node> {
 
 /// Whether the sources have the chosen entry of every slot that the node has not applied: in a log, or else in the vote of
 /// the highest ballot.
-fn can_catch_up(world: &World, group: GroupId, node: Node, sources: &[Node]) -> bool {
+fn can_catch_up(world: &World, group: GroupId, node: Node, sources: &[Node], votes_count: bool) -> bool {
     let copies = || sources.iter().filter_map(|&source| world.disk(source).groups.get(&group));
     let entries = world.oracle.logs.get(&group).into_iter().flat_map(|log| &log.entries);
     (1..).map(Slot).zip(entries).skip(world.disk(node).applied(group).0 as usize).all(
         |(slot, (chosen, _))| {
-            let votes = copies().flat_map(|copy| copy.undecided()).filter(|vote| vote.slot == slot);
+            let votes =
+                copies().flat_map(|copy| copy.undecided()).filter(|vote| vote.slot == slot && votes_count);
             copies().any(|copy| copy.has_logged(slot))
                 || votes.max_by_key(|vote| vote.ballot).is_some_and(|vote| vote.entry == *chosen)
         },
@@ -317,9 +320,9 @@ fn can_catch_up(world: &World, group: GroupId, node: Node, sources: &[Node]) -> 
 fn is_lost(world: &World, group: GroupId, regions: RegionSet) -> bool {
     let keepers = keepers(world, group, regions);
     world.oracle.damaged.contains(&group)
-        && !keepers
-            .iter()
-            .any(|&node| !world.disk(node).is_damaged(group) && can_catch_up(world, group, node, &keepers))
+        && !keepers.iter().any(|&node| {
+            !world.disk(node).is_damaged(group) && can_catch_up(world, group, node, &keepers, true)
+        })
 }
 
 fn gap(world: &World) -> Option<String> {
