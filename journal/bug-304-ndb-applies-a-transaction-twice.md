@@ -23,4 +23,5 @@ The check judges the code of every `Rollback` of a write.
 
 ## The cost
 
-A transaction whose `Rollback` is shed under overload is not run again by its client.
+A transaction whose `Rollback` is shed under overload is not run again by its client. So each worker serves 64 of them at a time without
+admission (`a_full_node_still_rolls_back`).

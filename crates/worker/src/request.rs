@@ -61,7 +61,7 @@ pub struct CommitRequest {
     pub group: GroupId,
     /// The transaction.
     pub txn: Txn,
-    /// Whether the transaction has waited for admission already, with a read for update.
+    /// Whether the transaction has waited for admission already, with a read for update or with its referral.
     pub is_prepaid: bool,
     /// The outcome may lack those of its mutations' results that take more bytes than this.
     pub max_result_bytes: usize,

@@ -61,7 +61,7 @@ def by_sum(client, counter):
 
 
 @pytest.mark.parametrize("begin_later", [False, True])
-@pytest.mark.parametrize("read", [by_get, by_query, by_sum])
+@pytest.mark.parametrize("read", [by_get, by_large_get, by_query, by_sum])
 def test_no_update_is_lost(read, begin_later):
     client = datastore.Client(project="demo")
     counter = client.key("User", uuid.uuid4().hex, "Counter", 1)

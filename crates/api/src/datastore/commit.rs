@@ -35,9 +35,10 @@ const WHOLE_ATTEMPT: Duration = Duration::from_secs(4);
 /// Where a commit comes from.
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
-    /// A transaction that has waited for admission at its replica already, with a read for update.
-    TransactionThatRead,
-    TransactionThatDidNotRead,
+    /// A transaction that has waited for admission already, with its referral.
+    ReferredTransaction,
+    /// One that has neither read nor written anything.
+    EmptyTransaction,
     /// A call that names no transaction.
     SingleCall,
 }
@@ -149,7 +150,7 @@ impl Call<'_> {
             } else {
                 commit.into_txn()
             };
-            let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::TransactionThatRead);
+            let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             match source {
                 Source::SingleCall => commit_patiently(&router, request, deadline).await,
@@ -188,18 +189,14 @@ impl Call<'_> {
         };
         self.drop_snapshot(&open);
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
-        let group = match written.or(open.group) {
+        let (group, source) = match written.or(open.group) {
             Some(group) => {
                 self.pass_fence(handle, group, open.referral).await.inspect_err(|_| abandon())?;
-                group
+                (group, Source::ReferredTransaction)
             }
-            None => self.fence_group(handle),
+            None => (self.fence_group(handle), Source::EmptyTransaction),
         };
         let now = self.stamp().await.inspect_err(|_| abandon())?;
-        let source = match open.snapshot {
-            Some(_) => Source::TransactionThatRead,
-            None => Source::TransactionThatDidNotRead,
-        };
         // Reads of one current state need no check, unless something is written because of them.
         let observed = if mutations.is_empty() { ReadSet::default() } else { open.observed };
         let bytes = observed.size() + size;

@@ -48,11 +48,11 @@ impl Call<'_> {
     }
 
     /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so the
-    /// commit seldom has to wait, and other writers get no more time to come between the two.
-    pub(super) fn refer(&self, handle: Handle, group: GroupId) -> Referral {
+    /// commit seldom has to wait, and other writers get no more time to come between the two. It
+    /// `is_prepaid` if the transaction has been admitted at its group already, so that a refusal would waste that.
+    pub(super) fn refer(&self, handle: Handle, group: GroupId, is_prepaid: bool) -> Referral {
         let txn = Txn { tenant: self.tenant, ..Commit::refer(handle.id, handle.begun, group).into_txn() };
-        let request =
-            CommitRequest { group: self.fence_group(handle), txn, is_prepaid: true, max_result_bytes: 0 };
+        let request = CommitRequest { group: self.fence_group(handle), txn, is_prepaid, max_result_bytes: 0 };
         let (router, deadline) = (self.router.clone(), Instant::now() + REFERRAL_TIMEOUT);
         AbortOnDropHandle::new(tokio::task::spawn_local(
             async move { router.commit(request, deadline).await },
@@ -66,16 +66,17 @@ impl Call<'_> {
         group: GroupId,
         earlier: Option<Referral>,
     ) -> Result<(), Status> {
+        let has_read = earlier.is_some();
         let outcome = async {
             if let Some(earlier) = earlier {
-                // A failure of some time ago says nothing about now.
+                // A failure of some time ago says nothing about now, and nor does the refusal of new work.
                 let is_old = earlier.is_finished();
                 match earlier.await.expect("only dropping a referral ends it") {
-                    Err(_) if is_old => {}
+                    Err(error) if is_old || matches!(error, Error::Overloaded { .. }) => {}
                     answer => return answer,
                 }
             }
-            self.refer(handle, group).await.expect("only dropping a referral ends it")
+            self.refer(handle, group, has_read).await.expect("only dropping a referral ends it")
         };
         let outcome = tokio::time::timeout_at(self.deadline.into(), outcome).await;
         match outcome.unwrap_or(Err(Error::Deadline { sent: false })) {

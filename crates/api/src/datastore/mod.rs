@@ -27,6 +27,7 @@ use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
+use tokio::sync::Semaphore;
 use tonic::Status;
 
 use crate::auth::{Access, Keeper, Pass};
@@ -46,6 +47,10 @@ const ORDINARY_BYTES: usize = 16 << 10;
 /// A call that holds more than this is counted by the whole node. It may need more than one worker's part of the
 /// memory, and must not push that worker's ordinary calls out.
 const LARGE_CALL_BYTES: usize = 256 << 10;
+/// So many small calls of `Rollback` may be in progress at a worker without admission. A refusal would keep its
+/// client from running the transaction again, and most of them only free memory.
+const RESERVED_ROLLBACKS: usize = 64;
+const MAX_ROLLBACK_BYTES: usize = 1 << 10;
 /// A call that has many groups starts this many, and then lets other calls have the thread.
 const GROUPS_PER_SLICE: usize = 8;
 
@@ -63,6 +68,7 @@ pub struct Datastore {
     workers: PerWorker<Datastore>,
     transactions: RefCell<Table>,
     ids: ids::Stock,
+    places_for_rollbacks: Semaphore,
     /// Judges the tokens of calls that other nodes pass on, if this node takes tokens.
     keeper: Option<Arc<Keeper>>,
 }
@@ -102,8 +108,9 @@ impl Datastore {
         node.routers().derive(move |router, workers| {
             let (node, ids) = (shared.clone(), ids::Stock::default());
             let transactions = RefCell::new(Table::new(workers.workers()));
+            let (keeper, places_for_rollbacks) = (keeper.clone(), Semaphore::new(RESERVED_ROLLBACKS));
             let datastore =
-                Rc::new(Datastore { node, router, workers, transactions, ids, keeper: keeper.clone() });
+                Rc::new(Datastore { node, router, workers, transactions, ids, places_for_rollbacks, keeper });
             tokio::task::spawn_local(datastore.clone().keep_expiring());
             datastore
         })
@@ -147,10 +154,15 @@ impl Datastore {
             let request =
                 Request::new(Class::Call, tenant).holding(bytes.len().min(LARGE_CALL_BYTES)).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
-            let permit = admission
-                .admit(request.by(deadline - DELIVERY))
-                .await
-                .map_err(|why| refusal(&self.router, why))?;
+            let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
+            let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
+            let permit = match reserved {
+                Some(_) => None,
+                None => {
+                    let admitted = admission.admit(request.by(deadline - DELIVERY)).await;
+                    Some(admitted.map_err(|why| refusal(&self.router, why))?)
+                }
+            };
             self.node.check_open().map_err(failed_harmlessly)?;
             Box::pin(self.serve(Incoming { method, library, bytes, tenant, deadline }, pass, permit)).await
         };
@@ -162,7 +174,7 @@ impl Datastore {
         self: &Rc<Self>,
         call: Incoming,
         pass: Option<&Pass>,
-        mut permit: Permit,
+        mut permit: Option<Permit>,
     ) -> Result<Message, Status> {
         let (&Incoming { method, ref bytes, tenant, deadline, .. }, worker) = (&call, self.router.worker());
         let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
@@ -181,7 +193,9 @@ impl Datastore {
             let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant))?;
             count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
-        if large_call.is_none() && prepared.size > ORDINARY_BYTES {
+        if let Some(permit) =
+            permit.as_mut().filter(|_| large_call.is_none() && prepared.size > ORDINARY_BYTES)
+        {
             permit.grow(prepared.size).map_err(|why| refusal(&self.router, why))?;
         }
         // The body may have taken minutes to arrive, and the call may have waited to be admitted since.
@@ -198,7 +212,7 @@ impl Datastore {
                 };
                 self.workers.call(keeper, execute).await?
             }
-            _ => self.execute(call, prepared, pass, Some(permit)).await?,
+            _ => self.execute(call, prepared, pass, permit).await?,
         };
         // A read may have waited for seconds, and what it found may be newer than a revocation.
         pass.filter(|_| method.reads()).map_or(Ok(()), Pass::recheck)?;

@@ -72,7 +72,7 @@ impl Call<'_> {
         let open = self.transactions.borrow_mut().touch(handle.id, uptime()).map(|open| {
             if reads.is_empty() && open.group.is_none() {
                 open.group = Some(group);
-                open.referral = (!handle.read_only).then(|| self.refer(handle, group));
+                open.referral = (!handle.read_only).then(|| self.refer(handle, group, false));
             }
             (reads.is_empty() && open.group == Some(group)).then(|| open.first_read.clone())
         });

@@ -93,3 +93,24 @@ async fn a_read_that_names_a_transaction_and_asks_for_a_new_one_stays_in_the_nam
         assert_eq!(code(client.commit(Some(&transaction), &[add(method, 1)]).await), Code::Aborted);
     }
 }
+
+/// Go's and Python's clients would ask for the deferred keys in a second transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lookup_that_begins_a_transaction_defers_nothing() {
+    let running = Running::start(|_| {}).await;
+    let (node, mut request) = (&running.nodes[0], field(1, &begin()));
+    for number in 1..=6 {
+        let value_type = Some(ValueType::BlobValue(vec![0; 800_000].into()));
+        let body = pb::Value { value_type, exclude_from_indexes: true, meaning: 0 };
+        let key = key(&format!("mailbox/{number}"));
+        request.extend(field(3, &key.encode_to_vec()));
+        let entity = pb::Entity { key: Some(key), properties: [("body".into(), body)].into() };
+        let put =
+            pb::Mutation { operation: Some(pb::mutation::Operation::Upsert(entity)), ..Default::default() };
+        Client::plain(node).commit(None, &[put]).await.unwrap();
+        match post(node, "lookup", "", &request).await {
+            Ok(reply) => assert_eq!(pb::LookupResponse::decode(reply).unwrap().found.len(), number),
+            Err(refusal) => assert!(number > 3 && refusal.code() == Code::InvalidArgument, "{refusal}"),
+        }
+    }
+}

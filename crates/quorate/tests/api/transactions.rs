@@ -262,3 +262,35 @@ async fn no_setting_lets_a_transaction_read_without_a_majority() {
         DemoOptions { settings: vec!["optimistic_reads=true".into()], ..DemoOptions::new(dir.path()) };
     assert!(ChildDemo::start(BINARY.as_ref(), &options).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_node_still_rolls_back() {
+    let running = Running::start(|options| {
+        (options.partitions, options.settings) = (Some(1), vec!["max_requests=16".into()]);
+    })
+    .await;
+    let (client, mut transactions) = (Client::plain(&running.nodes[0]), Vec::new());
+    for _ in 0..40 {
+        transactions.push(client.begin().await.unwrap());
+    }
+    running.demo.inject(Fault::Dark { region: running.nodes[0].region }).await.unwrap();
+    let (mut crowd, (filled, mut is_full)) = (JoinSet::new(), tokio::sync::watch::channel(false));
+    for _ in 0..100 {
+        let (client, filled) = (client.clone(), filled.clone());
+        crowd.spawn(async move {
+            loop {
+                if client.get(None, "counter").await.is_err_and(|it| it.message().contains("limit: call/")) {
+                    filled.send_replace(true);
+                }
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        });
+    }
+    tokio::time::timeout(Duration::from_secs(60), is_full.wait_for(|&is_full| is_full))
+        .await
+        .unwrap()
+        .unwrap();
+    for transaction in &transactions {
+        client.rollback(transaction).await.unwrap();
+    }
+}
