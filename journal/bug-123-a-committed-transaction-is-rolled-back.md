@@ -31,6 +31,20 @@ The check's `call-orders` no longer excuses anything.
 
 ## The cost
 
-Every read-write transaction that reads or commits takes a second entry in a log, and a second outcome that is kept for half an hour. One
-that has not read waits a round trip longer, and so may one whose read was quicker than the referral. A commit without mutations now needs a
-majority. A project has up to eight hidden groups for each node.
+Every read-write transaction that reads or commits takes a second entry in a log, and a second outcome that is kept for half an hour. The
+referral overlaps with the transaction's reads, but a read under a lease takes no time, so a quick transaction now takes two round trips. A
+commit without mutations needs a majority. A project has up to eight hidden groups for each node. Commits without a transaction id cost
+nothing more.
+
+These are medians of 30 transactions of one client in us-east, on the demo:
+
+| | Before | After |
+|---|---|---|
+| Read, and write | 70 ms | 137 ms |
+| Only write | 69 ms | 135 ms |
+| Read, and commit nothing | 1 ms | 134 ms |
+
+In one run of `quorate bench hot --seconds 10`, the median of 80 bookings a second rose from 102 to 143 ms, and their p99 stayed near 300.
+Of 80 conflicting updates a second, 12.5 got done instead of 14.8.
+
+The figures for transactions in [the results](../docs/results.md) were measured before this change.

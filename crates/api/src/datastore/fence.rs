@@ -47,8 +47,8 @@ impl Call<'_> {
         GroupId(id)
     }
 
-    /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so the
-    /// commit seldom has to wait, and other writers get no more time to come between the two. It
+    /// Sends the referral of a transaction that is open here, and does not wait. The first read does this, so that
+    /// it overlaps with the reads and the program's work, and gives other writers the least time to come between. It
     /// `is_prepaid` if the transaction has been admitted at its group already, so that a refusal would waste that.
     pub(super) fn refer(&self, handle: Handle, group: GroupId, is_prepaid: bool) -> Referral {
         let txn = Txn { tenant: self.tenant, ..Commit::refer(handle.id, handle.begun, group).into_txn() };
