@@ -11,8 +11,8 @@ before it is copied from. Only a disk with that name takes the salvage for its o
 that turns up cannot make a serving shard obsolete. A salvage of the map also skips a million versions, so that a lost disk's map cannot pass for the
 newest; no test shows that part.
 
-One narrow case is left. A survivor that is cut off between being copied from and hearing that the salvage has ended, and then meets a lost disk
-first, can fetch from that disk.
+A survivor may be cut off between being copied from and hearing that the salvage has ended, and then meet a lost disk first. It gives the name up at
+that moment, and so stays out too (the script `a_survivor_that_meets_a_lost_disk_first_stays_out`).
 
 **The test.** `a_lost_disk_that_knows_later_incarnations_than_the_salvage_stays_out`, the scripts `a_lost_disk_with_later_incarnations_stays_out` and
 `two_salvages_with_one_number_do_not_mix`, and `sim/tests/salvage.rs`.

@@ -110,6 +110,8 @@ pub struct Claim {
     pub served: Table,
     /// The last salvage that the node knows of. Nodes that differ in this do not count each other.
     pub salvage: Option<Salvage>,
+    /// As in [`ReplicaRecord::enlisted`](crate::ReplicaRecord::enlisted).
+    pub enlisted: Vec<u64>,
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,

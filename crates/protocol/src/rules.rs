@@ -81,6 +81,8 @@ rules! {
     SalvageCoversOneLoss,
     /// A disk that had no part in a salvage is never used again for that shard.
     ObsoleteDiskStaysOut,
+    /// A disk that meets a lost one before it has heard that the salvage has ended is no longer part of it.
+    LostDiskEndsEnlistment,
     /// A salvage also copies from the nodes that have been superseded, and still have their votes.
     SalvageUsesEveryCopy,
     /// A node that a recovering peer takes for the holder of a replica answers for it, whatever the shard map says.

@@ -47,6 +47,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
         ObsoleteDiskStaysOut => ("recovery/two_salvages_with_one_number_do_not_mix", LOST),
+        LostDiskEndsEnlistment => {
+            ("recovery/a_survivor_that_meets_a_lost_disk_first_stays_out", Some("agreement"))
+        }
         SalvageUsesEveryCopy => ("recovery/a_salvage_uses_the_copy_of_a_superseded_node", LOST),
         ProofOutlastsAStart => ("recovery/a_second_start_does_not_erase_the_proof", LOST),
         // Without it the shard stops, which breaks no promise that a script checks.

@@ -5,6 +5,7 @@
 //! so it counts, in a range of its own.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use std::time::{Duration, Instant};
 use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Scope, pb};
-use quorate_protocol::{GroupId, TxnId};
+use quorate_protocol::{GroupId, Salvage, TxnId};
 use tokio::sync::Mutex;
 use tonic::Status;
 
@@ -26,6 +27,8 @@ const RANDOM: i64 = 1 << 52;
 const COUNTED: i64 = 1 << 51;
 /// How many ids a worker takes from the counter at once. It loses the rest of them when it stops.
 const BLOCK: i64 = 1 << 20;
+/// How many blocks a salvage passes over. No id comes twice unless a cluster takes half as many, or has 32 salvages.
+const SALVAGE_STEP: i64 = 1 << 26;
 /// The group that holds the counter. No key hashes to it.
 const COUNTER: GroupId = GroupId(*b"quorate id count");
 /// How long to wait behind a call that is fetching a block.
@@ -85,6 +88,7 @@ impl Call<'_> {
     async fn take_block(&self) -> Result<Range<i64>, Status> {
         let increment =
             Mutation::new(Scope::new("quorate", "").map_err(invalid)?, increment(), || 0).map_err(invalid)?;
+        let salvage = self.last_salvage().await?;
         let committed = self.commit_blind(TxnId(unguessable()), COUNTER, vec![increment]).await;
         let committed = committed
             .map_err(|status| Status::unavailable(format!("no ids were allocated: {}", status.message())))?;
@@ -93,19 +97,37 @@ impl Call<'_> {
         let Some(ValueType::IntegerValue(count)) = count else {
             return Err(Status::internal("the counter of ids is damaged."));
         };
-        block(self.node.config().cluster.id.as_bytes(), count).ok_or_else(|| {
+        if self.last_salvage().await? != salvage {
+            return Err(Status::unavailable(
+                "no ids were allocated: their counter has just been salvaged. Try again.",
+            ));
+        }
+        block(self.node.config().cluster.id.as_bytes(), salvage, count).ok_or_else(|| {
             Status::failed_precondition(
                 "this cluster has allocated all of its ids. Use incomplete keys in commits.",
             )
         })
     }
+
+    async fn last_salvage(&self) -> Result<Option<Salvage>, Status> {
+        let (membership, shard) = (self.node.membership().clone(), self.node.shard_of(COUNTER));
+        let deadline = self.deadline;
+        let asking = self.node.control().spawn(async move { membership.last_salvage(shard, deadline).await });
+        let refusal = |why: &dyn Display| Status::unavailable(format!("no ids were allocated: {why}"));
+        asking.await.map_err(|error| refusal(&error))?.map_err(|error| refusal(&error))
+    }
 }
 
 /// The ids of the block that a cluster takes as its `count`th. There is none once it has taken them all.
-fn block(cluster: &[u8], count: i64) -> Option<Range<i64>> {
+///
+/// A salvage may set the counter back, while the blocks that it had counted are still in use. So each salvage moves
+/// all later blocks far on. Its name moves them a little too, since two salvages can have one number.
+fn block(cluster: &[u8], salvage: Option<Salvage>, count: i64) -> Option<Range<i64>> {
     let blocks = COUNTED / BLOCK;
     // Each cluster starts somewhere else, so that data can be moved from one to another.
-    let first = COUNTED + (scatter(&[cluster]) % blocks + count % blocks) % blocks * BLOCK;
+    let moved = salvage
+        .map_or(0, |it| i64::from(it.number) * SALVAGE_STEP + (it.name >> 1) as i64 % (SALVAGE_STEP / 2));
+    let first = COUNTED + (scatter(&[cluster]) % blocks + moved + count % blocks) % blocks * BLOCK;
     (1..=blocks).contains(&count).then_some(first..first + BLOCK)
 }
 
@@ -129,7 +151,7 @@ mod tests {
     #[test]
     fn the_counter_of_ids_ends_instead_of_beginning_again() {
         let last = COUNTED / BLOCK;
-        assert_ne!(block(b"cluster", last).unwrap(), block(b"cluster", 1).unwrap());
-        assert_eq!(block(b"cluster", last + 1), None);
+        assert_ne!(block(b"cluster", None, last).unwrap(), block(b"cluster", None, 1).unwrap());
+        assert_eq!(block(b"cluster", None, last + 1), None);
     }
 }

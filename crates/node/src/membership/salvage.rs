@@ -8,9 +8,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select_all};
 use quorate_cluster::{Census, ClusterMap, Damage, LostShard, SYSTEM_GROUP};
-use quorate_protocol::{NodeId, Shard};
+use quorate_protocol::{NodeId, RegionId, Salvage, Shard};
 
 use super::Membership;
 use super::census::SILENT_AFTER;
@@ -57,6 +57,23 @@ impl Membership {
             tokio::spawn(self.clone().write_the_map_back());
         }
         Ok(lost)
+    }
+
+    /// The last salvage of a shard, according to the first of its replicas that is in good standing with a majority.
+    pub async fn last_salvage(&self, shard: Shard, deadline: Instant) -> Result<Option<Salvage>, Error> {
+        let map = self.map();
+        let ask = async |node| loop {
+            let census = self.census([node], SILENT_AFTER).await;
+            if let Some(replica) = census.replica(node, shard).filter(|replica| replica.is_confirmed) {
+                return replica.salvage;
+            }
+            tokio::time::sleep(TRY_AGAIN_AFTER).await;
+        };
+        let nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
+        let first = select_all(nodes.map(|node| Box::pin(ask(node))));
+        let why = || format!("no replica of shard {} is in good standing with a majority", shard.0);
+        let answer = tokio::time::timeout_at(deadline.into(), first).await;
+        answer.map(|(salvage, ..)| salvage).map_err(|_| Error::Unavailable { why: why(), sent: false })
     }
 
     /// Stores this node's copy of the map as soon as its shard is back, if the salvaged one is older.

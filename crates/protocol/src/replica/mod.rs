@@ -45,6 +45,8 @@ pub(crate) struct Replica {
     salvage: Option<Salvage>,
     /// As in [`ReplicaRecord::enlisted`].
     enlisted: Vec<u64>,
+    /// The lives that the peers had when this process last enlisted.
+    enlisted_among: Vec<u64>,
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
     /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
@@ -92,6 +94,7 @@ impl Replica {
             served: record.served,
             salvage: record.salvage,
             enlisted: record.enlisted,
+            enlisted_among: Vec::new(),
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,
             life: env.random.draw(),
@@ -236,6 +239,7 @@ impl Replica {
             }
             return;
         }
+        self.review_enlistment(env, peer, &claim);
         let table = claim.table;
         let (theirs, ours) = (table[env.me.region.index()], self.table[env.me.region.index()]);
         self.has_been_doubled |=
@@ -373,6 +377,7 @@ impl Replica {
             table,
             served,
             salvage,
+            enlisted: self.enlisted.clone(),
             life,
         }))
     }

@@ -313,6 +313,9 @@ impl Replica {
         table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
         recovery.salvage = self.salvage_to_make(env, recovery, &counted);
+        if let Some(name) = recovery.salvage {
+            self.enlist(env, name);
+        }
         recovery.counted = counted;
         // The mandate is used up. Two nodes that each kept one against the other would fence each other for
         // ever.

@@ -96,6 +96,21 @@ impl Replica {
         if !self.enlisted.contains(&name) && !self.has_had(name) {
             self.enlisted.drain(..(self.enlisted.len() + 1).saturating_sub(MAX_ENLISTED));
             self.enlisted.push(name);
+            self.enlisted_among = self.claims.values().map(|claim| claim.life).collect();
+            self.save(env);
+        }
+    }
+
+    /// Leaves the salvages that a holder with data of its own has no part in. That is a lost disk, whose history this
+    /// replica is about to take in. Such a salvage has either failed, or has ended without this replica's knowledge.
+    /// Script: recovery/a_survivor_that_meets_a_lost_disk_first_stays_out
+    pub(super) fn review_enlistment(&mut self, env: &mut Env, peer: NodeId, claim: &Claim) {
+        let is_another_disk = self.holder(peer.region) == Some(peer)
+            && claim.status != ReplicaStatus::Recovering { blank: true }
+            && !self.enlisted_among.contains(&claim.life)
+            && !Rule::LostDiskEndsEnlistment.is_off();
+        if is_another_disk && self.enlisted.extract_if(.., |name| !claim.enlisted.contains(name)).count() > 0
+        {
             self.save(env);
         }
     }

@@ -75,6 +75,18 @@ impl Client {
         Ok(reply.found.into_iter().filter_map(|found| found.entity).collect())
     }
 
+    /// One new id for a mark.
+    pub async fn allocate_id(&self) -> Result<pb::Key> {
+        let mut incomplete = key(&[("Tally", 1), ("Mark", 1)]);
+        incomplete.path[1].id_type = None;
+        let request = pb::AllocateIdsRequest {
+            project_id: PROJECT.into(),
+            keys: vec![incomplete],
+            ..Default::default()
+        };
+        Ok(self.0.clone().allocate_ids(request).await?.into_inner().keys.remove(0))
+    }
+
     pub async fn begin(&self) -> Result<prost::bytes::Bytes> {
         let request = pb::BeginTransactionRequest { project_id: PROJECT.into(), ..Default::default() };
         Ok(self.0.clone().begin_transaction(request).await?.into_inner().transaction)

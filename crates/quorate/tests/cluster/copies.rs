@@ -89,6 +89,27 @@ async fn a_lost_disk_that_knows_later_incarnations_than_the_salvage_stays_out() 
     assert_eq!(nodes[1].count(1).await, count);
 }
 
+/// Bug 268. The salvage gives up every increment of the counter.
+#[tokio::test]
+async fn no_id_is_allocated_again_after_a_salvage() {
+    let mut nodes = cluster().await;
+    let mut ids = Vec::new();
+    let mut allocate = async |node: &Machine| {
+        let is_new = async || node.client().allocate_id().await.map(|id| ids.push(id)).is_ok();
+        eventually("an id is allocated", is_new).await;
+    };
+    kill(&mut nodes[3..]).await;
+    allocate(&nodes[0]).await;
+    kill(&mut nodes[..3]).await;
+    for node in &mut nodes[..3] {
+        node.wipe().await;
+    }
+    start(&mut nodes);
+    salvage(&nodes[4]).await;
+    allocate(&nodes[4]).await;
+    assert_ne!(ids[0], ids[1]);
+}
+
 /// Bug 257.
 #[tokio::test]
 async fn the_old_machines_of_three_nodes_that_have_moved_are_refused() {

@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use quorate_protocol::{
-    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId, ReplicaStatus, Shard,
-    Slot, Table,
+    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId, ReplicaRecord,
+    ReplicaStatus, Shard, Slot, Table,
 };
 
 use super::{Cue, World};
@@ -318,6 +318,16 @@ impl World {
     pub(super) fn needs_salvage(&self, shard: Shard) -> bool {
         self.awake().iter().any(|node| {
             self.host(node).and_then(|host| host.replica(shard)).is_some_and(|it| it.needs_salvage)
+        })
+    }
+
+    /// Whether the shard has had a salvage that this disk will never be part of. Until the node hears of that, it may
+    /// go on with the history that was given up.
+    pub(super) fn is_left_behind(&self, node: Node, group: GroupId) -> bool {
+        let record = |node| self.disk(node).replicas.get(&self.shard_of(group));
+        record(node).filter(|own| own.enlisted.is_empty()).is_some_and(|own| {
+            let number = |record: &ReplicaRecord| record.salvage.map(|salvage| salvage.number);
+            Nodes::ALL.iter().filter_map(record).any(|other| number(other) > number(own))
         })
     }
 

@@ -147,6 +147,8 @@ impl World {
         let Ok(done) = job.run(&Lent(RefCell::new(drive)));
         for change in drive.unsynced.range(before..).cloned().collect::<Vec<_>>() {
             match change {
+                Change::Apply(group, ..) | Change::Install(group, ..) if self.is_left_behind(node, group) => {
+                }
                 Change::Apply(group, entries, head, mistake) => {
                     self.oracle.misapplied.extend(mistake.map(|_| group));
                     let end = self.oracle.end(group);
