@@ -5,10 +5,11 @@
 **What caused it.** A repair holds new entries back, so that the state which it fetches is not older than its head. After 1,024 slots the replica declined to vote, and its repair still waited for
 the budget of catching up.
 
-**How it was fixed.** A repair that has begun to cost votes ignores the budget. That alone would still stop a large group for as long as its transfer takes. So once the group has needed the vote for
-six seconds, the replica passes over the entries that it holds, which puts them on its disk, and votes again until a fourth replica is back.
+**How it was fixed.** A repair that has begun to cost votes ignores the budget. That alone would still stop a large group for as long as its transfer takes. So once a leader has kept asking for the same vote for some
+seconds, the replica puts its repair off, passes over the entries that it holds, which puts them on its disk, and votes again. The repair begins anew when the group is calm, or
+another replica is back or sound. Our first version gave way only if exactly three replicas were in reach, which missed three repairs at once, and a fourth replica that is only slow.
 
-**Which test shows it.** The script `damage/a_repair_gives_way_to_a_group_that_needs_its_vote`.
+**Which test shows it.** The scripts `damage/a_repair_gives_way_to_a_group_that_needs_its_vote` and `damage/one_of_three_repairs_gives_way`.
 
-**What the fix cost.** A large, busy group waits about six seconds once, and keeps its damaged copy for as long as it stays busy and two regions stay dark. Repairs of busy groups can exceed the budget.
-If three replicas repair one busy group at once while all five are in reach, it still waits until the first of them has finished.
+**What the fix cost.** A large, busy group waits for five to twelve seconds, and keeps a damaged copy for as long as it stays busy and has no replica to spare. Repairs of busy groups can
+exceed the budget.

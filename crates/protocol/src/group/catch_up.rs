@@ -25,8 +25,6 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing to send, fetches are at least this far apart.
 const PAUSE: Duration = Duration::from_millis(200);
-/// A repair may keep a group from being written for this long.
-const GIVE_WAY_AFTER: Duration = Duration::from_secs(6);
 const PEERS: u32 = REGIONS as u32 - 1;
 /// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
 /// state.
@@ -55,8 +53,6 @@ pub(super) struct CatchUp {
     is_disputed: bool,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
-    /// Since when that repair has been in the way of a vote that the group needs.
-    needed_since: Option<Instant>,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
     pub missing: Option<Box<Missing>>,
 }
@@ -193,26 +189,11 @@ impl Group {
         self.fetch(cx, can_wait && !self.is_vote_needed(cx));
     }
 
-    /// Whether a repair holds the released entries back. Otherwise, in a busy group, every state that arrived would be older
-    /// than this replica's own. But a replica that holds too many cannot vote. If that stops the group for long, the
-    /// repair gives way until there is a replica to spare, and ends before then only if the group is calm.
-    /// Script: damage/a_repair_gives_way_to_a_group_that_needs_its_vote
-    pub(super) fn holds_entries_back(&mut self, cx: &Cx) -> bool {
-        if !self.catch_up.is_repairing() {
-            return false;
-        }
-        let is_needed = self.is_vote_needed(cx);
-        let since = &mut self.catch_up.needed_since;
-        let gives_way = since.is_some_and(|since| cx.now().since(since) > GIVE_WAY_AFTER);
-        let goes_on = is_needed || (gives_way && cx.reachable().count() <= MAJORITY);
-        *since = goes_on.then(|| since.unwrap_or(cx.now()));
-        !(gives_way && goes_on)
-    }
-
     /// With no replica to spare, nobody can write to the group until this one votes again. So it does not wait for the
     /// budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
     fn is_vote_needed(&self, cx: &Cx) -> bool {
-        self.learner.has_declined() && cx.reachable().count() == MAJORITY
+        let is_wanted = self.learner.wanted.is_some_and(|wanted| wanted.is_current(cx.now()));
+        self.learner.has_declined() && (is_wanted || cx.reachable().count() == MAJORITY)
     }
 
     fn fetch(&mut self, cx: &mut Cx, background: bool) {

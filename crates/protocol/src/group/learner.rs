@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::Group;
+use super::give_way::Wanted;
 use super::tally::{Instance, Instances, Tally};
 use crate::context::{Cx, Env};
 use crate::job::{Change, Work};
@@ -43,6 +44,8 @@ pub(super) struct Learner {
     held_bytes: usize,
     /// The last slot in which this replica has declined to vote, for want of room.
     declined: Slot,
+    /// Since when it has been asked again for such votes.
+    pub wanted: Option<Wanted>,
 }
 
 impl Learner {
@@ -58,6 +61,7 @@ impl Learner {
             slots: Instances::default(),
             held_bytes: 0,
             declined: Slot(0),
+            wanted: None,
         }
     }
 
@@ -137,6 +141,9 @@ impl Learner {
             env.count(Event::VoteDeclined);
             env.backlog.credit(entry.size());
             self.learn_of(slot);
+            if slot <= self.declined {
+                Wanted::note(&mut self.wanted, env.now);
+            }
             self.declined = self.declined.max(slot);
             return false;
         };
@@ -333,14 +340,15 @@ impl Group {
         }
     }
 
-    /// Starts the next job that changes the group's rows, unless one is running.
+    /// Starts the next job that changes the group's rows, unless one is running. A repair holds the entries
+    /// back. Otherwise, in a busy group, every state that arrived would be older than this replica's own.
     pub(super) fn write_next(&mut self, cx: &mut Cx) {
         if self.learner.is_writing {
             return;
         }
         if let Some(work) = self.take_page(cx) {
             cx.env.start(work);
-        } else if !self.learner.ready.is_empty() && !self.holds_entries_back(cx) {
+        } else if !self.learner.ready.is_empty() && !self.catch_up.is_repairing() {
             self.apply_ready(cx);
         } else {
             return;

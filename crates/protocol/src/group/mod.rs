@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod catch_up;
+mod give_way;
 mod learner;
 mod missing;
 mod placement;
@@ -15,6 +16,7 @@ mod turns;
 use std::time::Duration;
 
 use catch_up::CatchUp;
+use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
 use proposer::Proposer;
@@ -114,6 +116,8 @@ pub(crate) struct Group {
     queue: Queue,
     reads: Reads,
     catch_up: CatchUp,
+    /// Set while the repair of this replica's copy is put off, because the group needs its vote.
+    given_way: Option<GivenWay>,
     /// When a slot was last released, or there was last nothing to wait for.
     progressed: Instant,
     pub next_review: Instant,
@@ -129,6 +133,7 @@ impl Group {
             queue: Queue::default(),
             reads: Reads::default(),
             catch_up: CatchUp::default(),
+            given_way: None,
             progressed: now,
             next_review: now + REVIEW_EVERY,
         }
@@ -144,12 +149,13 @@ impl Group {
             queue,
             reads,
             catch_up,
+            given_way,
             progressed,
             next_review,
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        (*proposer, *queue, *reads, *catch_up) = Default::default();
+        (*proposer, *queue, *reads, *catch_up, *given_way) = Default::default();
     }
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
@@ -162,7 +168,7 @@ impl Group {
     pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        (is_settled && is_idle).then_some(&self.state)
+        (is_settled && is_idle && self.given_way.is_none()).then_some(&self.state)
     }
 
     /// Whether the group can be dropped from memory without a later load missing something.
@@ -321,7 +327,8 @@ impl Group {
             self.expire_reads(cx);
             self.expire_txns(cx);
         }
-        self.catch_up.repair_from(cx.env.disputes.sources(self.id));
+        let sources = self.repair_sources(cx);
+        self.catch_up.repair_from(sources);
         self.release(cx);
         self.write_next(cx);
         if cx.replica.is_good() {

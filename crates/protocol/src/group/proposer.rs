@@ -116,9 +116,15 @@ impl Sent {
 /// had time to answer.
 fn due(sent: Option<Sent>, cx: &Cx) -> RegionSet {
     let Some(Sent { at, epoch }) = sent else { return RegionSet::ALL };
-    let is_due = |&peer: &NodeId| {
-        cx.replica.has_come_since(peer.region, epoch) || cx.heard_since(peer, at) > SEND_AGAIN_AFTER
+    // The time starts anew for all once any is due, and the nearest peer always is first. So the others are due with it,
+    // unless they lag far behind. Script: health/a_distant_replica_is_asked_again_too
+    let has_waited = |span| move |peer: NodeId| cx.heard_since(peer, at) > span;
+    let span = if cx.replica.peers().any(has_waited(SEND_AGAIN_AFTER)) {
+        SEND_AGAIN_AFTER / 2
+    } else {
+        SEND_AGAIN_AFTER
     };
+    let is_due = |&peer: &NodeId| cx.replica.has_come_since(peer.region, epoch) || has_waited(span)(peer);
     cx.replica.peers().filter(is_due).map(|peer| peer.region).collect()
 }
 

@@ -378,6 +378,13 @@ impl Replica {
             let others = good.iter().filter(|&&node| node != peer.node);
             let owed = match recovery.inventories.iter().find(|pull| pull.peer == peer.node) {
                 _ if recovery.step == Step::Recording && peer.recorded.is_none() => Some(recovery.token),
+                // An attempt that counts all four waits until each is its region's holder.
+                _ if !peer.good
+                    && !peer.is_predecessor
+                    && self.holder(peer.node.region) != Some(peer.node) =>
+                {
+                    Some(recovery.token)
+                }
                 pull => pull.and_then(Pull::awaited),
             };
             let lags = !env.is_healthy(peer.node)
