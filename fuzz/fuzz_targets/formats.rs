@@ -122,7 +122,7 @@ fn read_damaged_log(damage: &[u8]) {
     for slot in (1..=SLOTS).map(Slot) {
         for (&group, state) in &mut states {
             let (digest_before, earlier) = (Digest::default(), state.pointers);
-            let applied = Applied { group, slot, entry: state.last_entry, digest_before, log_digest_before: 0, earlier };
+            let applied = Applied { group, slot, entry: state.last_entry, digest_before, digest: None, log_digest_before: 0, earlier };
             let mut records = [Logged::Entry(group, slot, entry(group, slot)), Logged::Applied(applied)];
             log.append(partition, &mut records, |record, at| {
                 positions.push(at);

@@ -256,9 +256,17 @@ impl Node {
     }
 
     /// See [`Host::overrule`](quorate_protocol::Host::overrule).
-    pub async fn overrule(&self, group: GroupId) -> Option<RegionSet> {
+    pub async fn overrule(&self, group: GroupId, time: u64) -> Option<u64> {
         let shard = self.shard_of(group);
-        self.workers.on_shard(shard, move |driver| driver.act(|host, now| host.overrule(now, group))).await
+        self.workers
+            .on_shard(shard, move |driver| driver.act(|host, now| host.overrule(now, group, time)))
+            .await
+    }
+
+    /// See [`Host::overruled`](quorate_protocol::Host::overruled).
+    pub async fn overruled(&self, group: GroupId, number: u64) -> Option<RegionSet> {
+        let shard = self.shard_of(group);
+        self.workers.on_shard(shard, move |driver| driver.look(|host, _| host.overruled(group, number))).await
     }
 
     /// Runs `work`, which may wait for the disk, after all the work that was given before it. The work is done even
@@ -288,6 +296,8 @@ impl Node {
             }
         };
         let _ = timeout(MAX_DRAIN, drained).await;
+        // The log then says what the last entries did, so the next start notices if they do anything else.
+        let _ = timeout(FAREWELL, self.workers.advance_counter()).await;
     }
 
     /// Returns when the disk has failed and looks usable again. Only a new process can use it:

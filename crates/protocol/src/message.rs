@@ -32,7 +32,9 @@ pub enum Message {
     /// Answers `AskHistory`.
     History { group: GroupId, token: u64, account: Account },
     /// An operator has chosen the sender's copy of the group, to replace the listener's.
-    Overrule(GroupId),
+    Overrule { group: GroupId, number: u64 },
+    /// Answers the `Overrule` with that number: the sender has stopped the group, durably.
+    Overruled { group: GroupId, number: u64 },
 }
 
 /// A heartbeat. Its answer shows that the peer is alive, passes barriers, and renews the sender's lease.

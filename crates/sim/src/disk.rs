@@ -24,6 +24,8 @@ pub struct Group {
     /// Zero, unless this copy, or one that it was taken from, has executed an entry wrongly. The rows stay
     /// right all the same, so that the oracle can go on checking everything else.
     pub mistake: Mistake,
+    /// If a restart would not repeat that mistake: the slot in which it was made, and the mistake before it.
+    passing: Option<(Slot, Mistake)>,
     pub installed: Slot,
     /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
     pub is_damaged: bool,
@@ -35,6 +37,8 @@ pub struct Group {
 
 /// No two wrong executions are wrong in the same way.
 pub type Mistake = u32;
+/// A mistake with this bit is not made again when the log is replayed.
+pub const PASSING: Mistake = 1 << 31;
 
 impl Group {
     pub fn has_logged(&self, slot: Slot) -> bool {
@@ -48,7 +52,7 @@ impl Group {
     fn history(&self) -> History {
         let earlier = self.log.iter().rev().map(|(_, digest, _)| *digest);
         let digests = std::iter::once(self.digest())
-            .chain(earlier)
+            .chain(earlier.take(self.head.applied.since(self.installed) as usize))
             .take(if self.is_damaged { 0 } else { History::MAX_DIGESTS })
             .collect();
         History { applied: self.head.applied, installed: self.installed, digests }
@@ -102,6 +106,9 @@ impl Image {
                     outcomes.extend(entry.txns[decided.len()..].iter().map(|_| None));
                     group.log.push_back((entry.clone(), group.digest(), group.log_digest));
                     group.log_digest = chain(group.log_digest, entry);
+                    if mistake.is_some_and(|mistake| mistake & PASSING != 0) {
+                        group.passing.get_or_insert((slot, group.mistake));
+                    }
                     group.mistake = mistake.unwrap_or(group.mistake);
                     group.head = group.head.after(entry);
                 }
@@ -116,6 +123,7 @@ impl Image {
                 (group.rows, group.head) = (rows.clone(), *head);
                 (group.mistake, group.installed) = (*mistake, head.applied);
                 (group.is_damaged, group.log_digest) = (false, *log_digest);
+                group.passing = None;
                 group.log.clear();
             }
             Change::Damage(group) => self.groups.entry(*group).or_default().is_damaged = true,
@@ -234,11 +242,31 @@ impl Drive {
             Drive { pages_installed: self.pages_installed, kept: std::mem::take(&mut self.kept), ..restored };
     }
 
-    /// Keeps only the last `keep` entries of each log, except in the groups that are known to be damaged.
+    /// Executes the log again, as a store does when it is opened. Where that gives another result, it keeps what the first
+    /// execution may have acknowledged, and stops the group.
+    pub fn replay(&mut self) {
+        let mut has_changed = false;
+        for (&id, group) in &mut self.durable.groups {
+            let Some((slot, mistake)) = group.passing.take().filter(|_| !group.is_damaged) else { continue };
+            self.kept.push((id, std::mem::replace(&mut group.mistake, mistake)));
+            group.installed = group.head.applied;
+            if !matches!(self.durable.stopped.get(&id), Some(Stop::Overruled(..))) {
+                self.durable.stopped.insert(id, Stop::Unrepeatable(slot));
+            }
+            has_changed = true;
+        }
+        if has_changed {
+            self.forget_unsynced();
+        }
+    }
+
+    /// Keeps only the last `keep` entries of each log, except in the groups that are known to be damaged. That takes a
+    /// checkpoint, after which no restart undoes a mistake.
     pub fn trim(&mut self, keep: usize) {
         let groups = self.visible.groups.values_mut().chain(self.durable.groups.values_mut());
         for group in groups.filter(|group| !group.is_damaged) {
             group.log.drain(..group.log.len().saturating_sub(keep));
+            group.passing = None;
         }
     }
 

@@ -3,11 +3,18 @@
 //! A copy that lost against the majority may still hold a write that only this node acknowledged. So its
 //! entities are saved in `diverged/` before anything replaces them, and only an operator deletes them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 
+use parking_lot::Mutex;
+use quorate_protocol::{Entry, GroupId, Slot, Stop};
+
+use crate::engine::layout;
 use crate::folder::Folder;
+use crate::parts::Parts;
 use crate::{Error, Result, View};
 
 const FOLDER: &str = "diverged";
@@ -27,25 +34,91 @@ fn write(data: &Folder, view: &View) -> Result<()> {
     if checksum.applied.0 == 0 {
         return Ok(());
     }
+    let name = format!("{group}-slot-{}-{:016x}", checksum.applied.0, checksum.rows);
+    let path = save(data, &name, |put| {
+        let mut written = Ok(());
+        view.scan_from(&[], &mut |row, entity| {
+            if quorate_entity::is_entity(row) {
+                written = put(entity);
+            }
+            if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        Ok(written?)
+    })?;
+    tracing::warn!(%group, file = %path.display(), "kept this node's copy of a group aside; `quorate diverged show` prints it");
+    Ok(())
+}
+
+/// Makes a durable file of the entities that `fill` puts in it.
+fn save(
+    data: &Folder,
+    name: &str,
+    fill: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<()>,
+) -> Result<PathBuf> {
     let folder = data.0.join(FOLDER);
-    let path = folder.join(format!("{group}-slot-{}-{:016x}.entities", checksum.applied.0, checksum.rows));
-    let partial = path.with_extension("partial");
+    let (path, partial) = (folder.join(format!("{name}.entities")), folder.join(format!("{name}.partial")));
     fs::create_dir_all(&folder)?;
     let mut file = BufWriter::new(File::create(&partial)?);
-    let mut written = Ok(());
-    view.scan_from(&[], &mut |row, entity| {
-        if quorate_entity::is_entity(row) {
-            let length = (entity.len() as u32).to_be_bytes();
-            written = file.write_all(&length).and_then(|()| file.write_all(entity));
-        }
-        if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    fill(&mut |entity| {
+        file.write_all(&(entity.len() as u32).to_be_bytes()).and_then(|()| file.write_all(entity))
     })?;
-    written?;
     file.into_inner().map_err(io::IntoInnerError::into_error)?.sync_all()?;
     fs::rename(&partial, &path)?;
     for folder in [&folder, &data.0] {
         File::open(folder)?.sync_all()?;
     }
-    tracing::warn!(%group, file = %path.display(), "kept this node's copy of a group aside; `quorate diverged show` prints it");
-    Ok(())
+    Ok(path)
+}
+
+/// The entries that a replay has executed with another result than they had the first time, by group.
+///
+/// The first results were only in memory, and are gone. What is left of any write that they acknowledged is its entry.
+#[derive(Default)]
+pub struct Unrepeated(Mutex<BTreeMap<GroupId, Entries>>);
+
+struct Entries {
+    first: Slot,
+    entries: Vec<Entry>,
+    /// Whether the group's copy is still what these entries left, and has not been replaced or deleted since.
+    is_present: bool,
+}
+
+impl Unrepeated {
+    /// Notes what `apply::replay` has returned for a slot.
+    pub fn note(&self, group: GroupId, slot: Slot, differing: Option<Entry>) {
+        let Some(entry) = differing else { return };
+        let mut groups = self.0.lock();
+        let found =
+            groups.entry(group).or_insert(Entries { first: slot, entries: Vec::new(), is_present: true });
+        found.entries.push(entry);
+        found.is_present = true;
+    }
+
+    /// Notes that some groups have been replaced or deleted.
+    pub fn note_gone(&self, is_gone: impl Fn(GroupId) -> bool) {
+        self.0.lock().iter_mut().for_each(|(&group, found)| found.is_present &= !is_gone(group));
+    }
+
+    /// Stops the groups, since nothing says which execution was the right one. An operator's order stands.
+    pub fn stop_groups(&self, parts: &Parts) {
+        for (&group, found) in self.0.lock().iter().filter(|(_, found)| found.is_present) {
+            let stopped = &mut parts.memory_of(group).metadata.stopped;
+            if !matches!(stopped.get(&group), Some(Stop::Overruled(..))) {
+                stopped.insert(group, Stop::Unrepeatable(found.first));
+            }
+        }
+    }
+
+    /// Saves the entities that the entries were asked to write, in the format of [`keep_aside`].
+    pub fn keep_aside(self, data: &Folder) -> Result<()> {
+        for (group, Entries { first, entries, .. }) in self.0.into_inner() {
+            let hash = entries.iter().fold(0, |hash, entry| layout::chain(hash, &layout::encode(entry)));
+            let path = save(data, &format!("{group}-writes-from-slot-{}-{hash:016x}", first.0), |put| {
+                let txns = entries.iter().flat_map(|entry| entry.txns.iter());
+                Ok(txns.flat_map(quorate_entity::proposed_entities).try_for_each(|entity| put(&entity))?)
+            })?;
+            tracing::error!(%group, file = %path.display(), "executing a group's log again gave another result than before; `quorate diverged show` prints the writes in question");
+        }
+        Ok(())
+    }
 }

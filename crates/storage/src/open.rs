@@ -68,8 +68,9 @@ fn reopen(folder: &Folder, tuning: &Tuning, options: &Options, lock: File) -> Re
         options,
     )?;
 
-    let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Fail)?;
+    let replay::Replayed { ending, failed, unrepeated } = replay::replay(&parts, cut, BadBlocks::Fail)?;
     ending.gap.or(failed.into_values().next()).map_or(Ok(()), Err)?;
+    unrepeated.keep_aside(folder)?;
     install::discard_staged(&parts, During::Replay, |_| true)?;
     drop_applied_votes(&parts)?;
     parts.indexer.load(&parts)?;

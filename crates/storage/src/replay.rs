@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use quorate_protocol::{Entry, GroupId, Partition};
 
 use crate::damage::mark::{self, During};
+use crate::diverged::Unrepeated;
 use crate::engine::layout;
 use crate::group::apply;
 use crate::maintenance::indexer;
@@ -29,6 +30,8 @@ pub struct Replayed {
     /// The groups in which an entry or a page could not be executed. Their later ones were left out, but their
     /// promises and votes were not.
     pub failed: BTreeMap<GroupId, Error>,
+    /// The entries that had another result than the first time.
+    pub unrepeated: Unrepeated,
 }
 
 /// A record that concerns one group, with its position, and with the entry that was logged for it, if any was.
@@ -37,11 +40,12 @@ type Step = (GroupId, Logged, Position, Option<Entry>);
 /// Replays the log from the cut of the checkpoint that `parts` was loaded from.
 pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed> {
     let (mut lanes, failed) = (<[Vec<Step>; THREADS]>::default(), Mutex::default());
+    let unrepeated = Unrepeated::default();
     let (mut wave_start, mut entry) = (cut.position, None);
     indexer::share_stored_catalog(parts)?;
     let ending = recover::read_from(&parts.log.segments, cut, bad_blocks, |record, at| {
         if at.0 - wave_start > WAVE_BYTES || matches!(record, Logged::Forget(_)) {
-            run(parts, &mut lanes, &failed)?;
+            run(parts, &mut lanes, &failed, &unrepeated)?;
             wave_start = at.0;
         }
         let partition = match record {
@@ -59,6 +63,7 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             }
             Logged::Forget(shard) => {
                 failed.lock().retain(|group: &GroupId, _| group.shard(parts.format.shards) != shard);
+                unrepeated.note_gone(|group| group.shard(parts.format.shards) == shard);
                 shard.partition(parts.format.partitions)
             }
             Logged::Replica(shard, _) => shard.partition(parts.format.partitions),
@@ -73,17 +78,25 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
         }
         Ok(())
     })?;
-    run(parts, &mut lanes, &failed)?;
-    Ok(Replayed { ending, failed: failed.into_inner() })
+    run(parts, &mut lanes, &failed, &unrepeated)?;
+    unrepeated.stop_groups(parts);
+    Ok(Replayed { ending, failed: failed.into_inner(), unrepeated })
 }
 
 /// Empties the lanes, each in order and on a thread of its own.
-fn run(parts: &Parts, lanes: &mut [Vec<Step>], failed: &Mutex<BTreeMap<GroupId, Error>>) -> Result<()> {
+fn run(
+    parts: &Parts,
+    lanes: &mut [Vec<Step>],
+    failed: &Mutex<BTreeMap<GroupId, Error>>,
+    unrepeated: &Unrepeated,
+) -> Result<()> {
     let take_step = |(group, record, at, entry): Step| {
         let result = match record {
             Logged::Applied(_) | Logged::Page(..) if failed.lock().contains_key(&group) => Ok(()),
-            Logged::Applied(applied) => apply::replay(parts, applied, at, entry),
-            Logged::Page(_, page) => install::replay(parts, group, &page),
+            Logged::Applied(applied) => apply::replay(parts, applied, at, entry)
+                .map(|differing| unrepeated.note(group, applied.slot, differing)),
+            Logged::Page(_, page) => install::replay(parts, group, &page)
+                .inspect(|()| unrepeated.note_gone(|it| it == group && page.next.is_none())),
             Logged::Damaged(_) => mark::mark(parts, group, During::Replay),
             other => return parts.memory_of(group).perform(&other, at),
         };

@@ -196,7 +196,7 @@ impl Source {
         let cut = open::read_cut(&db, layout::Format::of(options))?;
         let engine = Engine::new(db, copy, tuning, Purpose::Salvage, None);
         let parts = Parts::load(engine, SegmentLog::open(&state)?, cut.salt, options)?;
-        let replay::Replayed { ending, failed } = replay::replay(&parts, cut, BadBlocks::Skip)?;
+        let replay::Replayed { ending, failed, .. } = replay::replay(&parts, cut, BadBlocks::Skip)?;
         if let Some(gap) = ending.gap.or(recover::check_beginning(&parts.log.segments, cut).err()) {
             losses.push(format!("the newest writes: {}", gap.cause()));
         }

@@ -18,7 +18,7 @@ use crate::engine::layout;
 use crate::engine::tuning::Tuning;
 use crate::folder::Folder;
 use crate::group::{apply, batch, load, scan};
-use crate::maintenance::Background;
+use crate::maintenance::{Background, indexer};
 use crate::memory::listings;
 use crate::parts::Parts;
 use crate::transfer::install;
@@ -117,6 +117,17 @@ impl Store {
     /// Whether that work is done for one of the catalog's indexes.
     pub fn is_built(&self, index: &Index) -> bool {
         self.parts.indexer.is_built(index)
+    }
+
+    /// Compares a group's indexes with its entities, and returns whether they match. Those that do not are taken out of use,
+    /// and built again.
+    pub fn check_indexes(&self, view: &View) -> Result<bool> {
+        indexer::check(&self.parts, view)
+    }
+
+    /// Whether the protocol has saved a reason not to serve the group. It never waits for the disk.
+    pub fn is_stopped(&self, group: GroupId) -> bool {
+        self.parts.memory_of(group).metadata.stopped.contains_key(&group)
     }
 
     /// Asks for an index that a long scan would have liked. Never blocks.

@@ -1,18 +1,24 @@
 //! `/admin/diverged/GROUP/keep`: an operator settles a group whose replicas differ.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::Json;
 use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use http::StatusCode;
 use quorate_node::Node;
-use quorate_protocol::{GroupId, Report, Stop};
+use quorate_protocol::{GroupId, REGIONS, Report, Stop};
 use quorate_storage::Reach;
 use serde::{Deserialize, Serialize};
 
 use super::group::Held;
-use super::{Answer, QUICK_TIMEOUT, Question, Refusal, ask, bad_request, name_of, parse_group, region_of};
+use super::{
+    Answer, QUICK_TIMEOUT, Question, Refusal, ask, bad_request, from_store, name_of, parse_group, region_of,
+};
+
+/// How long the chosen node waits for the others to confirm an order. It is less than [`QUICK_TIMEOUT`].
+const CONFIRM_WITHIN: Duration = Duration::from_secs(3);
 
 /// The groups that one node does not serve, because their replicas differ.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -28,7 +34,7 @@ pub struct StoppedGroups {
 pub struct KeptCopy {
     /// The node that has the chosen copy.
     pub node: String,
-    /// The regions that were told to replace theirs.
+    /// The regions that have confirmed that they no longer serve theirs, and will replace it.
     pub told: Vec<String>,
 }
 
@@ -37,10 +43,19 @@ pub fn stopped_groups(node: &Node, report: &Report) -> StoppedGroups {
         Stop::Undecided(fork) => {
             format!("its replicas differ from slot {} on, and no majority agrees", fork.differed.0)
         }
-        Stop::Outvoted(slot) => format!("this copy is wrong from slot {} on, and is being replaced", slot.0),
+        Stop::Unrepeatable(slot) => format!(
+            "a restart did not reproduce this copy from slot {} on, so it waits for a sound one",
+            slot.0
+        ),
+        Stop::Outvoted(slot, _) => {
+            format!("this copy is wrong from slot {} on, and is being replaced", slot.0)
+        }
         Stop::Damaged => "this copy is damaged, and is being replaced".to_owned(),
-        Stop::Overruled(region) => {
-            format!("this copy is being replaced with that of {}", region_of(node, region))
+        Stop::Overruled(region, _) => {
+            format!(
+                "this copy is being replaced with that of {}, which takes an operator if that one is stopped too",
+                region_of(node, region)
+            )
         }
     };
     let some = report.stopped.iter().map(|&(group, stop)| (group.to_string(), why(stop)));
@@ -63,7 +78,13 @@ pub async fn keep(
         ask::<Held>(&node, holder, &question, QUICK_TIMEOUT).await.map(|held| held.log.applied)
     };
     let furthest = join_all(holders.map(&applied)).await.into_iter().flatten().max().unwrap_or(0);
-    if let Some(own) = applied(holder).await.ok().filter(|&own| own < furthest) {
+    let own = applied(holder).await.ok();
+    if own == Some(0) && furthest == 0 {
+        let why =
+            "nothing has ever been written to that group. Check the key and the project. Nothing was changed";
+        return Err((StatusCode::NOT_FOUND, why.to_owned()));
+    }
+    if let Some(own) = own.filter(|&own| own < furthest) {
         let why = format!(
             "{name} has applied only {own} of the group's {furthest} slots, and no replica may go back. Nothing was \
              changed. Try again when it has caught up, or choose another region"
@@ -76,10 +97,19 @@ pub async fn keep(
     }
 }
 
-pub async fn overrule(node: &Node, group: GroupId) -> Answer<Vec<String>> {
-    if let Err(damage @ quorate_storage::Error::GroupDamaged(_)) = node.store().view(group, Reach::Memory) {
-        return Err(format!("{damage}. Nothing was changed. Choose another region"));
+/// Gives the order at the chosen node. Returns the regions that have confirmed it in time.
+pub async fn overrule(node: &Arc<Node>, group: GroupId) -> Answer<Vec<String>> {
+    let view = from_store(node, group, move |store| store.view(group, Reach::Disk).map(drop)).await;
+    view.map_err(|why| format!("{why}. Nothing was changed. Choose another region"))?;
+    let time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    let number =
+        node.overrule(group, time).await.ok_or("it is not in good standing for that group's shard")?;
+    let began = Instant::now();
+    loop {
+        let confirmed = node.overruled(group, number).await.ok_or("a later command has chosen a copy")?;
+        if confirmed.count() == REGIONS - 1 || began.elapsed() > CONFIRM_WITHIN {
+            return Ok(confirmed.iter().map(|region| region_of(node, region)).collect());
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    let told = node.overrule(group).await.ok_or("it is not in good standing for that group's shard")?;
-    Ok(told.iter().map(|region| region_of(node, region)).collect())
 }

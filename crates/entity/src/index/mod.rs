@@ -5,11 +5,13 @@
 
 mod automatic;
 mod catalog;
+mod check;
 mod row;
 mod upkeep;
 
 pub use automatic::{IndexRequest, has_room_for, make_room, wish_for};
 pub use catalog::Catalog;
+pub use check::{drop_indexes, wrong_indexes};
 use compact_str::CompactString;
 pub use row::{Row, follows, revise};
 use serde::{Deserialize, Serialize};

@@ -95,6 +95,19 @@ impl Commit {
     }
 }
 
+/// An encoded `EntityResult` for each mutation of a transaction, whatever came of it. That of a delete has only a key,
+/// and that of a masked write only the properties that it was given.
+pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
+    let unpacked = super::packing::unpack(&txn.body);
+    let Some(body) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
+    let result = |change: &Change| {
+        let mut result = Vec::new();
+        crate::message::wire::put_bytes(&mut result, crate::stored::ENTITY, &[&change.entity]);
+        result
+    };
+    body.changes().iter().map(result).collect()
+}
+
 impl<'a> Body<'a> {
     /// Decodes and validates an unpacked body. Returns `None` for garbage, which only a faulty node sends.
     pub fn decode(unpacked: &'a [u8]) -> Option<Body<'a>> {

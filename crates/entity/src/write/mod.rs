@@ -16,7 +16,7 @@ mod window;
 
 pub use apply::{Applied, apply};
 pub use budget::{Budget, Interrupt, Work};
-pub use commit::Commit;
+pub use commit::{Commit, proposed_entities};
 pub use dedup::DedupTable;
 pub use editor::{Editor, decode_property};
 pub use mutation::{Fingerprint, Mutation};

@@ -9,14 +9,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rules::Rule;
-use crate::{Digest, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
+use crate::{Digest, Incarnation, MAJORITY, REGIONS, RegionId, RegionSet, Slot};
 
 /// What one replica knows about how its copy of a group came to be.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct History {
     /// The last slot that the replica has applied.
     pub applied: Slot,
-    /// The slot of the last state that it installed from a peer. It executed all later slots itself.
+    /// The slot of the last state that it installed from a peer, or that a restart did not reproduce. It executed all
+    /// later slots itself, and has no earlier digests.
     pub installed: Slot,
     /// The digest after `applied`, and then after each slot before it, as far back as they are kept.
     /// A damaged copy has none, so it is evidence neither for nor against any other.
@@ -37,10 +38,13 @@ pub struct Fork {
 pub enum Stop {
     /// The replicas differ, and no majority of independent executions is known to agree.
     Undecided(Fork),
-    /// Such a majority disagrees with this copy from that slot on.
-    Outvoted(Slot),
-    /// An operator has chosen the copy in that region.
-    Overruled(RegionId),
+    /// Such a majority disagrees from that slot on with the copy that had that digest after it.
+    Outvoted(Slot, Digest),
+    /// An operator has chosen the copy that this incarnation of that region's replica had.
+    Overruled(RegionId, Incarnation),
+    /// A restart has executed the log again, with another result from that slot on. One of the two executions was
+    /// wrong, and the first is gone. The disk makes this ruling, in place of any that spoke of the first.
+    Unrepeatable(Slot),
     /// The disk cannot read some of this copy's rows. Its acceptor state and its head are intact.
     /// This reason is never in a [`Record`](crate::Record), because the disk keeps it by itself.
     Damaged,
@@ -66,7 +70,7 @@ impl History {
     /// How many digests a history holds at most. The hottest group takes over ten seconds for so many slots.
     pub const MAX_DIGESTS: usize = 4096;
 
-    fn after(&self, slot: Slot) -> Option<Digest> {
+    pub(super) fn after(&self, slot: Slot) -> Option<Digest> {
         self.digests.get(usize::try_from(self.applied.0.checked_sub(slot.0)?).ok()?).copied()
     }
 
@@ -101,7 +105,7 @@ impl Accounts {
             .into_iter()
             .zip(&self.0)
             .filter_map(|(region, account)| Some((region, account.as_ref()?)));
-        all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(_))))
+        all.filter(|(_, account)| !matches!(account.stop, Some(Stop::Overruled(..))))
     }
 
     /// Whether a majority of replicas executed the slots of the fork themselves, and got what `side` has.
@@ -121,8 +125,13 @@ impl Accounts {
         self.outvote(copy).or_else(|| {
             self.all().find_map(|(_, Account { history, stop })| {
                 let wrong_from = match stop {
-                    // After an install, that no longer speaks of the copy which the replica holds.
-                    Some(Stop::Outvoted(slot)) if history.installed < *slot => *slot,
+                    // A verdict speaks only of the copy that it was passed on, which the replica may no longer hold.
+                    // Script: divergence/a_verdict_does_not_outlive_its_copy
+                    &Some(Stop::Outvoted(slot, digest))
+                        if history.installed < slot && history.after(slot).is_none_or(|it| it == digest) =>
+                    {
+                        slot
+                    }
                     _ => self.outvote(history)?,
                 };
                 history.agrees_from(copy, wrong_from).then_some(wrong_from)
@@ -151,6 +160,11 @@ impl Accounts {
             !stop.is_some_and(Stop::is_condemned) && own.agrees_from(history, own.applied)
         };
         self.all().filter(|(_, account)| agrees(account)).count() == REGIONS
+    }
+
+    /// The regions that have answered.
+    pub fn answered(&self) -> RegionSet {
+        RegionId::ALL.into_iter().filter(|region| self.0[region.index()].is_some()).collect()
     }
 
     /// The replicas that serve the group from a copy which nothing speaks against.

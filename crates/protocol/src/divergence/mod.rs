@@ -18,6 +18,7 @@
 //! rounds of questions then only find out which peers have a sound copy.
 
 mod history;
+mod orders;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -25,15 +26,23 @@ use std::time::Duration;
 
 use history::Accounts;
 pub use history::{Account, Fork, History, Stop};
+use orders::Order;
 
 use crate::context::Env;
 use crate::job::Work;
 use crate::replica::Replica;
 use crate::report::Event;
-use crate::{Digest, GroupId, Instant, Lane, Message, NodeId, Notice, Record, RegionSet, Seq, Slot};
+use crate::{
+    Digest, GroupId, Instant, Lane, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet,
+    Seq, Slot,
+};
 
-/// A round ends with the answers that have come by then.
+/// After this long a replica rules on the answers that it has, and begins a new round unless more are on their way.
 const ROUND: Duration = Duration::from_millis(900);
+/// A peer that can be heard has this long to answer, beside two of its round trips.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// A source of a repair that misses some rounds stays one for this long, so that its transfer goes on.
+const KEEP_SILENT_SOURCE: Duration = Duration::from_secs(10);
 /// One faulty node can differ in every group, and that must not take all of its peers' time.
 const MAX_ROUNDS_PER_SECOND: usize = 256;
 
@@ -44,6 +53,8 @@ pub type SlotDigest = (GroupId, Slot, Digest);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Disputes {
     open: BTreeMap<GroupId, Dispute>,
+    /// The latest of an operator's recent orders for each group.
+    orders: BTreeMap<GroupId, Order>,
     rounds_this_second: usize,
 }
 
@@ -58,10 +69,12 @@ struct Dispute {
     saved_by: Seq,
     /// The replicas that this replica may take a state from, in place of its own.
     sources: RegionSet,
+    /// When each replica was last found sound.
+    found_sound: [Instant; REGIONS],
     round: Option<Round>,
     /// For each replica that answered the last round, how far its readable state goes. It is 0 for a damaged copy.
-    readable: [Option<Slot>; crate::REGIONS],
-    /// When the last round began.
+    readable: [Option<Slot>; REGIONS],
+    /// When the last round began, or was last prolonged.
     asked: Instant,
     /// A difference has been reported since then, which that round's answers may be too old to show.
     has_news: bool,
@@ -71,6 +84,7 @@ struct Dispute {
 struct Round {
     /// Tells its answers from late ones, which may speak of copies that have since been replaced.
     token: u64,
+    began: Instant,
     accounts: Accounts,
     /// The replica was condemned before this round, so its peers have had time to see its history.
     may_repair: bool,
@@ -87,12 +101,27 @@ impl Dispute {
     fn reason(&self) -> Option<Stop> {
         if self.is_damaged { Some(Stop::Damaged) } else { self.stop }
     }
+
+    fn may_take_from(&self, region: RegionId) -> bool {
+        !matches!(self.stop, Some(Stop::Overruled(chosen, _)) if chosen != region)
+    }
+
+    /// Takes for sources the replicas that the round has found sound, and those that were until they fell silent.
+    /// Script: divergence/a_repair_outlasts_moments_of_silence
+    fn choose_sources(&mut self, now: Instant, sound: RegionSet, answered: RegionSet) {
+        sound.iter().for_each(|region| self.found_sound[region.index()] = now);
+        let is_silent = |region: &RegionId| {
+            !answered.contains(*region) && now.since(self.found_sound[region.index()]) < KEEP_SILENT_SOURCE
+        };
+        let sources = sound.iter().chain(self.sources.iter().filter(is_silent));
+        self.sources = sources.filter(|&region| self.may_take_from(region)).collect();
+    }
 }
 
 impl Disputes {
     pub fn resuming(stopped: Vec<(GroupId, Stop)>) -> Disputes {
         let dispute = |(group, stop)| (group, Dispute { stop: Some(stop), ..Dispute::default() });
-        Disputes { open: stopped.into_iter().map(dispute).collect(), rounds_this_second: 0 }
+        Disputes { open: stopped.into_iter().map(dispute).collect(), ..Disputes::default() }
     }
 
     /// Why this replica does not serve the group, if it does not.
@@ -148,6 +177,7 @@ impl Disputes {
     /// Begins a new second. Returns the groups whose next round is due, the longest waiting first.
     pub fn due(&mut self, now: Instant) -> Vec<GroupId> {
         self.rounds_this_second = 0;
+        self.orders.retain(|_, order| order.is_recent(now));
         let due = self.open.iter().filter(|(_, dispute)| now.since(dispute.asked) >= ROUND);
         let mut due: Vec<_> = due.map(|(&group, dispute)| (dispute.asked, group)).collect();
         due.sort_unstable();
@@ -181,17 +211,19 @@ impl Env {
         }
     }
 
-    /// A peer's state has been installed. Unless that peer had stopped the group, a stopped replica may serve it again.
-    pub fn note_installed(&mut self, replica: &Replica, group: GroupId, is_disputed: bool) {
+    /// A peer's state has been installed. If that peer served the group, a stopped replica may serve it again, unless an
+    /// operator has chosen another's copy.
+    pub fn note_installed(&mut self, replica: &Replica, group: GroupId, served_by: Option<RegionId>) {
         let Some(dispute) = self.disputes.open.get_mut(&group).filter(|it| it.reason().is_some()) else {
             return;
         };
         let was_ruled = dispute.stop.is_some();
+        let may_serve = served_by.is_some_and(|region| dispute.may_take_from(region));
         if std::mem::take(&mut dispute.is_damaged) {
             (dispute.sources, dispute.round) = (RegionSet::NONE, None);
             self.count(Event::DamageRepaired);
         }
-        if is_disputed {
+        if !may_serve {
             return;
         }
         if was_ruled {
@@ -205,19 +237,38 @@ impl Env {
 
     /// Rules on the round that is under way with the answers that it has, and begins another if need be.
     pub fn next_round(&mut self, replica: &Replica, group: GroupId) {
+        let is_awaited = self.awaits_answers(replica, group);
         self.rule(replica, group, true);
         let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
-        (dispute.asked, dispute.has_news) = (self.now, false);
-        dispute.round = None;
+        dispute.asked = self.now;
+        let may_repair = dispute.reason().is_some_and(Stop::is_condemned);
+        if is_awaited && dispute.round.as_ref().is_some_and(|round| round.may_repair == may_repair) {
+            return;
+        }
+        (dispute.round, dispute.has_news) = (None, false);
         if !replica.is_good() {
             // A recovery waits until the group has caught up, which it does not during a repair.
             dispute.sources = RegionSet::NONE;
             return;
         }
-        let (token, may_repair) = (self.random.draw(), dispute.reason().is_some_and(Stop::is_condemned));
-        dispute.round = Some(Round { token, accounts: Accounts::default(), may_repair });
+        let token = self.random.draw();
+        dispute.round = Some(Round { token, began: self.now, accounts: Accounts::default(), may_repair });
         self.disputes.rounds_this_second += 1;
         self.start(Work::ReadHistory { group, purpose: Purpose::Ask { token } });
+    }
+
+    /// Whether answers to the round that is under way are likely to come yet. A replica whose links are slow would
+    /// otherwise never hear any. Script: divergence/a_slow_region_stops_serving_its_wrong_copy
+    fn awaits_answers(&self, replica: &Replica, group: GroupId) -> bool {
+        let round = self.disputes.open.get(&group).and_then(|dispute| dispute.round.as_ref());
+        let Some(Round { began, accounts, .. }) = round.filter(|_| replica.is_good()) else { return false };
+        let is_coming = |peer: NodeId| {
+            let round_trip = self.links.get(peer).and_then(|link| link.round_trip()).unwrap_or_default();
+            self.is_reachable(peer)
+                && self.links.is_up_since(peer, *began)
+                && self.now.since(*began) < PATIENCE + 2 * round_trip
+        };
+        replica.peers().filter(|peer| accounts.0[peer.region.index()].is_none()).any(is_coming)
     }
 
     pub fn on_history_read(&mut self, replica: &Replica, group: GroupId, purpose: Purpose, history: History) {
@@ -257,25 +308,28 @@ impl Env {
     /// Decides what the answers so far mean for this replica's copy. A difference stops a replica that may
     /// be right only once no more answers are expected.
     fn rule(&mut self, replica: &Replica, group: GroupId, is_time_up: bool) {
+        let is_awaited = self.awaits_answers(replica, group);
         let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
         let Some(Round { accounts, may_repair, .. }) = &dispute.round else { return };
         let Some(Account { history: own, .. }) = &accounts.0[self.me.region.index()] else { return };
         let is_over = is_time_up || replica.peers().all(|peer| accounts.0[peer.region.index()].is_some());
-        let stop = match (dispute.reason(), accounts.refute(own)) {
+        if is_over && let Some(stop) = orders::revise(replica, self.me.region, dispute.stop, accounts) {
+            return self.set_stop(group, Some(stop));
+        }
+        let outvoted =
+            accounts.refute(own).map(|slot| Stop::Outvoted(slot, own.after(slot).unwrap_or_default()));
+        let stop = match (dispute.reason(), outvoted) {
             (Some(stop), _) if stop.is_condemned() => {
                 if is_over && *may_repair {
                     let last = |it: &Account| {
                         if it.history.digests.is_empty() { Slot(0) } else { it.history.applied }
                     };
                     dispute.readable = accounts.0.each_ref().map(|account| account.as_ref().map(last));
-                    let ruling = dispute.stop;
-                    let is_allowed =
-                        |region| !matches!(ruling, Some(Stop::Overruled(chosen)) if chosen != region);
-                    dispute.sources = accounts.sound().iter().filter(|&region| is_allowed(region)).collect();
+                    dispute.choose_sources(self.now, accounts.sound(), accounts.answered());
                 }
                 return;
             }
-            (_, Some(slot)) => Some(Stop::Outvoted(slot)),
+            (_, Some(outvoted)) => Some(outvoted),
             _ if !is_over => return,
             (Some(Stop::Undecided(fork)), None) => {
                 let is_right = accounts.confirm(own, fork) || accounts.are_unanimous(own);
@@ -284,7 +338,12 @@ impl Env {
                 }
                 None
             }
-            (_, None) => accounts.open_fork(own).map(Stop::Undecided),
+            (_, None) => match accounts.open_fork(own) {
+                Some(fork) => Some(Stop::Undecided(fork)),
+                // A difference was reported, and silence does not take that back.
+                None if is_awaited || accounts.answered().count() < MAJORITY => return,
+                None => None,
+            },
         };
         let goes_on = stop.is_none() && dispute.has_news;
         self.set_stop(group, stop);

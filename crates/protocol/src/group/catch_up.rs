@@ -15,8 +15,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Entry, FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionSet,
-    Slot, Stop,
+    Entry, FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionId,
+    RegionSet, Slot, Stop,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -25,6 +25,9 @@ const STUCK_AFTER: Duration = Duration::from_millis(200);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(500);
 /// Once every peer has had nothing to send, fetches are at least this far apart.
 const PAUSE: Duration = Duration::from_millis(200);
+/// A transfer waits this long for a source that has fallen silent. A large state takes minutes, and would never arrive if
+/// each moment of silence began it again.
+const OUTLAST_SILENCE: Duration = Duration::from_secs(10);
 const PEERS: u32 = REGIONS as u32 - 1;
 /// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
 /// state.
@@ -49,8 +52,8 @@ pub(super) struct CatchUp {
     has_more_entries: bool,
     /// A page that has arrived, and waits to be installed.
     page: Option<Box<Page>>,
-    /// Whether the sender of the last page had stopped the group.
-    is_disputed: bool,
+    /// The sender of the last page, unless it had stopped the group.
+    served_by: Option<RegionId>,
     /// While this replica's copy is being replaced: the replicas that have a sound one.
     repair_sources: RegionSet,
     /// Set once a peer has said that later slots are decided, and that it cannot send them.
@@ -70,6 +73,8 @@ struct Transfer {
     peer: NodeId,
     next: Bytes,
     upto: Slot,
+    /// When the peer was first found silent since its last page.
+    silent_since: Option<Instant>,
 }
 
 impl CatchUp {
@@ -99,7 +104,7 @@ impl CatchUp {
         let peer = self.transfer.as_ref().map(|transfer| transfer.peer.region);
         let has_lost_source = self.is_repairing() && peer.is_some_and(|region| !sources.contains(region));
         if self.is_repairing() != (sources != RegionSet::NONE) || has_lost_source {
-            *self = CatchUp { is_disputed: self.is_disputed, ..CatchUp::default() };
+            *self = CatchUp { served_by: self.served_by, ..CatchUp::default() };
         }
         self.repair_sources = sources;
     }
@@ -202,7 +207,8 @@ impl Group {
         if is_repair && self.learner.is_writing && !self.catch_up.is_transferring() {
             return;
         }
-        if self.is_answer_coming(cx, background)
+        if self.waits_out_silence(cx, background)
+            || self.is_answer_coming(cx, background)
             || self.catch_up.page.is_some()
             || cx.now() < self.catch_up.not_before
         {
@@ -223,6 +229,21 @@ impl Group {
         } else {
             cx.env.send(peer, Message::Fetch { items: vec![item], background });
         }
+    }
+
+    /// Whether a transfer waits for its source to be heard again. The source keeps its snapshot meanwhile, even through a
+    /// new session, so the next page is then simply asked for again.
+    /// Script: catch_up/a_transfer_outlasts_moments_of_silence
+    fn waits_out_silence(&mut self, cx: &Cx, background: bool) -> bool {
+        let CatchUp { transfer: Some(transfer), asked, .. } = &mut self.catch_up else { return false };
+        let is_silent = !cx.env.is_reachable(transfer.peer);
+        let is_cut_off = |asked: &Asked| is_silent || !cx.env.links.is_up_since(asked.peer, asked.at);
+        if !background || !(is_silent || asked.as_ref().is_some_and(is_cut_off)) {
+            return false;
+        }
+        let is_patient = cx.now().since(*transfer.silent_since.get_or_insert(cx.now())) < OUTLAST_SILENCE;
+        asked.take_if(|_| is_patient);
+        is_patient && is_silent
     }
 
     /// Whether the last fetch may still be answered. If not, it counts as a miss. A fetch in the background
@@ -259,6 +280,13 @@ impl Group {
     }
 
     pub(super) fn on_fetched(&mut self, cx: &mut Cx, peer: NodeId, fetched: Fetched) {
+        // A page that was asked for twice comes twice, and the second is not the answer to the fetch that has followed.
+        if let (Fetched::Page { page, .. }, Some(transfer)) = (&fetched, &self.catch_up.transfer)
+            && transfer.peer == peer
+            && page.from.as_ref() != Some(&transfer.next)
+        {
+            return;
+        }
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
         match fetched {
             Fetched::Entries { promise, after, entries, is_partial } => {
@@ -322,11 +350,15 @@ impl Group {
             if let Some(fork) = disputed.filter(|_| cx.env.disputes.ruling(self.id).is_none()) {
                 cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
             }
-            self.catch_up.is_disputed = disputed.is_some();
+            self.catch_up.served_by = disputed.is_none().then_some(peer.region);
             cx.env.count(Event::PageFetched);
             self.learner.learn_of(page.head.applied);
-            self.catch_up.transfer =
-                page.next.clone().map(|next| Transfer { peer, next, upto: page.head.applied });
+            self.catch_up.transfer = page.next.clone().map(|next| Transfer {
+                peer,
+                next,
+                upto: page.head.applied,
+                silent_since: None,
+            });
             // A peer that sends the first pages and never the last must not be the next one asked again.
             let (failures, is_last) = ((self.catch_up.misses, self.catch_up.mute), page.next.is_none());
             self.catch_up.page = Some(page);
@@ -361,6 +393,6 @@ impl Group {
 
     /// A stopped replica that now has the copy of a peer that serves the group may serve it too.
     pub(super) fn on_installed(&mut self, cx: &mut Cx) {
-        cx.env.note_installed(cx.replica, self.id, self.catch_up.is_disputed);
+        cx.env.note_installed(cx.replica, self.id, self.catch_up.served_by);
     }
 }

@@ -67,19 +67,23 @@ impl Host {
     }
 
     /// An operator chooses this node's copy of the group. Each peer keeps its own aside, and takes this one.
-    /// Returns the replicas that were told, or `None` if this replica is not in good standing.
-    pub fn overrule(&mut self, now: Instant, group: GroupId) -> Option<RegionSet> {
+    /// Returns the order's number, or `None` if this replica is not in good standing.
+    ///
+    /// `time` is read from a clock that the nodes roughly share. It only decides which of two orders that cross is the later.
+    pub fn overrule(&mut self, now: Instant, group: GroupId, time: u64) -> Option<u64> {
         self.begin(now);
-        let mut told = None;
+        let mut number = None;
         self.with_dispute(group, |env, replica| {
-            if replica.is_good() {
-                env.set_stop(group, None);
-                replica.peers().for_each(|peer| env.send(peer, Message::Overrule(group)));
-                told = Some(replica.peers().map(|peer| peer.region).collect());
-            }
+            number = replica.is_good().then(|| env.give_order(replica, group, time));
         });
         self.finish();
-        told
+        number
+    }
+
+    /// The regions that have durably stopped the group for the order with that number. It is `None` once a later order
+    /// has taken its place.
+    pub fn overruled(&self, group: GroupId, number: u64) -> Option<RegionSet> {
+        self.env.confirmations(group, number)
     }
 
     pub(super) fn note_digest(&mut self, digest: SlotDigest, is_background: bool) {
@@ -156,7 +160,18 @@ impl Host {
 
     pub(super) fn pursue_disputes(&mut self) {
         for group in self.env.disputes.due(self.env.now) {
+            self.fetch_if_stale(group);
             self.with_dispute(group, |env, replica| env.next_round(replica, group));
+        }
+    }
+
+    /// A group that is in dispute, here or at a peer, catches up whatever the window. No client can make a stopped copy
+    /// do so, and a copy that is behind can be neither a witness nor the source of a repair.
+    /// Script: divergence/a_stale_copy_catches_up_when_its_group_is_stopped
+    pub(super) fn fetch_if_stale(&mut self, group: GroupId) {
+        let replica = self.replicas.get_mut(group.shard(self.env.settings.shards));
+        if replica.is_some_and(|replica| replica.is_good() && replica.marks.contains(group)) {
+            self.enter(group, Input::Poll);
         }
     }
 

@@ -107,6 +107,9 @@ impl Host {
             host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
             host.unfinished.insert(shard);
         }
+        for _ in 0..host.env.disputes.differing().filter(|it| matches!(it.1, Stop::Unrepeatable(_))).count() {
+            host.env.count(Event::GroupStopped);
+        }
         for (group, _) in saved.unsettled {
             host.enter(group, Input::Poll);
         }
@@ -161,17 +164,18 @@ impl Host {
             }
             Message::Group(group, message) => self.hear(peer, group, message),
             Message::Digests(digests) => self.on_digests(digests),
-            Message::AskHistory { group, token, history } => self.hear_dispute(peer, group, |env, _| {
-                env.start(Work::ReadHistory {
-                    group,
-                    purpose: Purpose::Answer { peer, token, theirs: history },
-                })
-            }),
+            Message::AskHistory { group, token, history } => {
+                self.fetch_if_stale(group);
+                let purpose = Purpose::Answer { peer, token, theirs: history };
+                self.hear_dispute(peer, group, |env, _| env.start(Work::ReadHistory { group, purpose }))
+            }
             Message::History { group, token, account } => self.hear_dispute(peer, group, |env, replica| {
                 env.on_account(replica, group, peer, token, account)
             }),
-            Message::Overrule(group) => self
-                .hear_dispute(peer, group, |env, _| env.set_stop(group, Some(Stop::Overruled(peer.region)))),
+            Message::Overrule { group, number } => {
+                self.hear_dispute(peer, group, |env, replica| env.on_order(replica, group, peer, number))
+            }
+            Message::Overruled { group, number } => self.env.on_order_confirmed(group, peer, number),
             Message::Fetch { items, background } => {
                 self.env.start(Work::FetchReply { peer, items, background })
             }

@@ -58,7 +58,10 @@ pub fn run(Args { command }: Args) -> Result<()> {
             let path = format!("/admin/diverged/{}/keep", common.group_id(&group)?);
             let KeptCopy { node, told } = common.target.connect()?.post(&path, &region)?;
             say!("{node} serves the group from its own copy.")?;
-            say!("These regions save theirs and take that one: {}.", told.join(", "))?;
+            say!(
+                "These regions have confirmed that they will save theirs and take that one: {}.",
+                told.join(", ")
+            )?;
             Ok(say!("If a region is missing from that list, run this again when it is back.")?)
         }
     }

@@ -13,7 +13,8 @@ use crate::output::{print_json, print_table};
 ///
 /// Every replica reads all of its data, so this also finds damage that no client has run into.
 /// A node with `catch_up_window = 0` first fetches its stale groups.
-/// It fails if any group differs, or if any replica could not be compared.
+/// Each replica also compares its indexes with its entities, and builds a wrong one again.
+/// It fails if any group differs or is stopped, or if any replica could not be compared.
 #[derive(clap::Args)]
 pub struct Args {
     /// How many shards to compare at once
@@ -81,8 +82,9 @@ fn print(Verdict { same, different, behind, damaged, findings, absent }: &Verdic
     let unlisted = different + behind - findings.len() as u64;
     let more = (unlisted > 0).then(|| format!("and {unlisted} more"));
     let left_out = absent.iter().map(|(node, why)| format!("{node} was left out: {why}"));
-    let damage =
-        format!("{damaged} copies were damaged by bad blocks; those that are not listed have been repaired");
+    let damage = format!(
+        "{damaged} copies were damaged by bad blocks or bad memory; those that are not listed have been repaired"
+    );
     let damage = (*damaged > 0).then_some(damage);
     let summary =
         format!("{same} groups are the same, {different} differ, {behind} have a replica that is behind");

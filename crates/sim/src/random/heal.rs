@@ -188,7 +188,8 @@ impl Healing<'_> {
             let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
             let is_witness = |node: &&Node| {
-                copy(**node).is_some_and(|it| it.mistake == 0 && it.has_logged(Slot(1)))
+                copy(**node)
+                    .is_some_and(|it| it.mistake == 0 && it.installed == Slot(0) && it.has_logged(Slot(1)))
                     && can_catch_up(**node)
                     && is_readable(**node)
             };

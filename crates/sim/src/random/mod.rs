@@ -51,7 +51,24 @@ impl Plan {
 
     /// The faults that strike one copy of one group. They are drawn apart from the episodes.
     fn flaws(&self) -> BTreeMap<Micros, Vec<Fault>> {
-        self.mistakes().into_iter().chain(self.bad_blocks()).collect()
+        self.mistakes().into_iter().chain(self.glitches()).chain(self.bad_blocks()).collect()
+    }
+
+    /// In one run of six, a node makes a mistake that it would not make again, and is restarted before, during or after
+    /// its repair.
+    fn glitches(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(11));
+        if random.u8(..6) != 0 {
+            return BTreeMap::new();
+        }
+        let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes)).into();
+        let mut at = random.u64(..=self.length / 2);
+        let mut faults = BTreeMap::from([(at, vec![Fault::Glitch(node)])]);
+        for _ in 0..random.u8(1..3) {
+            at += random.u64(1..4_000_000);
+            faults.insert(at, vec![Fault::Crash(node), Fault::Start(node)]);
+        }
+        faults
     }
 
     /// In one run of three, bad blocks turn up several times, at up to three nodes at once.

@@ -72,6 +72,8 @@ pub enum Command {
     Status(Nodes),
     /// Whether each node's copy of the group is right, whether it serves it, and what it has kept aside.
     Copies(Nodes),
+    /// The regions that have confirmed to this node that they follow the last order.
+    Confirmed(Node),
     /// How often these paths have been taken.
     Count(Vec<String>),
     /// Any other line is a [`Fault`].
@@ -226,6 +228,11 @@ impl Stage {
             Command::Roles => return Ok(self.roles()),
             Command::Status(nodes) => return Ok(nodes.iter().filter_map(|node| self.status(node)).collect()),
             Command::Copies(nodes) => return Ok(nodes.iter().map(|node| self.copy(node)).collect()),
+            Command::Confirmed(node) => {
+                let order = self.world.host(node).zip(self.world.last_order);
+                let confirmed = order.and_then(|(host, number)| host.overruled(self.group, number));
+                return Ok(format!("confirmed by: {}", letters(confirmed.unwrap_or_default())));
+            }
             Command::Count(ref paths) => {
                 let counts = self.world.counts();
                 let line =
@@ -368,8 +375,9 @@ impl Stage {
         let stop = match disk.stopped.get(&self.group).or(damage.as_ref()) {
             None => "",
             Some(Stop::Undecided(_)) => ", stopped",
-            Some(Stop::Outvoted(_)) => ", outvoted",
-            Some(Stop::Overruled(_)) => ", overruled",
+            Some(Stop::Outvoted(..)) => ", outvoted",
+            Some(Stop::Overruled(..)) => ", overruled",
+            Some(Stop::Unrepeatable(_)) => ", unrepeatable",
             Some(Stop::Damaged) => ", stopped for damage",
         };
         let kept = self.world.kept(node, self.group).into_iter();

@@ -5,7 +5,7 @@ use quorate_protocol::{Handover, Mandate, NodeId, Shard, Slot};
 use super::machine::Machine;
 use super::time::Clock;
 use super::{MILLIS, World};
-use crate::disk::{Change, Image};
+use crate::disk::{Change, Image, PASSING};
 use crate::names::{self, Node, Nodes};
 
 #[derive(Clone, Copy, Debug, goldenscript::Command)]
@@ -52,6 +52,9 @@ pub enum Fault {
     Backup(Nodes),
     /// Kills the process, and puts the backup in the place of its disk.
     Restore(Node),
+    /// Restarts the node with the backup's copy of the group with that number, as a merge of two stores can leave it. All
+    /// else on its disk stays, and it must recover.
+    RestoreRows(Node, u8),
     Wipe(Node),
     Vouch(Node),
     /// The map gives all of the first node's replicas to the second, in the belief that it is dead.
@@ -60,6 +63,8 @@ pub enum Fault {
     Move(u16, Node),
     /// Each of these nodes executes its next transaction wrongly, and no two in the same way.
     Misapply(Nodes),
+    /// The same, but a restart that comes before the next [`Fault::Trim`] executes it rightly.
+    Glitch(Nodes),
     /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
     Damage(Nodes, u8),
     /// An operator chooses this node's copy of the group with that number.
@@ -113,7 +118,7 @@ impl World {
                 let machine = &self.machines[node.index()];
                 machine.rolled_back_to != Some(machine.drive.durable.stamp)
             }),
-            Fault::Wipe(node) => self.can_lose_disk(node),
+            Fault::Wipe(node) | Fault::RestoreRows(node, _) => self.can_lose_disk(node),
             Fault::Replace(old, new) => old.region() == new.region() && self.can_lose_disk(old),
             Fault::Rebuild(old, new) => old.region() == new.region() && self.may_rebuild(old),
             Fault::Salvage(_) => self.has_a_copy_of_everything(),
@@ -172,6 +177,16 @@ impl World {
             Fault::Start(nodes) => nodes.iter().for_each(|node| self.start(node)),
             Fault::Backup(nodes) => nodes.iter().for_each(|node| self.back_up(node)),
             Fault::Restore(node) => self.swap_disk(node, self.machines[node.index()].backup.clone()),
+            Fault::RestoreRows(node, group) => {
+                let (machine, group) = (self.machine(node), names::group(group));
+                let (mut image, backup) = (machine.drive.durable.clone(), machine.backup.as_ref());
+                image
+                    .groups
+                    .extend(backup.and_then(|it| it.groups.get(&group)).map(|it| (group, it.clone())));
+                self.swap_disk(node, Some(image));
+                self.machine(node).counter = None;
+                self.start(node);
+            }
             Fault::Wipe(node) => self.swap_disk(node, None),
             Fault::Vouch(node) => drop(self.call(node, |host, now| host.vouch(now))),
             Fault::Replace(old, new) => self.reassign_all(old, new, Mandate::Replace),
@@ -205,9 +220,10 @@ impl World {
                 }
                 self.cause(Fault::Salvage(Nodes::ALL));
             }
-            Fault::Misapply(nodes) => {
+            Fault::Misapply(nodes) | Fault::Glitch(nodes) => {
+                let kind = if matches!(fault, Fault::Glitch(_)) { PASSING } else { 0 };
                 for node in nodes.iter() {
-                    self.machine(node).drive.next_mistake = Some(self.random.u32(1..));
+                    self.machine(node).drive.next_mistake = Some(self.random.u32(1..PASSING) | kind);
                 }
             }
             Fault::Damage(nodes, group) => {
@@ -220,7 +236,8 @@ impl World {
                 }
             }
             Fault::Overrule(node, group) => {
-                self.call(node, |host, now| host.overrule(now, names::group(group)));
+                let time = self.now();
+                self.last_order = self.call(node, |host, now| host.overrule(now, names::group(group), time));
             }
             Fault::Compare(node, group) => {
                 self.call(node, |host, now| host.compare(now, names::group(group)))

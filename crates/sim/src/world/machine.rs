@@ -129,6 +129,7 @@ impl World {
         }
         self.catch_counter_up(node);
         let machine = self.machine(node);
+        machine.drive.replay();
         let saved = machine.drive.durable.saved(&machine.counter);
         machine.counter.start_on(saved.stamp);
         machine.lives += 1;

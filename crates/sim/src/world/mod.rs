@@ -80,6 +80,8 @@ pub struct World {
     pub last_busy: Micros,
     /// When a node last asked for a summary or an inventory.
     pub last_list_request: Micros,
+    /// The number of the last order that an operator has given.
+    pub last_order: Option<u64>,
     agenda: Agenda<Event>,
     random: fastrand::Rng,
     machines: Vec<Machine>,
@@ -104,6 +106,7 @@ impl World {
             trace: trace.then(Vec::new),
             last_busy: 0,
             last_list_request: 0,
+            last_order: None,
             agenda: Agenda::default(),
             random: fastrand::Rng::with_seed(setup.seed),
             machines: Vec::new(),
@@ -179,11 +182,11 @@ impl World {
     fn noticed(&mut self, node: Node, notice: Notice) {
         self.note(format_args!("{node} notes {notice:?}"));
         // An operator may overrule any copy, so only the replicas' own rulings are judged.
-        if let Notice::Stop { group, stop: Some(Stop::Undecided(_) | Stop::Outvoted(_)) } = notice {
+        if let Notice::Stop { group, stop: Some(Stop::Undecided(_) | Stop::Outvoted(..)) } = notice {
             let is_at_fault = self.oracle.misapplied.contains(&group);
             assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
         }
-        if let Notice::Stop { group, stop: Some(Stop::Outvoted(_)) } = notice {
+        if let Notice::Stop { group, stop: Some(Stop::Outvoted(..)) } = notice {
             // An install may have put a right copy in the place of the one that was judged.
             let is_right = |copy: &Group| copy.mistake == 0 && copy.installed == Slot(0);
             assert!(

@@ -115,7 +115,7 @@ pub struct State {
     pub log_digest: u64,
     /// A running hash of those entries and of what they did, which replicas compare all the time.
     pub digest: Digest,
-    /// The slot of the last state that was installed from a peer.
+    /// The slot of the last state that was installed from a peer, or that a replay did not reproduce.
     pub installed: Slot,
     pub generation: Generation,
     /// Lead to the records of the group's applied slots in the vote log.

@@ -93,7 +93,8 @@ pub fn apply_all(
 }
 
 /// Executes an entry again, whose `record` is in the log `at` that position. `entry` is given unless a vote holds it.
-pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>) -> Result<()> {
+/// Returns the entry if the group is not left as it was the first time.
+pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>) -> Result<Option<Entry>> {
     let Applied { group, slot, .. } = record;
     let voted = || {
         let memory = parts.memory_of(group);
@@ -112,13 +113,16 @@ pub fn replay(parts: &Parts, record: Applied, at: Position, entry: Option<Entry>
             other => other,
         })?;
     assert_eq!(decided.digests_before.len(), 1, "a long apply gets through its first entry");
-    if decided.digests_before[0].0 != record.digest_before && !decided.before.is_damaged {
-        tracing::warn!(%group, slot = slot.0, "executing this group's log again gave another digest than before");
-    }
+    let mut differs = false;
     decided.finish(parts, Class::Heavy, true, |_, state| {
         (state.pointers, state.last_entry) = (record.earlier.after(slot, at), record.entry);
+        differs = !state.is_damaged && record.digest.is_some_and(|first| first != state.digest);
+        if differs {
+            // The log's digests are those of a copy that is gone.
+            state.installed = slot;
+        }
     })?;
-    Ok(())
+    Ok(differs.then(|| advance.entries[0].clone()))
 }
 
 /// What some entries do to a group, which stays locked until that is committed.
@@ -227,9 +231,9 @@ impl Decided<'_> {
         let (first, digests_before) = (self.before.head.applied.next(), self.digests_before.clone());
         let mut records = Vec::with_capacity(2 * entries.len());
         let advanced = self.finish(parts, class, is_in_use, |memory, state| {
-            for ((slot, entry), (digest_before, log_digest_before)) in
-                (first.0..).map(Slot).zip(entries).zip(digests_before)
-            {
+            for (index, (slot, entry)) in (first.0..).map(Slot).zip(entries).enumerate() {
+                let (digest_before, log_digest_before) = digests_before[index];
+                let digest = digests_before.get(index + 1).map_or(state.digest, |&(digest, _)| digest);
                 // This node may have voted for another entry than the one that was chosen. And a restored store
                 // has votes that its log never had.
                 let vote = memory.metadata.vote(group, slot).filter(|it| it.position != Position::default());
@@ -241,6 +245,7 @@ impl Decided<'_> {
                     slot,
                     entry,
                     digest_before,
+                    digest: (!state.is_damaged).then_some(digest),
                     log_digest_before,
                     earlier: state.pointers,
                 }));

@@ -38,7 +38,13 @@ pub fn append(parts: &Parts, partition: Partition, batch: Batch) {
             }
             Record::Unvote(..) => continue,
             Record::Replica(shard, replica) => Logged::Replica(shard, replica),
-            Record::Stop(group, stop) => Logged::Stop(group, stop),
+            Record::Stop(group, stop) => {
+                // A restart would execute the log again, and might not bring back the copy that is to be kept aside.
+                if stop.is_some() {
+                    parts.usage.request_checkpoint();
+                }
+                Logged::Stop(group, stop)
+            }
             Record::Forget(shard) => Logged::Forget(shard),
         });
     }

@@ -214,6 +214,29 @@ fn revise(
     }
 }
 
+/// Compares the indexes of a view with its entities, and has the wrong ones built again. Returns whether all were right.
+pub fn check(parts: &Parts, view: &View) -> Result<bool> {
+    let (group, wrong) = (view.group(), quorate_entity::wrong_indexes(view)?);
+    if wrong.is_empty() {
+        return Ok(true);
+    }
+    tracing::error!(%group, "an index does not match its group's entities, and will be built again");
+    let (lock, view, ()) = GroupLock::acquire(parts, group, Reach::Sweep, true, |_| Ok(()))?;
+    let view = view.unless_damaged()?;
+    let Some(changes) = quorate_entity::drop_indexes(&view, &wrong)? else { return Ok(false) };
+    // The answers that were found through those indexes must go too.
+    let write = GroupWrite { changes: None, ..GroupWrite::revising(view.record(), changes) };
+    match lock.commit(write, (Class::Heavy, Duration::ZERO), false, |_, _| {}) {
+        // The group's shard has been forgotten.
+        Err(Error::Refused(_)) => return Ok(false),
+        committed => committed?,
+    }
+    parts.indexer.want(parts, group, None);
+    // Nothing of this is logged.
+    parts.usage.request_checkpoint();
+    Ok(false)
+}
+
 fn stored<T: DeserializeOwned + Default>(parts: &Parts, key: &[u8]) -> Result<T> {
     Ok(parts.node_value(key).map(|value| postcard::from_bytes(&value)).transpose()?.unwrap_or_default())
 }

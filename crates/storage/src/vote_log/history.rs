@@ -58,7 +58,7 @@ impl GroupHistory<'_> {
     }
 
     /// The digests that are kept: the one after `last`, and then the one after each slot before it.
-    /// A damaged group has none.
+    /// A damaged group has none. Any from before the slot `installed` are another copy's, and are left out.
     pub fn digests(self, last: Slot) -> impl Iterator<Item = Digest> {
         let applied = self.state.head.applied;
         let last = Some(last).filter(|_| !self.state.is_damaged);
@@ -68,6 +68,7 @@ impl GroupHistory<'_> {
             .then_some(self.state.digest)
             .into_iter()
             .chain(logged.map(|it| it.digest_before))
+            .take(last.map_or(0, |last| last.next().since(self.state.installed)) as usize)
     }
 
     /// The digest of the log up to an applied slot, if it is kept. Damage to the rows does not affect it.

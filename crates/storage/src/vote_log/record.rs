@@ -51,6 +51,8 @@ pub struct Applied {
     pub entry: Position,
     /// The group's digest before the entry. These make up the history that replicas compare when they differ.
     pub digest_before: Digest,
+    /// The digest after it, which a replay must arrive at too. A damaged group has none.
+    pub digest: Option<Digest>,
     /// The digest of the group's log before the entry. A peer can check its votes on earlier slots against it.
     pub log_digest_before: u64,
     /// Lead to the slots before this one.

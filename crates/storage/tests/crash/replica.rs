@@ -232,7 +232,7 @@ impl<'a> Replica<'a> {
         let advance = self.begin_apply(user, 1, true);
         self.end_apply(user, self.node.store.advance(&advance, Effort::Long)?, true)?;
         if self.random.u8(..4) > 0 {
-            self.set_stop(user, Some(Stop::Outvoted(advance.head.applied)));
+            self.set_stop(user, Some(Stop::Outvoted(advance.head.applied, Default::default())));
         }
         Ok(())
     }

@@ -5,10 +5,10 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 
 use quorate_entity::{Catalog, Rows};
-use quorate_protocol::{Disk, Entry, Page, Partition};
-use quorate_storage::{Error, Reach, Result, View, validate_page};
+use quorate_protocol::{Disk, Entry, Page, Partition, Record, Slot, Stop};
+use quorate_storage::{Error, Reach, Result, View, rewrite_page, validate_page};
 
-use crate::fixture::{Fixture, deletion, delivery, eventually, group};
+use crate::fixture::{Fixture, deletion, delivery, eventually, group, vote_for};
 use crate::listings::{reads, run};
 
 const BY_TIME: &str =
@@ -215,4 +215,87 @@ fn known_issue_451_a_changed_key_in_a_cached_block_hides_its_row_from_a_lookup()
     let (pair, rows) = with_changed_cached_key(|byte| 1 << byte.trailing_zeros());
     let found = pair.view(1).and_then(|view| view.get(&rows[4].0));
     assert!(found != Ok(None), "known issue 451: a lookup has missed a row that exists");
+}
+
+/// Executes three deliveries. A bit of the second flips after its vote has been logged, so a replay executes it rightly.
+/// Returns some bytes of that message.
+fn misapply(pair: &Pair) -> Vec<u8> {
+    pair.apply(1, delivery(1, 1, 100));
+    let entry = delivery(1, 2, 1000);
+    let sample = entry.txns[0].body[400..420].to_vec();
+    pair.peer.apply(1, entry.clone());
+    pair.own.write(1, vote_for(1, 2, &entry));
+    flip(entry.txns[0].body.as_ptr().addr() + 500, 1);
+    pair.own.apply(1, entry);
+    pair.apply(1, delivery(1, 3, 100));
+    pair.own.write(2, Vec::new());
+    assert_ne!(pair.own.store.history(group(1)).unwrap(), pair.peer.store.history(group(1)).unwrap());
+    sample
+}
+
+#[test]
+fn a_restart_that_undoes_a_wrong_execution_saves_its_writes_and_stops_the_group() {
+    let pair = Pair::new();
+    let sample = misapply(&pair);
+    let pair = Pair { own: pair.own.reopen(), ..pair };
+    assert_eq!(pair.own.saved.stopped, [(group(1), Stop::Unrepeatable(Slot(2)))]);
+    let mut saved = std::fs::read_dir(pair.own.path().join("diverged")).unwrap();
+    let saved = std::fs::read(saved.next().unwrap().unwrap().path()).unwrap();
+    assert!(saved.windows(sample.len()).any(|bytes| bytes == sample));
+
+    // The digests of the first execution are still in the log, and must not pass for this copy's.
+    let pair = Pair { own: pair.own.reopen(), ..pair };
+    let [own, right] = [&pair.own, &pair.peer].map(|disk| disk.store.history(group(1)).unwrap());
+    assert_eq!((own.installed, &own.digests[..]), (Slot(3), &right.digests[..1]));
+    assert_eq!(pair.own.store.digest(group(1), Slot(2)).unwrap(), None);
+    assert_eq!(pair.own.saved.stopped.len(), 1);
+}
+
+#[test]
+fn a_verdict_stays_only_with_the_copy_that_it_was_passed_on() {
+    let pair = Pair::new();
+    misapply(&pair);
+    let digest = || pair.own.store.digest(group(1), Slot(2)).unwrap();
+    let (wrong, verdict) = (digest(), Stop::Outvoted(Slot(2), digest().unwrap()));
+    pair.own.write(3, vec![Record::Stop(group(1), Some(verdict))]);
+    // The stop asks for a checkpoint, which may or may not come first.
+    let own = pair.own.reopen();
+    let is_same_copy = own.store.digest(group(1), Slot(2)).unwrap() == wrong;
+    assert_eq!(
+        own.saved.stopped,
+        [(group(1), if is_same_copy { verdict } else { Stop::Unrepeatable(Slot(2)) })]
+    );
+}
+
+#[test]
+fn a_wrong_execution_that_has_been_repaired_stops_nothing_at_a_restart() {
+    let pair = Pair::new();
+    misapply(&pair);
+    pair.own.store.install(group(1), &pair.page(1)).unwrap();
+    pair.own.write(3, Vec::new());
+    assert_eq!(pair.own.reopen().saved.stopped, []);
+}
+
+/// The index row has a good checksum, as after a bug in its upkeep.
+#[test]
+fn an_index_that_does_not_match_its_entities_is_found_and_built_again() {
+    let (pair, read) = (Pair::new(), reads(1).remove(0));
+    (1..=9).for_each(|message| pair.apply(1, delivery(1, message, 300)));
+    let has_right_indexes = || pair.own.store.check_indexes(&pair.view(1).unwrap()).unwrap();
+    assert!(has_right_indexes());
+    let page = rewrite_page(&pair.page(1), |key, value| {
+        if key[0] == b'i' {
+            value[200] ^= 1;
+        }
+    });
+    pair.own.store.install(group(1), &page.unwrap()).unwrap();
+    let (view, right) = (pair.view(1).unwrap(), run(&pair.peer.view(1), &read).body);
+    assert!(run(&view, &read).body != right && view.checksum().unwrap() == pair.peer.checksum(1));
+    pair.own.store.offer_listing(&view, &read, &run(&view, &read));
+
+    assert!(!has_right_indexes());
+    assert!(pair.own.store.cached_listing(group(1), &read).is_none());
+    assert!(run(&pair.view(1).unwrap(), &read).body == right);
+    eventually("it is built again", || all(&pair.view(1).unwrap()) == all(&pair.peer.view(1)));
+    assert!(has_right_indexes());
 }

@@ -146,7 +146,7 @@ fn views_that_keep_much_memory_alive_are_told_to_go_and_small_ones_are_not() {
 fn a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash() {
     let disk = Fixture::new();
     disk.apply(1, delivery(1, 1, 5000));
-    disk.write(1, vec![Record::Stop(group(1), Some(Stop::Outvoted(Slot(1))))]);
+    disk.write(1, vec![Record::Stop(group(1), Some(Stop::Outvoted(Slot(1), Default::default())))]);
     let before = read_files(disk.path());
     disk.write(2, vec![Record::Forget(group(1).shard(OPTIONS.shards))]);
     let kept = |disk: &Fixture| fs::read_dir(disk.path().join("diverged")).map_or(0, Iterator::count);

@@ -161,7 +161,7 @@ fn whichever_file_is_spoiled_a_restored_group_is_as_it_once_was() {
 #[test]
 fn a_group_that_was_stopped_is_still_stopped_in_a_restored_store() {
     let disk = Fixture::open(in_good_standing().0);
-    disk.write(20, vec![Record::Stop(group(1), Some(Stop::Outvoted(Slot(1))))]);
+    disk.write(20, vec![Record::Stop(group(1), Some(Stop::Outvoted(Slot(1), Default::default())))]);
     let dir = disk.close();
     let kept = set_aside(dir.path()).unwrap();
     assert_eq!(put_back(dir, &kept).0.saved.stopped.len(), 1);

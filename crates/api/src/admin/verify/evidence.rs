@@ -5,13 +5,17 @@ use std::collections::BTreeMap;
 use quorate_protocol::{RegionId, RegionSet, Slot};
 use quorate_storage::Checksum;
 
+use super::replica::Sighting;
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Conclusion {
     /// Every replica was seen equal to another at some slot, and so on through all of them.
     Same,
     /// Each camp is of replicas that agree at `slot`. The largest comes first.
     Differs { slot: Slot, in_log: bool, camps: Vec<RegionSet> },
-    /// Some replica has not yet been seen at a slot that links it to the rest.
+    /// No rows are known to differ, but these replicas had a wrong index.
+    Misindexed(RegionSet),
+    /// Some replica has not yet been seen at a slot that links it to the rest, or does not serve the group.
     Open,
 }
 
@@ -20,10 +24,19 @@ pub struct Evidence {
     seen: Vec<(RegionId, Checksum)>,
     /// The replicas that could not read their copy, and have not shown a readable one since.
     pub damaged: RegionSet,
+    /// The replicas that did not serve the group when they were last seen.
+    pub stopped: RegionSet,
+    /// The replicas at which an index did not match the entities.
+    pub misindexed: RegionSet,
 }
 
 impl Evidence {
-    pub fn add(&mut self, region: RegionId, checksum: Checksum) {
+    pub fn note(&mut self, region: RegionId, Sighting { checksum, is_stopped, .. }: Sighting) {
+        self.add(region, checksum);
+        self.stopped = if is_stopped { self.stopped.with(region) } else { self.stopped.without(region) };
+    }
+
+    fn add(&mut self, region: RegionId, checksum: Checksum) {
         self.seen.push((region, checksum));
         self.damaged = self.damaged.without(region);
     }
@@ -48,6 +61,9 @@ impl Evidence {
             camps.sort_by_key(|camp| std::cmp::Reverse(camp.count()));
             return Conclusion::Differs { slot, in_log, camps };
         }
+        if self.misindexed != RegionSet::NONE {
+            return Conclusion::Misindexed(self.misindexed);
+        }
         let mut linked: RegionSet = replicas.iter().take(1).collect();
         for _ in replicas.iter() {
             for camp in slots.values().flat_map(BTreeMap::values) {
@@ -56,7 +72,9 @@ impl Evidence {
                 }
             }
         }
-        if replicas.iter().all(|region| linked.contains(region) && !self.damaged.contains(region)) {
+        if replicas.iter().all(|region| {
+            linked.contains(region) && !self.damaged.contains(region) && !self.stopped.contains(region)
+        }) {
             Conclusion::Same
         } else {
             Conclusion::Open

@@ -15,13 +15,13 @@ use axum::extract::{Path, State};
 use futures_util::future::join_all;
 use quorate_node::Node;
 use quorate_protocol::{GroupId, NodeId, REGIONS, RegionId, RegionSet, Shard};
-use quorate_storage::{Checksum, Reach};
+use quorate_storage::Reach;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Question, Refusal, ask, bad_request, name_of};
 use evidence::{Conclusion, Evidence};
-use replica::Survey;
+use replica::{Sighting, Survey};
 pub use replica::{survey, watch};
 
 /// The time that a replica has for one question. It is long because one group may hold gigabytes.
@@ -38,7 +38,7 @@ pub struct Verdict {
     pub same: u64,
     /// How many groups differ.
     pub different: u64,
-    /// How many groups could not be compared, because a replica stayed behind the others or stayed damaged.
+    /// How many groups could not be compared, because a replica stayed behind the others, damaged or stopped.
     pub behind: u64,
     /// The copies that could not be read. Those that were repaired in time have been compared after all.
     pub damaged: u64,
@@ -111,8 +111,13 @@ impl Inquiry {
         let through = surveys.iter().map(|(_, survey)| survey.through).min().unwrap_or(last);
         let mut open = BTreeMap::<GroupId, Evidence>::new();
         for (region, survey) in surveys {
-            for (group, checksum) in survey.groups.into_iter().filter(|(group, _)| *group <= through) {
-                open.entry(group).or_default().add(region, checksum);
+            for sighting in survey.groups.into_iter().filter(|sighting| sighting.group <= through) {
+                open.entry(sighting.group).or_default().note(region, sighting);
+            }
+            // The replica has begun to mend these, so a later survey would not find them again.
+            for group in survey.misindexed {
+                let evidence = open.entry(group).or_default();
+                evidence.misindexed = evidence.misindexed.with(region);
             }
             for group in survey.damaged.into_iter().filter(|group| *group <= through) {
                 let evidence = open.entry(group).or_default();
@@ -127,9 +132,9 @@ impl Inquiry {
             }
             let most = if length.is_zero() { usize::MAX } else { MAX_WATCHED };
             let question = Question::Watch { groups: open.keys().copied().take(most).collect(), length };
-            for (region, seen) in self.ask_all::<Vec<(GroupId, Checksum)>>(&question).await {
-                for (group, checksum) in seen {
-                    open.entry(group).and_modify(|evidence| evidence.add(region, checksum));
+            for (region, seen) in self.ask_all::<Vec<Sighting>>(&question).await {
+                for sighting in seen {
+                    open.entry(sighting.group).and_modify(|evidence| evidence.note(region, sighting));
                 }
             }
         }
@@ -138,6 +143,7 @@ impl Inquiry {
         for (group, evidence) in open.into_iter().take(MAX_FINDINGS) {
             let at = |region| match evidence.damaged.contains(region) {
                 true => format!("{} DAMAGED", self.name(region)),
+                false if evidence.stopped.contains(region) => format!("{} STOPPED", self.name(region)),
                 false => format!("{} at slot {}", self.name(region), evidence.applied(region).0),
             };
             let detail = self.replicas.iter().map(at).collect::<Vec<_>>().join(", ");
@@ -170,6 +176,16 @@ impl Inquiry {
             match evidence.conclusion(self.replicas) {
                 Conclusion::Same => self.verdict.same += 1,
                 Conclusion::Open => drop(open.insert(group, evidence)),
+                Conclusion::Misindexed(regions) => {
+                    let names = Vec::from_iter(regions.iter().map(|region| self.name(region))).join(", ");
+                    self.verdict.different += 1;
+                    self.note(
+                        group,
+                        true,
+                        format!("an index was wrong at {names}, and is being built again"),
+                    )
+                    .await;
+                }
                 Conclusion::Differs { slot, in_log, camps } => {
                     let names = |camp: &RegionSet| {
                         camp.iter().map(|region| self.name(region)).collect::<Vec<_>>().join(", ")

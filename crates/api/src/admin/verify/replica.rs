@@ -15,9 +15,28 @@ const LOOK_EVERY: Duration = Duration::from_millis(3);
 const MAX_WATCH_TIME: Duration = Duration::from_secs(3);
 const MOMENTS_PER_GROUP: usize = 16;
 
+/// A replica's copy of a group at one moment.
+#[derive(Serialize, Deserialize)]
+pub struct Sighting {
+    pub group: GroupId,
+    pub checksum: Checksum,
+    /// The replica does not serve the group.
+    pub is_stopped: bool,
+}
+
+fn sight(store: &Store, view: &View) -> Result<Sighting> {
+    Ok(Sighting {
+        group: view.group(),
+        checksum: view.checksum()?,
+        is_stopped: store.is_stopped(view.group()),
+    })
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Survey {
-    pub groups: Vec<(GroupId, Checksum)>,
+    pub groups: Vec<Sighting>,
+    /// The groups in which an index did not match the entities.
+    pub misindexed: Vec<GroupId>,
     /// The groups of which this replica's copy cannot be read.
     pub damaged: Vec<GroupId>,
     /// It lists every group up to this one that has applied anything.
@@ -32,17 +51,21 @@ pub fn survey(store: &Store, first: GroupId, last: GroupId) -> Result<Survey> {
         if found.len() > GROUPS_PER_SURVEY { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
     let began = Instant::now();
-    let (mut groups, mut damaged) = (Vec::new(), Vec::new());
+    let (mut groups, mut misindexed, mut damaged) = (Vec::new(), Vec::new(), Vec::new());
     for group in found {
-        match unless_damaged(store.view(group, Reach::Sweep).and_then(|view| view.checksum()))? {
-            Some(checksum) => groups.push((group, checksum)),
+        let examine = |view: View| Ok((sight(store, &view)?, store.check_indexes(&view)?));
+        match unless_damaged(store.view(group, Reach::Sweep).and_then(examine))? {
+            Some((sighting, has_right_indexes)) => {
+                groups.push(sighting);
+                misindexed.extend((!has_right_indexes).then_some(group));
+            }
             None => damaged.push(group),
         }
         if groups.len() + damaged.len() == GROUPS_PER_SURVEY || began.elapsed() > EFFORT {
-            return Ok(Survey { groups, damaged, through: group });
+            return Ok(Survey { groups, misindexed, damaged, through: group });
         }
     }
-    Ok(Survey { groups, damaged, through: last })
+    Ok(Survey { groups, misindexed, damaged, through: last })
 }
 
 /// A damaged group must not keep the others from being compared.
@@ -57,7 +80,7 @@ fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
 ///
 /// The replicas of a busy group are never at the same slot at the same time, but they pass through
 /// the same ones. All prefer the roundest numbers, so that the few which they keep coincide.
-pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<(GroupId, Checksum)>> {
+pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<Sighting>> {
     let roundness = |view: &View| Reverse(view.head().applied.0.trailing_zeros());
     let mut moments = vec![Vec::<View>::new(); groups.len()];
     let began = Instant::now();
@@ -76,12 +99,11 @@ pub fn watch(store: &Store, groups: &[GroupId], length: Duration) -> Result<Vec<
         std::thread::sleep(LOOK_EVERY);
     }
     let began = Instant::now();
-    let mut checksums = Vec::new();
+    let mut sightings = Vec::new();
     for rank in (0..MOMENTS_PER_GROUP).take_while(|&rank| rank == 0 || began.elapsed() < EFFORT) {
         for view in moments.iter().filter_map(|kept| kept.get(rank)) {
-            let checksum = unless_damaged(view.reaching(Reach::Sweep).checksum())?;
-            checksums.extend(checksum.map(|checksum| (view.group(), checksum)));
+            sightings.extend(unless_damaged(sight(store, &view.reaching(Reach::Sweep)))?);
         }
     }
-    Ok(checksums)
+    Ok(sightings)
 }

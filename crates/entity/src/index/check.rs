@@ -1,0 +1,45 @@
+//! Comparing a group's indexes with its entities. Replicas cannot do that for each other, since each has its own.
+
+use std::ops::ControlFlow;
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{State, row};
+use crate::head::Head;
+use crate::ordered::Edge;
+use crate::rows::try_scan;
+use crate::{Changes, Rows, layout};
+
+/// The numbers of the complete indexes whose rows are not those that the entities call for. It reads all of both.
+pub fn wrong_indexes<R: Rows>(rows: &R) -> Result<Vec<u32>, R::Error> {
+    let hash = |key: &[u8], value: &[u8]| xxh3_64_with_seed(value, xxh3_64(key));
+    let (indexes, mut wrong) = (Head::load(rows)?.map(|head| head.indexes).unwrap_or_default(), Vec::new());
+    for mut held in indexes.into_iter().filter(|held| held.state == State::Ready) {
+        // The two scans find the rows in different orders, which a sum does not depend on.
+        let (mut wanted, mut found) = (0u64, 0u64);
+        let (kind, prefix) = (layout::kind_prefix(&held.index.kind), layout::index_prefix(held.number));
+        try_scan(rows, &(kind.clone()..Edge::LAST.under(&kind)), false, |key, entity| {
+            for (key, value) in row::rows(&mut held, layout::split_entity_row(key)?.1, entity)?.into_changes()
+            {
+                wanted = wanted.wrapping_add(hash(&key, &value.unwrap_or_default()));
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        try_scan(rows, &(prefix.clone()..Edge::LAST.under(&prefix)), false, |key, value| {
+            found = found.wrapping_add(hash(key, value));
+            Ok(ControlFlow::Continue(()))
+        })?;
+        wrong.extend((wanted != found).then_some(held.number));
+    }
+    Ok(wrong)
+}
+
+/// Takes these indexes out of use. [`upkeep`](crate::upkeep) then deletes their rows, and builds the declared ones again.
+/// Nothing else may write the group between taking `rows` and writing the changes.
+pub fn drop_indexes<R: Rows>(rows: &R, numbers: &[u32]) -> Result<Option<Changes>, R::Error> {
+    let Some(mut head) = Head::load(rows)? else { return Ok(None) };
+    for held in head.indexes.iter_mut().filter(|held| numbers.contains(&held.number)) {
+        held.state = State::Clearing { next: Vec::new(), unfit: false };
+    }
+    Ok(Some(Changes::from([(layout::HEAD.to_vec(), Some(head.encode()))])))
+}

@@ -1,0 +1,25 @@
+//! Restarts at every step of a repair.
+
+use quorate_sim::script::Script;
+
+/// The steps of a repair are at least a message or a sync apart, and it ends within four seconds.
+#[test]
+fn a_repair_ends_and_keeps_the_wrong_copy_whenever_a_replica_restarts() {
+    for (fault, restarted) in [("glitch", "d"), ("glitch", "abcde"), ("misapply", "d"), ("misapply", "a")] {
+        for millis in (0..4500).step_by(10) {
+            // The second group's write makes the mistake durable, and the last write shows it to all replicas.
+            let script = format!(
+                "cluster\nwrite a x=1 y=2 z=3 u=4\nrun 500\n{fault} d\nwrite d x=5\ngroup 1\nwrite d x=6\ngroup 0\n\
+                 run {millis}\ncrash {restarted}\nstart {restarted}\nrun 6000\nwrite b x=7\nrun 9000\ncopies abcde\n---\n"
+            );
+            let played = Script::play(&script).unwrap_or_else(|failure| panic!("{failure}\n{script}"));
+            let copies = Vec::from_iter(played.lines().filter(|line| line.contains(" at slot ")));
+            let serves = |copy: &&str| {
+                copy[1..].starts_with(": right")
+                    && copy.split(", ").skip(1).all(|it| it.starts_with("has kept"))
+            };
+            assert!(copies.len() == 5 && copies.iter().all(serves), "{played}");
+            assert!(copies[3].contains("has kept a wrong copy aside"), "{played}");
+        }
+    }
+}
