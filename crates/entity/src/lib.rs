@@ -82,4 +82,6 @@ pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};
 pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;
-pub use write::{Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply, proposed_entities};
+pub use write::{
+    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply, proposed_entities,
+};

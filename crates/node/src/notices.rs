@@ -13,8 +13,7 @@ const LOG_EVERY: Duration = Duration::from_secs(1);
 pub async fn keep_logging(workers: Workers, directory: Arc<Directory>) {
     loop {
         tokio::time::sleep(LOG_EVERY).await;
-        let each =
-            workers.on_all(|driver| driver.act(|host, _| std::mem::take(&mut host.output().notices))).await;
+        let each = workers.on_all(|driver| driver.take_notices()).await;
         // Every partition notices the same about a peer.
         let mut notices: Vec<Notice> = Vec::new();
         for own in each {

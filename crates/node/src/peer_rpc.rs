@@ -21,6 +21,8 @@ pub enum WorkerRequest {
     Commit { request: CommitRequest, is_overflow: bool },
     /// Lets a transaction's snapshot go. It gets no answer.
     DropSnapshot(SnapshotId),
+    /// The same, but it is answered with whether the snapshot was still kept.
+    TakeSnapshot(SnapshotId),
     /// Something about a transaction, for its home. Only the client port knows what the bytes mean.
     Transaction(Bytes),
 }
@@ -79,7 +81,7 @@ impl WorkerRequest {
             WorkerRequest::Read { request, .. } => request.read.size(),
             WorkerRequest::Commit { request, .. } => request.txn.body.len(),
             WorkerRequest::Transaction(bytes) => bytes.len(),
-            WorkerRequest::DropSnapshot(_) => 0,
+            WorkerRequest::DropSnapshot(_) | WorkerRequest::TakeSnapshot(_) => 0,
         }
     }
 }

@@ -5,15 +5,16 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{
-    Answer, Batch, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Partition, REGIONS, RegionSet, Saved,
-    Seq, Settings, Shard, Ticket,
+    Answer, Batch, GroupId, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Notice, Partition, REGIONS,
+    RegionSet, Saved, Seq, Settings, Shard, Ticket,
 };
 use quorate_transport::session::Session;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
 
 use crate::shared::Shared;
 use crate::signal::Signal;
+use crate::snapshots::Snapshots;
 use crate::{Admission, Permit, uptime};
 
 /// Tells one partition's [`Host`] what has happened and when. The messages and answers that come of it are passed
@@ -23,6 +24,8 @@ pub struct Driver {
     shared: Arc<Shared>,
     admission: Admission,
     state: RefCell<State>,
+    /// Those of all the worker's partitions.
+    snapshots: Rc<RefCell<Snapshots>>,
     /// Tells the worker that it has something to do at the end of this turn.
     end_of_turn: Rc<Signal>,
     synced: Notify,
@@ -38,6 +41,9 @@ struct State {
     jobs: Vec<Job>,
     /// How many shards have been deleted.
     deletions: u32,
+    /// How often groups have been stopped, by the last byte of their ids.
+    stops: [u32; 256],
+    notices: Vec<Notice>,
 }
 
 /// What a partition has for other threads at the end of a turn.
@@ -61,6 +67,7 @@ impl Driver {
         saved: Saved,
         shared: Arc<Shared>,
         admission: Admission,
+        snapshots: Rc<RefCell<Snapshots>>,
         end_of_turn: Rc<Signal>,
     ) -> Rc<Driver> {
         let (options, whole) = (&shared.options, &shared.options.protocol);
@@ -80,6 +87,8 @@ impl Driver {
             last_ticket: 0,
             jobs: Vec::new(),
             deletions: 0,
+            stops: [0; 256],
+            notices: Vec::new(),
         };
         end_of_turn.raise();
         Rc::new(Driver {
@@ -87,6 +96,7 @@ impl Driver {
             shared,
             admission,
             state: RefCell::new(state),
+            snapshots,
             end_of_turn,
             synced: Notify::new(),
         })
@@ -196,6 +206,16 @@ impl Driver {
         self.state.borrow().deletions
     }
 
+    /// If this is the same after a view was read as before the host allowed that, the group has not been stopped since.
+    pub(crate) fn stops(&self, group: GroupId) -> u32 {
+        self.state.borrow().stops[usize::from(group.0[15])]
+    }
+
+    /// What the host has noticed since the last call, for the log.
+    pub fn take_notices(&self) -> Vec<Notice> {
+        std::mem::take(&mut self.state.borrow_mut().notices)
+    }
+
     /// Bytes that wait to be sent, to the region that completes the least congested majority.
     pub(crate) fn majority_backlog(&self) -> usize {
         let mut backlogs = [None; REGIONS];
@@ -239,8 +259,27 @@ impl Driver {
                 _ = waiter.send(answer);
             }
         }
+        if !output.notices.is_empty() {
+            self.take_note(state);
+        }
         self.end_of_turn.raise();
         result
+    }
+
+    /// A stopped copy may be wrong, and a repair does not replace the snapshots that were taken of it. So those go at once.
+    fn take_note(&self, state: &mut State) {
+        let mut stopped = FxHashSet::default();
+        for notice in state.host.output().notices.drain(..) {
+            if let Notice::Stop { group, stop: Some(_) } = notice {
+                let stops = &mut state.stops[usize::from(group.0[15])];
+                *stops = stops.wrapping_add(1);
+                stopped.insert(group);
+            }
+            state.notices.push(notice);
+        }
+        if !stopped.is_empty() {
+            self.snapshots.borrow_mut().remove_groups(|group| stopped.contains(&group));
+        }
     }
 
     /// Does the host's jobs on the spot if memory is enough for them, and keeps the others for a pool.

@@ -42,6 +42,19 @@ impl Worker {
         }
     }
 
+    /// Lets a snapshot of this node's go, and returns whether it was still kept. If so, its copy has not been stopped.
+    pub async fn take_snapshot(&self, snapshot: SnapshotId) -> bool {
+        match self.options().owner_of(snapshot.partition) {
+            owner if owner == self.index() => self.snapshots.borrow_mut().take(snapshot.number),
+            owner => {
+                let take = move |worker: Rc<Worker>| async move {
+                    worker.snapshots.borrow_mut().take(snapshot.number)
+                };
+                self.workers.call(owner, take).await
+            }
+        }
+    }
+
     async fn read_own_group(
         &self,
         request: &Arc<ReadRequest>,
@@ -77,7 +90,7 @@ impl Worker {
             Consistency::Snapshot => None,
         };
         let driver = self.driver(partition);
-        let deletions = driver.deletions();
+        let (deletions, stops) = (driver.deletions(), driver.stops(group));
         let answer = match freshness {
             Some(freshness) => {
                 // Later reads may look at anything in a kept snapshot, so it may skip no write in flight.
@@ -102,7 +115,7 @@ impl Worker {
             return Ok((reply, None));
         }
         let finish = move |(reply, view): (Reply, _)| {
-            if driver.deletions() != deletions {
+            if driver.deletions() != deletions || driver.stops(group) != stops {
                 return Err(AttemptError::Elsewhere);
             }
             let reader = match snapshot {

@@ -77,6 +77,16 @@ impl Snapshots {
         self.0.remove(&number);
     }
 
+    /// Drops a snapshot, and returns whether it was still kept.
+    pub fn take(&mut self, number: u64) -> bool {
+        self.0.remove(&number).is_some()
+    }
+
+    /// Drops all snapshots of some groups.
+    pub fn remove_groups(&mut self, is_gone: impl Fn(GroupId) -> bool) {
+        self.0.retain(|_, it| !is_gone(it.view.group()));
+    }
+
     /// Drops the snapshots that are too old, and those whose memory the store wants back.
     pub fn expire(&mut self, now: Instant) {
         self.0.retain(|_, it| {

@@ -38,7 +38,7 @@ pub struct Worker {
     /// For each partition, its driver and its links, if this worker owns it.
     partitions: Vec<Option<(Rc<Driver>, Rc<Links>)>>,
     admission: Admission,
-    pub(crate) snapshots: RefCell<Snapshots>,
+    pub(crate) snapshots: Rc<RefCell<Snapshots>>,
     pub(crate) meters: RefCell<Meters>,
 }
 
@@ -69,10 +69,17 @@ impl Worker {
         let (end_of_turn, now) = (Rc::<Signal>::default(), Instant::now());
         let admission =
             Admission { own: ControllerCell::new(&shared.options.admission), node: shared.admission.clone() };
+        let snapshots = Rc::<RefCell<Snapshots>>::default();
         let mut partitions = vec![None; shared.options.partitions.into()];
         for (partition, saved) in saved {
-            let driver =
-                Driver::new(partition, saved, shared.clone(), admission.clone(), end_of_turn.clone());
+            let driver = Driver::new(
+                partition,
+                saved,
+                shared.clone(),
+                admission.clone(),
+                snapshots.clone(),
+                end_of_turn.clone(),
+            );
             let links = Links::new(shared.clone(), driver.clone());
             spawn_local(links.clone().maintain());
             partitions[partition.index()] = Some((driver, links));
@@ -90,7 +97,7 @@ impl Worker {
             expired: now,
             was_overloaded: false,
         };
-        let (snapshots, meters) = (RefCell::default(), RefCell::new(meters));
+        let meters = RefCell::new(meters);
         let worker = Rc::new(Worker { index, shared, workers, partitions, admission, snapshots, meters });
         worker.set_windows();
         spawn_local(worker.clone().run(end_of_turn));

@@ -187,8 +187,14 @@ impl Call<'_> {
         let Some(open) = self.seal(handle, written)? else {
             return self.commit_again(handle, written, mutations, size).await;
         };
-        self.drop_snapshot(&open);
         let abandon = || self.transactions.borrow_mut().record(handle.id, TxnStatus::Abandoned);
+        match open.snapshot.filter(|_| !mutations.is_empty()) {
+            Some(snapshot) => {
+                let taken = self.router.take_snapshot(snapshot, self.deadline).await;
+                taken.map_err(errors::failed_harmlessly).inspect_err(|_| abandon())?;
+            }
+            None => self.drop_snapshot(&open),
+        }
         let (group, source) = match written.or(open.group) {
             Some(group) => {
                 self.pass_fence(handle, group, open.referral).await.inspect_err(|_| abandon())?;

@@ -239,6 +239,20 @@ impl Router {
         }
     }
 
+    /// Lets a transaction's snapshot go, and fails unless it was still kept. A node drops the snapshots of a copy that it
+    /// finds wrong, and a commit is checked only by versions. So only this keeps what was read from such a copy out of the log.
+    pub async fn take_snapshot(&self, snapshot: SnapshotId, deadline: Instant) -> Result<(), Error> {
+        let was_kept = if snapshot.node == self.me {
+            self.worker.take_snapshot(snapshot).await
+        } else {
+            let deadline = deadline.min(Instant::now() + search::ROUTE_TIMEOUT);
+            let question = WorkerRequest::TakeSnapshot(snapshot);
+            let asking = timeout_at(deadline.into(), question.ask(&self.client, snapshot.node, deadline));
+            Box::pin(asking).await == Ok(Ok(true))
+        };
+        was_kept.then_some(()).ok_or(Error::SnapshotLost)
+    }
+
     /// Asks another node about a transaction. It fails within about half a second if that node is dead or paused.
     pub async fn ask_about_transaction(
         &self,

@@ -59,6 +59,9 @@ impl Router {
                     responder.send_when_drained(answer.as_ref().map_or(0, Bytes::len), answer).await;
                 }
             }
+            WorkerRequest::TakeSnapshot(snapshot) => {
+                responder.send(Ok::<_, AttemptError>(self.worker.take_snapshot(snapshot).await))
+            }
             WorkerRequest::DropSnapshot(_) => unreachable!("it is handled as it arrives"),
         }
     }

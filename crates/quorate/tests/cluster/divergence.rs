@@ -9,7 +9,8 @@ use quorate_protocol::{Disk, GroupId};
 use quorate_storage::{Options, Store};
 use tokio::task::JoinSet;
 
-use crate::client::{key, pb, put_noise};
+use crate::client::pb::read_options::ConsistencyType;
+use crate::client::{key, pb, put_noise, write};
 use crate::rig::{Rig, eventually, metric};
 
 const TALLY: i64 = 7;
@@ -43,10 +44,10 @@ async fn plant(rig: &Rig, region: Region, count: u8) {
         cache_bytes: 16 << 20,
     };
     let (store, _) = Store::open(&config.data, &options).unwrap();
-    let value = b"count\x12\x02\x10\x01";
+    let value = b"count\x12\x02\x10";
     let page = quorate_storage::rewrite_page(&store.export(group(), None).unwrap().unwrap(), |_, row| {
         if let Some(place) = row.windows(value.len()).position(|window| window == value) {
-            row[place + value.len() - 1] = count;
+            row[place + value.len()] = count;
         }
     });
     store.install(group(), &page.unwrap()).unwrap();
@@ -116,6 +117,66 @@ async fn without_a_majority_the_group_stops_through_restarts_until_an_operator_c
     rig.command("diverged keep Tally/7 --project test --region us-east");
     all_count(&rig, 2).await;
     assert_eq!(kept_copies(&rig, EuEast).len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_neither_reads_nor_commits_a_wrong_copy_after_its_repair() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    let (client, tally) = (rig.client(EuWest), || vec![key(&[("Tally", TALLY)])]);
+    let mut readers = Vec::new();
+    eventually("two transactions have read the wrong copy", async || {
+        let Ok(id) = client.begin().await else { return false };
+        let read = client.lookup(ConsistencyType::Transaction(id.clone()), tally()).await.unwrap_or_default();
+        let wrong = Some(pb::value::ValueType::IntegerValue(41));
+        readers.extend(
+            read.into_iter().find(|it| it.properties["count"].value_type == wrong).map(|it| (id, it)),
+        );
+        readers.len() == 2
+    })
+    .await;
+    rig.command("diverged keep Tally/7 --project test --region us-east");
+    eventually("it is repaired", async || {
+        metric(rig.node(EuWest), "quorate_groups_repaired_total").await > 0
+    })
+    .await;
+    let [(writer, wrong), (reader, _)] = readers.try_into().unwrap();
+    let committed = client.commit(Some(writer), vec![write(wrong)]).await;
+    assert_eq!(committed.unwrap_err().code(), tonic::Code::Aborted);
+    assert!(client.lookup(ConsistencyType::Transaction(reader), tally()).await.is_err());
+    all_count(&rig, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_claims_neither_a_dark_region_nor_a_group_that_does_not_exist() {
+    let rig = with_one_mark().await;
+    assert!(!rig.try_command("diverged keep Tally/70 --project test --region us-east").status.success());
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    let said = rig.command("diverged keep Tally/7 --project test --region us-east");
+    assert!(!said.contains("eu-west"), "{said}");
+}
+
+/// One wrong replica gives the only answer that its client gets, and the majority then takes it back.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 450:")]
+async fn known_issue_450_one_replica_acknowledges_a_wrong_execution() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    // Another region may give the outcome first, so there are several tries.
+    for mark in 2..12 {
+        eventually("it serves its wrong copy", async || {
+            rig.client(EuWest).count(TALLY).await.is_ok_and(|it| it > 40)
+        })
+        .await;
+        if let Ok(count) = rig.client(EuWest).mark(TALLY, mark).await {
+            assert!(
+                count <= mark,
+                "known issue 450: a commit was told {count}, and the other four counted {mark}"
+            );
+        }
+        eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+        plant(&rig, EuWest, 41).await;
+    }
 }
 
 /// Each of these small commits rewrites a megabyte, so an entry that has many of them postpones most.

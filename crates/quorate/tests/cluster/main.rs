@@ -4,6 +4,7 @@
 
 mod bad_blocks;
 mod bad_input;
+mod bad_memory;
 mod bench;
 mod client;
 mod copies;

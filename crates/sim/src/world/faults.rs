@@ -184,7 +184,7 @@ impl World {
                     .groups
                     .extend(backup.and_then(|it| it.groups.get(&group)).map(|it| (group, it.clone())));
                 self.swap_disk(node, Some(image));
-                self.machine(node).counter = None;
+                self.power_off(node);
                 self.start(node);
             }
             Fault::Wipe(node) => self.swap_disk(node, None),

@@ -107,6 +107,19 @@ mod tests {
     }
 
     #[test]
+    fn equal_copies_do_not_pass_while_one_is_stopped_or_has_had_a_wrong_index() {
+        let (mut evidence, all) = (Evidence::default(), regions(&[0, 1, 2]));
+        let checksum = Checksum { applied: Slot(9), log: 1, rows: 1 };
+        let sighting = |is_stopped| Sighting { group: Default::default(), checksum, is_stopped };
+        all.iter().for_each(|region| evidence.note(region, sighting(region == RegionId::ALL[1])));
+        assert_eq!(evidence.conclusion(all), Conclusion::Open);
+        evidence.note(RegionId::ALL[1], sighting(false));
+        assert_eq!(evidence.conclusion(all), Conclusion::Same);
+        evidence.misindexed = regions(&[2]);
+        assert_eq!(evidence.conclusion(all), Conclusion::Misindexed(regions(&[2])));
+    }
+
+    #[test]
     fn a_difference_at_any_slot_names_the_odd_one_out() {
         let differs = |in_log| Conclusion::Differs {
             slot: Slot(9),

@@ -1,0 +1,133 @@
+//! Bits that flip in the rows of a running node.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use quorate_lab::Region::{EuWest, UsEast};
+use quorate_lab::{Fault, Region};
+
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{key, pb, write};
+use crate::load::Load;
+use crate::rig::{Rig, eventually, metric};
+
+const GROUPS: i64 = 24;
+const PAGE: usize = 4096;
+/// Each victim's body begins with this, and then its number.
+const TAG: &[u8] = b"pay 100 euros to";
+const NOISE: usize = 64;
+
+/// The entity is in its group's record, or is an overflow row in a table, or one in a blob file.
+fn victim(group: i64) -> pb::Entity {
+    let noise = rand::random_iter::<u8>().take([NOISE, 960, 3000][group as usize % 3]);
+    let body = TAG.iter().copied().chain([group as u8]).chain(noise).collect();
+    let value_type = Some(pb::value::ValueType::BlobValue(body));
+    let body = pb::Value { value_type, exclude_from_indexes: true, meaning: 0 };
+    pb::Entity {
+        key: Some(key(&[("Victim", group), ("Part", 1)])),
+        properties: [("body".into(), body)].into(),
+    }
+}
+
+/// Flips one bit of each victim, in all its copies in a process that is paused. Returns how many victims it has found.
+fn flip_bits(pid: u32, victims: &[pb::Entity]) -> usize {
+    let open =
+        |name| File::options().read(true).write(name == "mem").open(format!("/proc/{pid}/{name}")).unwrap();
+    let (memory, pagemap, mut bits) = (open("mem"), open("pagemap"), BTreeMap::new());
+    let starts = Vec::from_iter(victims.iter().map(|victim| match &victim.properties["body"].value_type {
+        Some(pb::value::ValueType::BlobValue(body)) => body[..TAG.len() + NOISE].to_vec(),
+        _ => unreachable!(),
+    }));
+    for line in fs::read_to_string(format!("/proc/{pid}/maps")).unwrap().lines() {
+        let [span, "rw-p", _, _, "0", ..] = Vec::from_iter(line.split_whitespace())[..] else { continue };
+        let [first, end] =
+            [0, 1].map(|n| usize::from_str_radix(span.split('-').nth(n).unwrap(), 16).unwrap());
+        let mut present = vec![0; (end - first) / PAGE * 8];
+        pagemap.read_exact_at(&mut present, (first / PAGE * 8) as u64).unwrap();
+        for (page, _) in (first..end).step_by(PAGE).zip(present.chunks(8)).filter(|(_, it)| it[7] & 0x80 != 0)
+        {
+            let mut bytes = vec![0; (PAGE + TAG.len() + NOISE - 1).min(end - page)];
+            memory.read_exact_at(&mut bytes, page as u64).unwrap();
+            for (at, found) in
+                bytes.windows(TAG.len() + NOISE).enumerate().filter(|(_, it)| it.starts_with(TAG))
+            {
+                if let Some(victim) = starts.iter().position(|start| start == found) {
+                    let bit = *bits.entry(victim).or_insert_with(|| rand::random_range(0..8 * found.len()));
+                    memory
+                        .write_all_at(&[found[bit / 8] ^ 1 << (bit % 8)], (page + at + bit / 8) as u64)
+                        .unwrap();
+                }
+            }
+        }
+    }
+    bits.len()
+}
+
+async fn check(rig: &Rig, region: Region, victims: &[pb::Entity]) {
+    for (victim, consistency) in
+        victims.iter().zip([ReadConsistency::Strong, ReadConsistency::Eventual].iter().cycle())
+    {
+        eventually("it is read", async || {
+            let how = ConsistencyType::ReadConsistency((*consistency).into());
+            let found = rig.client(region).lookup(how, vec![victim.key.clone().unwrap()]).await;
+            found
+                .map(|found| assert!(found[0].properties == victim.properties, "a flipped bit was served"))
+                .is_ok()
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
+    let rig = Rig::with_few_shards().await;
+    let victims = Vec::from_iter((1..=GROUPS).map(victim));
+    for victim in &victims {
+        eventually("it is written", async || {
+            rig.client(UsEast).commit(None, vec![write(victim.clone())]).await.is_ok()
+        })
+        .await;
+    }
+    let mut load = Load::start(&rig).await;
+    // The rows wait for a checkpoint the first time. The second time they have been read from the tables.
+    for has_restarted in [false, true] {
+        if has_restarted {
+            rig.inject(Fault::Kill { node: rig.name(EuWest) }).await;
+            rig.mend().await;
+        }
+        eventually("verify passes", async || rig.try_command("verify").status.success()).await;
+        check(&rig, EuWest, &victims).await;
+        let pid = async || {
+            rig.demo
+                .nodes()
+                .await
+                .unwrap()
+                .into_iter()
+                .find(|node| node.region == EuWest)
+                .unwrap()
+                .pid
+                .unwrap()
+        };
+        let before = pid().await;
+        rig.inject(Fault::Pause { node: rig.name(EuWest) }).await;
+        let flipped = tokio::task::block_in_place(|| flip_bits(before, &victims));
+        rig.inject(Fault::Resume { node: rig.name(EuWest) }).await;
+        println!("flipped a bit in {flipped} entities");
+        assert!(flipped > 0 || has_restarted);
+
+        load.progress_in(&Region::ALL).await;
+        check(&rig, EuWest, &victims).await;
+        eventually("all are repaired", async || {
+            rig.try_command("verify").status.success()
+                && metric(rig.node(EuWest), "quorate_groups_damaged").await == 0
+        })
+        .await;
+        check(&rig, EuWest, &victims).await;
+        assert_eq!(pid().await, before, "the node has restarted itself");
+    }
+    for region in Region::ALL {
+        assert_eq!(metric(rig.node(region), "quorate_groups_diverged_total").await, 0);
+    }
+    load.finish(&rig).await;
+}
