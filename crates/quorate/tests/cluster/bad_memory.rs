@@ -120,7 +120,7 @@ async fn flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired() {
         check(&rig, EuWest, &victims).await;
         eventually("all are repaired", async || {
             rig.try_command("verify").status.success()
-                && metric(rig.node(EuWest), "quorate_groups_damaged").await == 0
+                && metric(rig.node(EuWest), "quorate_groups_damaged ").await == 0
         })
         .await;
         check(&rig, EuWest, &victims).await;

@@ -168,11 +168,9 @@ async fn known_issue_450_one_replica_acknowledges_a_wrong_execution() {
             rig.client(EuWest).count(TALLY).await.is_ok_and(|it| it > 40)
         })
         .await;
-        if let Ok(count) = rig.client(EuWest).mark(TALLY, mark).await {
-            assert!(
-                count <= mark,
-                "known issue 450: a commit was told {count}, and the other four counted {mark}"
-            );
+        if let Some(count) = rig.client(EuWest).mark(TALLY, mark).await.ok().filter(|&count| count > mark) {
+            drop(rig);
+            panic!("known issue 450: a commit was told {count}, and the other four counted {mark}");
         }
         eventually("verify passes", async || rig.try_command("verify").status.success()).await;
         plant(&rig, EuWest, 41).await;
