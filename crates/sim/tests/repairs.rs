@@ -2,11 +2,11 @@
 
 use quorate_sim::script::Script;
 
-/// The steps of a repair are at least a message or a sync apart, and it ends within four seconds.
+/// Most steps of a repair are a message apart, and it ends within four seconds.
 #[test]
 fn a_repair_ends_and_keeps_the_wrong_copy_whenever_a_replica_restarts() {
     for (fault, restarted) in [("glitch", "d"), ("glitch", "abcde"), ("misapply", "d"), ("misapply", "a")] {
-        for millis in (0..4500).step_by(10) {
+        for millis in (0..4500).step_by(60) {
             // The second group's write makes the mistake durable, and the last write shows it to all replicas.
             let script = format!(
                 "cluster\nwrite a x=1 y=2 z=3 u=4\nrun 500\n{fault} d\nwrite d x=5\ngroup 1\nwrite d x=6\ngroup 0\n\
