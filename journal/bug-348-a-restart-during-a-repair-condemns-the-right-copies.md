@@ -8,6 +8,9 @@
 ([bug 340](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md)) replaces the verdict with `Unrepeatable`, which is evidence against nobody.
 The copy then counts as installed at its last slot. It is no witness, and the log's digests of the first execution are no longer given out, so no history has wrong digests below right ones.
 
+The digest alone was not enough. Shaken scripts put an older copy back under a verdict, let it catch up, and trimmed its log, after which nothing showed that it was another
+copy. So a verdict also gives way to `Unrepeatable` if the copy is found to be behind its slot.
+
 **The tests** are the scripts `divergence/a_restart_that_undoes_a_mistake_stops_only_that_copy` and `divergence/a_verdict_does_not_outlive_its_copy`, and the
 store's `a_verdict_stays_only_with_the_copy_that_it_was_passed_on`. One random run in six now has a mistake that a replay does not repeat, and restarts after it.
 

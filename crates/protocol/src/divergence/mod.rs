@@ -200,6 +200,16 @@ impl Env {
         }
     }
 
+    /// A group has been read from the disk. A copy that has yet to reach the slot of its verdict is an older one that was put
+    /// back, and nothing could tell that once it had caught up and its log had been trimmed.
+    pub fn note_loaded(&mut self, group: GroupId, applied: Slot) {
+        if let Some(Stop::Outvoted(slot, _)) = self.disputes.ruling(group)
+            && applied < slot
+        {
+            self.set_stop(group, Some(Stop::Unrepeatable(slot)));
+        }
+    }
+
     /// Stops a group whose rows the disk cannot read, and begins its repair.
     pub fn note_damage(&mut self, replica: &Replica, group: GroupId) {
         if !std::mem::replace(&mut self.disputes.open.entry(group).or_default().is_damaged, true) {

@@ -177,6 +177,7 @@ impl Host {
     /// horizon now, so they must know of every vote that has arrived by now.
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
+        self.env.note_loaded(id, stored.head.applied);
         let mut inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
         let replica =
             self.replicas.get_mut(id.shard(self.env.settings.shards)).expect("a shard in use is not deleted");

@@ -182,8 +182,9 @@ impl World {
     fn noticed(&mut self, node: Node, notice: Notice) {
         self.note(format_args!("{node} notes {notice:?}"));
         // An operator may overrule any copy, so only the replicas' own rulings are judged.
-        if let Notice::Stop { group, stop: Some(Stop::Undecided(_) | Stop::Outvoted(..)) } = notice {
-            let is_at_fault = self.oracle.misapplied.contains(&group);
+        if let Notice::Stop { group, stop: Some(stop @ (Stop::Undecided(_) | Stop::Outvoted(..))) } = notice {
+            let has_lapsed = matches!(stop, Stop::Undecided(_)) && self.oracle.overruled.contains(&group);
+            let is_at_fault = has_lapsed || self.oracle.misapplied.contains(&group);
             assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
         }
         if let Notice::Stop { group, stop: Some(Stop::Outvoted(..)) } = notice {
