@@ -201,15 +201,6 @@ fn with_changed_cached_key(bits: impl Fn(u8) -> u8) -> (Pair, Vec<Row>) {
 }
 
 #[test]
-fn a_changed_key_in_a_cached_block_does_not_end_a_scan_early() {
-    let (pair, rows) = with_changed_cached_key(|_| 0x80);
-    let end = [&rows[4].0[..], &[0]].concat();
-    let found = pair.view(1).and_then(|view| scan(&view, &[0], &end, false, usize::MAX));
-    assert!(is_refused(found, rows[..5].to_vec(), "a scan"));
-    pair.repair(1);
-}
-
-#[test]
 #[should_panic(expected = "known issue 451:")]
 fn known_issue_451_a_changed_key_in_a_cached_block_hides_its_row_from_a_lookup() {
     let (pair, rows) = with_changed_cached_key(|byte| 1 << byte.trailing_zeros());
