@@ -62,7 +62,7 @@ fn a_batch_with_long_positions_fits_in_a_reply() {
     let names = Vec::from_iter((0..60).map(|number| format!("p{number}")));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     let mut replica = Replica::default();
-    for (id, size) in [(1, 1), (2, 1), (3, 1), (4, 700_000)] {
+    for (id, size) in [(1, 1), (2, 1), (3, 700_000), (4, 1)] {
         let properties = names.iter().map(|name| (*name, far.clone())).chain([("text", filler(size))]);
         replica.write([upsert(&format!("User/ada/Doc/{id}"), &Vec::from_iter(properties))]);
     }
@@ -105,7 +105,7 @@ fn follow_deferred(replica: &Replica, mut keys: Vec<pb::Key>) -> Result<Vec<usiz
 
 #[test]
 fn a_reply_leaves_room_for_the_keys_that_it_defers() {
-    let name = ["n".repeat(1000).as_str(); 2].join("/Body/");
+    let name = ["n".repeat(1000).as_str(); 3].join("/Body/");
     let (replica, keys) = bodies(1000, &name, 20_000);
     assert_eq!(follow_deferred(&replica, keys).unwrap().iter().sum::<usize>(), 1000);
 }

@@ -154,9 +154,9 @@ async fn only_a_transaction_that_was_begun_earlier_gets_the_keys_of_one_group_in
 async fn a_lookup_of_many_groups_leaves_room_for_the_keys_that_it_defers() {
     let running = Running::start(|_| {}).await;
     let client = Client::plain(&running.nodes[0]);
-    let paths = Vec::from_iter((0..1000).map(|n| format!("{}/{n}{}", n % 25, "u".repeat(1400))));
+    let paths = Vec::from_iter((0..1000).map(|n| format!("{}/{n}{}", n / 10, "u".repeat(1400))));
     for some in paths.chunks(250) {
-        write(&client, some.iter().map(|path| put(path, blob(5000)))).await;
+        write(&client, some.iter().map(|path| put(path, blob(20_000)))).await;
     }
     let (mut left, mut found) = (Vec::from_iter(paths.iter().map(|path| key(path))), 0);
     while !left.is_empty() {
@@ -172,7 +172,7 @@ async fn the_small_answers_that_wide_lookups_gather_are_counted() {
     let running = Running::start(|options| {
         // With so few places, each lookup asks one group at a time, and they all advance side by side.
         (options.partitions, options.settings) =
-            (Some(1), vec!["workers=1".into(), "max_requests=400".into()]);
+            (Some(2), vec!["workers=2".into(), "max_requests=800".into()]);
     })
     .await;
     let (client, node) = (Client::plain(&running.nodes[0]), running.nodes[0].pid.unwrap());
@@ -183,7 +183,7 @@ async fn the_small_answers_that_wide_lookups_gather_are_counted() {
     let keys = Vec::from_iter(groups.iter().map(|group| key(group)));
     patiently(async || client.lookup(keys.clone()).await).await.unwrap();
     let (before, mut callers) = (peak_memory(node), JoinSet::new());
-    for client in [(); 20].map(|()| Client::plain(&running.nodes[0])).iter().cycle().take(300) {
+    for client in [(); 20].map(|()| Client::plain(&running.nodes[0])).iter().cycle().take(1000) {
         let (client, keys) = (client.clone(), keys.clone());
         callers.spawn(async move { code(client.lookup(keys).await) });
     }
@@ -194,5 +194,5 @@ async fn the_small_answers_that_wide_lookups_gather_are_counted() {
         codes.iter().filter(|&&it| it == Code::Ok).count()
     );
     assert!(codes.contains(&Code::Ok) && !codes.contains(&Code::InvalidArgument), "{codes:?}");
-    assert!(growth < 500, "the node's peak memory grew by {growth} MiB");
+    assert!(growth < 750, "the node's peak memory grew by {growth} MiB");
 }
