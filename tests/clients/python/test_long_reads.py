@@ -1,4 +1,4 @@
-"""What the Python client hands to its caller when a read takes several replies, while the mailbox is being written."""
+"""What the Python client and ndb hand to their caller when a read takes several replies, while the mailbox is being written."""
 
 import contextlib
 import itertools
@@ -6,6 +6,8 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from google.cloud import ndb
+from google.cloud.ndb import _datastore_query
 from test_client import client, entity, regions, user  # noqa: F401
 
 MESSAGES = 5000
@@ -73,3 +75,47 @@ def test_a_long_query_stops_at_its_end_cursor(client, user):
     first = query.fetch(limit=1200)
     assert len(list(first)) == 1200
     assert [message.key for message in query.fetch(end_cursor=first.next_page_token)] == keys[:1200]
+
+
+class Message(ndb.Model):
+    edition = ndb.IntegerProperty()
+
+
+def after_each_batch(monkeypatch, act):
+    run = _datastore_query._datastore_run_query
+
+    @ndb.tasklet
+    def run_and_act(query):
+        response = yield run(query)
+        act()
+        raise ndb.Return(response)
+
+    monkeypatch.setattr(_datastore_query, "_datastore_run_query", run_and_act)
+
+
+@pytest.mark.parametrize("limit", [None, 2500])
+def test_a_long_query_of_ndb_shows_one_state(monkeypatch, client, user, limit):
+    with ndb.Client(project="demo").context():
+        parent = ndb.Key(*user.flat_path)
+        # Its cache now says that this message does not exist, so it will leave it out of the results.
+        assert ndb.Key("Message", 2, parent=parent).get() is None
+        keys, editions = mailbox(client, user, 2500), itertools.count(1)
+
+        def rewrite_both_ends():
+            edition = next(editions)
+            client.put_multi([entity(keys[0], edition=edition), entity(keys[-1], edition=edition)])
+
+        after_each_batch(monkeypatch, rewrite_both_ends)
+        messages = Message.query(ancestor=parent).fetch(limit)
+    assert len(messages) >= 2499 and {message.edition for message in messages} == {0}
+
+
+def test_ndb_counts_one_state_up_to_an_end_cursor(monkeypatch, client, user):
+    keys = mailbox(client, user, 12_000)
+    with ndb.Client(project="demo").context():
+        query = Message.query(ancestor=ndb.Key(*user.flat_path))
+        _, end, _ = query.fetch_page(1, offset=10_999, keys_only=True)
+        after_each_batch(monkeypatch, lambda: client.delete_multi([keys[0], keys[10_500]]))
+        # Without this variable it counts by skipping, as it does with TLS.
+        monkeypatch.delenv("DATASTORE_EMULATOR_HOST")
+        assert query.count(end_cursor=end) == 11_000

@@ -38,13 +38,26 @@ pub struct Continuation {
     pub note: CursorNote,
     /// The version of the state that the last batch showed.
     pub version: u64,
-    /// What is left of the query's limit. A request with another limit is a new query, for which the cursor is only a position.
-    pub(super) limit: Option<usize>,
+    /// The last request's limit, and how many results its batch had.
+    pub(super) limit: Option<(usize, usize)>,
     /// The query's end, which the Python client sends only with its first request.
     pub(super) end: Edge,
 }
 
 impl Continuation {
+    /// Whether a request with this limit asks for the rest. Otherwise it is a new query, for which the cursor is only a
+    /// position. The clients take the batch's results off their limit, except those that ndb believes to be deleted.
+    /// A program that asks for its next page sends its full limit again.
+    pub(super) fn is_continued_by(&self, limit: Option<usize>) -> bool {
+        match (self.limit, limit) {
+            (None, None) => true,
+            (Some((last, results)), Some(next)) => last
+                .checked_sub(next)
+                .is_some_and(|taken_off| (results.min(1)..=results).contains(&taken_off)),
+            _ => false,
+        }
+    }
+
     /// A checksum of all but the note, which is filled in later.
     fn seal(&self) -> [u8; 4] {
         let hash = codec::with_encoded(&(self.version, self.limit, &self.end), xxhash_rust::xxh3::xxh3_64);

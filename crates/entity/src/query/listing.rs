@@ -25,7 +25,8 @@ use crate::{Corrupt, Reply, Rows, pb};
 
 /// The most results that one batch returns, and that it skips. Clients ask for the rest by themselves.
 const MAX_RETURNED: usize = 1000;
-const MAX_SKIPPED: usize = 10_000;
+/// The ndb client counts by skipping 10,000 at a time. That must leave a batch unfinished, so that the next continues it.
+const MAX_SKIPPED: usize = 9_999;
 /// A batch takes no more results once it is this long.
 const FULL_BATCH: usize = 2 << 20;
 /// More than a batch takes beside its results and the positions in its cursors.
@@ -57,7 +58,7 @@ pub struct Listing {
     pub(super) offset: usize,
     /// The most results that are returned after those.
     pub(super) limit: Option<usize>,
-    /// It is set if the query asks for exactly the rest after an unfinished batch.
+    /// It is set if the query asks for the rest after an unfinished batch.
     pub continuation: Option<Continuation>,
 }
 
@@ -159,11 +160,15 @@ impl Listing {
         }
         let mut note_at = None;
         if more == More::NotFinished {
-            let limit = self.limit.map(|limit| limit - seen.saturating_sub(self.offset));
+            let limit = self.limit.map(|limit| (limit, seen.saturating_sub(self.offset)));
             let rest = Continuation { note: Default::default(), version, limit, end: self.query.end.clone() };
             let cursor = self.fingerprint.unfinished(&edge, &rest);
             wire::put_bytes(&mut batch, END_CURSOR, &[&cursor]);
             note_at = Some(batch.len() - cursor.len() + HEADER);
+        } else if more == More::MoreResultsAfterCursor && seen <= self.offset {
+            // The ndb client will ask once more as it counts, and must find nothing, whatever is written meanwhile.
+            let Edge { at, past } = &self.query.end;
+            wire::put_bytes(&mut batch, END_CURSOR, &[&self.fingerprint.header(*past), at]);
         } else {
             wire::put_bytes(&mut batch, END_CURSOR, &end_cursor);
         }

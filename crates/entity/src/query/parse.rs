@@ -73,8 +73,8 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        let continuation =
-            continuation.filter(|rest| rest.limit == limit && [&Edge::LAST, &rest.end].contains(&&query.end));
+        let continuation = continuation
+            .filter(|rest| rest.is_continued_by(limit) && [&Edge::LAST, &rest.end].contains(&&query.end));
         Ok((group, Listing { query, shape, fingerprint, offset, limit, continuation }))
     }
 

@@ -142,3 +142,40 @@ fn a_cursor_with_a_value_that_no_entity_can_have_is_refused() {
     replica.read(&listing(&with_name(1500)));
     assert!(Read::query(scope(), None, with_name(1_000_000), None).is_err());
 }
+
+/// The ndb client leaves out the results that it believes to be deleted, and asks for as many more.
+#[test]
+fn a_request_continues_a_query_unless_it_has_the_full_limit_again_or_less_than_the_rest() {
+    let replica = mailbox("", 1200);
+    let start_cursor = replica.batch(&pb::Query { limit: Some(1500), ..messages() }).end_cursor;
+    let continues = |limit| {
+        listing(&pb::Query { start_cursor: start_cursor.clone(), limit, ..messages() })
+            .continuation()
+            .is_some()
+    };
+    assert_eq!([Some(500), Some(502), Some(1499)].map(continues), [true; 3]);
+    assert_eq!([Some(499), Some(1500), None].map(continues), [false; 3]);
+}
+
+/// The ndb client counts by asking again and again for one result after 10,000, until it is told that there are no more.
+#[test]
+fn every_later_request_of_a_count_by_skipping_continues_the_first_or_can_find_nothing() {
+    let mut replica = mailbox("", 25_000);
+    let end_cursor = replica.results(&messages())[22_000].cursor.clone();
+    replica.write([delete("User/ada/Message/22001")]);
+    let (mut request, mut count) =
+        (pb::Query { end_cursor, offset: 10_000, limit: Some(1), ..messages() }, 0);
+    loop {
+        let batch = replica.batch(&request);
+        count += batch.skipped_results as usize + batch.entity_results.len();
+        if batch.more_results() == More::NoMoreResults {
+            break;
+        }
+        request.start_cursor = batch.end_cursor;
+        if listing(&request).continuation().is_none() {
+            // This request reads a later state.
+            replica.write([delete("User/ada/Message/1"), upsert("User/ada/Message/22001", &[])]);
+        }
+    }
+    assert_eq!(count, 22_000);
+}

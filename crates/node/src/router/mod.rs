@@ -168,7 +168,9 @@ impl Router {
                 Err(AttemptError::TooMuchWork) => return Err(Error::too_much_work()),
                 Err(AttemptError::Unreachable { .. }) => {
                     let holder = self.directory.name(snapshot.node);
-                    let why = format!("{holder} holds the state that this query shows, and does not answer");
+                    let why = format!(
+                        "{holder} holds the state that this query shows, and does not answer: if that lasts, run the query again"
+                    );
                     failure = Error::Unavailable { why, sent: false };
                 }
                 _ => {}
