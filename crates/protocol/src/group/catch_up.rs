@@ -275,6 +275,12 @@ impl Group {
         catch_up.transfer.as_ref().map(|transfer| transfer.peer).or(hint).or_else(|| {
             let mut sources = cx.replica.sources(cx.env);
             sources.retain(|&peer| catch_up.may_ask(peer));
+            // A recovery may wait until the group is stranded, and each fetch from a mute peer would delay that by seconds.
+            // Script: damage/a_mute_peer_does_not_keep_a_recovery_waiting_for_a_lost_group
+            let answers = |peer: &NodeId| !catch_up.mute.contains(peer.region);
+            if catch_up.missing.is_some() && !catch_up.is_stranded() && sources.iter().any(answers) {
+                sources.retain(answers);
+            }
             sources.get(catch_up.misses as usize % sources.len().max(1)).copied()
         })
     }
