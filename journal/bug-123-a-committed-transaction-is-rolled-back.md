@@ -36,6 +36,9 @@ referral overlaps with the transaction's reads, but a read under a lease takes n
 commit without mutations needs a majority. A project has up to eight hidden groups for each node. Commits without a transaction id cost
 nothing more.
 
+A transaction also depends on the shard of its fence. While a shard is stopped, some transactions in the groups of other shards fail with
+`UNAVAILABLE`. One that is begun again draws one of the eight fences anew.
+
 These are medians of 30 transactions of one client in us-east, on the demo:
 
 | | Before | After |
