@@ -13,8 +13,9 @@ The call's deadline was counted from when it was read, and its work was polled b
 ## The fix
 
 A node now knows since when a request may have waited (`api/server/arrivals.rs`). Each event loop beats ten times a second, so it knows when it last looked at its sockets. A connection keeps that time until it
-has found its socket empty, or has read all that the socket then held. The queue of connections that have not been accepted is treated alike. If a commit may have waited for half a second or more, both its deadline and
-the 4.5 s of [bug 121](bug-121-a-failed-write-undoes-a-later-one.md) count from the start of the wait, and with nothing left it is refused. That needs no cancellation, and holds for HTTP/1.1 too.
+has found its socket empty, or has read all that the socket then held. The queue of connections that have not been accepted is treated alike. If a commit may have waited for half a second or more, its deadline counts from the start of the wait, and after 4.5 s it is refused. That needs no cancellation, and holds for HTTP/1.1 too.
+After a shorter wait, the commit is held until the connection has been read up to the present, so that a cancellation is seen. If the socket has a backlog, the 4.5 s of
+[bug 121](bug-121-a-failed-write-undoes-a-later-one.md) count from the start of the wait instead. Our first version always did that, which cut a commit's patience short after every hiccup of a busy machine.
 
 A call also looks for its cancellation first. And a worker that has just been held up waits a moment before it sends a commit that it had read earlier.
 
@@ -26,5 +27,5 @@ A call also looks for its cancellation first. And a worker that has just been he
 
 ## What it cost
 
-For about 0.3 s after a long pause, new commits are refused too, with `UNAVAILABLE`. A commit on a connection that is half a second behind has less than 4.5 s. Each worker wakes ten times a second,
+For about 0.3 s after a long pause, new commits are refused too, with `UNAVAILABLE`. After a stall of over 0.2 s, commits may wait up to 0.3 s more. A commit on a connection that is half a second behind has less than 4.5 s. Each worker wakes ten times a second,
 and each read of a client's socket takes an uncontended lock.

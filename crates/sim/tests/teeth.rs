@@ -96,6 +96,7 @@ fn random_runs_find_broken_rules_too() {
     use Rule::*;
     for rule in [
         SendAfterSync,
+        SlotBeforeDeadline,
         NoGap,
         WaitOut,
         SkipNeedsEveryEntry,

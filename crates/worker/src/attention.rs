@@ -13,6 +13,8 @@ use crate::uptime;
 pub const BEAT_EVERY: Duration = Duration::from_millis(100);
 /// A wait that is shorter than this is not noticed. It is part of the margin in `docs/guarantees.md`.
 pub const UNNOTICED: Duration = Duration::from_millis(500);
+/// A thread that is always too busy to catch up must still get on.
+pub const MAX_BEATS_TO_CATCH_UP: usize = 5;
 
 /// The last three times that an event loop's timer has fired, oldest first. A pause can come between a look at the
 /// sockets and the beat that follows it, and a socket's task can run after the next beat, so only the oldest proves
@@ -58,8 +60,7 @@ pub fn attentive_until() -> Instant {
 
 /// Ends at once, unless the thread has just been held up. It then waits until what arrived meanwhile has been noticed.
 pub async fn caught_up() {
-    // A thread that is always this busy must still get on.
-    for _ in 0..5 {
+    for _ in 0..MAX_BEATS_TO_CATCH_UP {
         if uptime().since(attentive_until()) < UNNOTICED {
             return;
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quorate_protocol::Instant;
-use quorate_worker::attention::{UNNOTICED, attentive_until};
+use quorate_worker::attention::{BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
 use quorate_worker::uptime;
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -19,6 +19,8 @@ use tokio::net::TcpStream;
 
 /// A socket that has not been empty for this long is asked how much it holds.
 const MEASURE_AFTER: Duration = Duration::from_millis(350);
+/// TLS may hold up to a record that has left the socket, and that no round has looked at yet.
+const BUFFERED_ABOVE: u64 = 32 << 10;
 
 /// What one connection knows of the age of the bytes that it has not read.
 #[derive(Clone, Default)]
@@ -59,6 +61,18 @@ impl Arrivals {
         Some(uptime().since(self.0.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
     }
 
+    /// Gives a worker that was held up a moment to notice what has arrived, and then returns [`Arrivals::waited`]. It does
+    /// not wait for a backlog in the socket, which may never end.
+    pub async fn catch_up(&self) -> Option<Duration> {
+        for _ in 0..MAX_BEATS_TO_CATCH_UP {
+            if self.waited().is_none() || self.0.lock().is_behind {
+                break;
+            }
+            tokio::time::sleep(BEAT_EVERY).await;
+        }
+        self.waited()
+    }
+
     fn note_read(&self, socket: &TcpStream, bytes: usize) {
         let state = &mut *self.0.lock();
         state.is_behind = true;
@@ -68,7 +82,7 @@ impl Arrivals {
             None => {
                 let now = uptime();
                 if now.since(state.round_since) >= MEASURE_AFTER {
-                    state.mark = ioctl_fionread(socket).ok().map(|left| (left, now));
+                    state.mark = ioctl_fionread(socket).ok().map(|left| (left + BUFFERED_ABOVE, now));
                 }
             }
         }

@@ -134,7 +134,7 @@ impl Dispatcher {
         deadline: Instant,
     ) -> Result<Message, Status> {
         self.credit.note_call();
-        let deadline = if method.writes() { self.deadline_of_write(deadline)? } else { deadline };
+        let deadline = if method.writes() { self.deadline_of_write(deadline).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
         let answer =
             self.services.datastore.call(method, library, request, pass.as_ref(), priority, deadline).await;
@@ -149,18 +149,21 @@ impl Dispatcher {
         answer
     }
 
-    /// A write that may have waited in its socket has used up that much of its time. Its client may also have
-    /// cancelled it at any moment of the wait, so the time in which it can take effect counts from the start of that.
-    fn deadline_of_write(&self, deadline: Instant) -> Result<Instant, Status> {
-        let Some(waited) = self.arrivals.waited() else { return Ok(deadline) };
-        let now = Instant::now();
-        let left = deadline.saturating_duration_since(now).min(WRITE_LIFE).checked_sub(waited);
-        left.map(|left| now + left).ok_or_else(|| {
+    /// A write that may have waited in its socket has used up that much of its time. And until the connection has been
+    /// read up to the present, its client may have cancelled it at any moment of the wait.
+    async fn deadline_of_write(&self, deadline: Instant) -> Result<Instant, Status> {
+        let too_late = || {
             let why =
-                "this node was paused or busy, and cannot tell for how long the commit has waited for it"
-                    .into();
-            failed_harmlessly(Error::Unavailable { why, sent: false })
-        })
+                "this node was paused or busy, and cannot tell for how long the commit has waited for it";
+            failed_harmlessly(Error::Unavailable { why: why.into(), sent: false })
+        };
+        let Some(waited) = self.arrivals.waited() else { return Ok(deadline) };
+        if waited >= WRITE_LIFE || Instant::now() + waited >= deadline {
+            return Err(too_late());
+        }
+        let deadline = deadline - waited;
+        let Some(unread) = self.arrivals.catch_up().await else { return Ok(deadline) };
+        Ok(deadline.min(Instant::now() + WRITE_LIFE.checked_sub(unread).ok_or_else(too_late)?))
     }
 
     /// Answers one request over HTTP/1.1.
