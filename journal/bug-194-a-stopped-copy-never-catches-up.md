@@ -7,6 +7,6 @@ operator cannot choose a copy that is behind.
 
 **The fix.** A stale group catches up, whatever the window, while it is in dispute at this replica or a peer asks for its history. A damaged peer asks every second.
 
-**The test** is the script `divergence/a_stale_copy_catches_up_when_its_group_is_stopped`.
+**The test** is the script `divergence/a_stale_copy_catches_up_when_its_group_is_stopped`. Other changes have since given those seeds other schedules, but both pass at `ebd6ebc` with this fix alone.
 
 **The cost.** Groups that are damaged or stopped anywhere are fetched outside the window, though within the budget of bytes.

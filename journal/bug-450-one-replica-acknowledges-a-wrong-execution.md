@@ -2,8 +2,8 @@
 
 **This bug is open.**
 
-**How it shows.** A replica executes an entry wrongly, for a reason that no checksum sees: a bad processor, a bug that depends on the replica, or a flipped bit in the entry
-or in the memory that the execution works in. It answers its client from that execution alone, and may serve wrong reads, until the digests are compared a second or two later. The repair then
+**How it shows.** A replica executes an entry wrongly, for a reason that no checksum sees: a bad processor, a bug that depends on the replica, or a flipped bit in the entry,
+in the memory that the execution works in, or in the few words of state that a record holds in memory beside its rows. It answers its client from that execution alone, and may serve wrong reads, until the digests are compared a second or two later. The repair then
 takes the majority's copy, so a transaction that only this replica committed is acknowledged and lost. That breaks promises 1, 3, 4 and 11.
 
 The write is saved in `diverged/` and an alert is raised, with two exceptions. The node may be killed before its next sync ([bug 340](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md)).

@@ -246,12 +246,12 @@ fn a_restart_that_undoes_a_wrong_execution_saves_its_writes_and_stops_the_group(
 fn a_verdict_stays_only_with_the_copy_that_it_was_passed_on() {
     let pair = Pair::new();
     misapply(&pair);
-    let digest = || pair.own.store.digest(group(1), Slot(2)).unwrap();
-    let (wrong, verdict) = (digest(), Stop::Outvoted(Slot(2), digest().unwrap()));
+    let verdict = Stop::Outvoted(Slot(2), pair.own.store.digest(group(1), Slot(2)).unwrap().unwrap());
+    let wrong = pair.own.checksum(1);
     pair.own.write(3, vec![Record::Stop(group(1), Some(verdict))]);
     // The stop asks for a checkpoint, which may or may not come first.
     let own = pair.own.reopen();
-    let is_same_copy = own.store.digest(group(1), Slot(2)).unwrap() == wrong;
+    let is_same_copy = own.checksum(1) == wrong;
     assert_eq!(
         own.saved.stopped,
         [(group(1), if is_same_copy { verdict } else { Stop::Unrepeatable(Slot(2)) })]
