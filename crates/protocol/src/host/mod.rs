@@ -345,6 +345,10 @@ impl Host {
         if self.env.is_disk_hung() {
             self.redirect_loading();
         }
+        // A ruling that is due comes before any answer that the groups would give now.
+        if self.housekeeping_due <= now {
+            self.pursue_disputes();
+        }
         if self.groups_due <= now {
             self.groups_due = now + POLL_GROUPS_EVERY;
             self.poll_groups();
@@ -361,7 +365,6 @@ impl Host {
             self.save_cursors();
             self.send_digests();
             self.resend_missed_digests();
-            self.pursue_disputes();
             self.replicas.values_mut().for_each(|replica| replica.review_damage(&mut self.env));
             self.age_cache();
             self.env.backlog.give_up_on_mute_peers(now);
