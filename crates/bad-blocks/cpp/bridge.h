@@ -21,7 +21,7 @@ inline Bytes Lend(const rocksdb::Slice& slice) { return {slice.data(), slice.siz
 struct Watcher;
 
 extern "C" {
-bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes after, Bytes before);
+bool quorate_may_skip(const Watcher* watcher, uint64_t table, Bytes after, Bytes before, bool is_read_error);
 bool quorate_survives(const Watcher* watcher, Bytes failure);
 void quorate_release_watcher(const Watcher* watcher);
 // Appends text to a Rust `String`.

@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "bridge.h"
+#include "filter.h"
+#include "rocksdb/advanced_cache.h"
 #include "rocksdb/db.h"
 #include "rocksdb/filter_policy.h"
 #include "rocksdb/listener.h"
@@ -58,20 +60,31 @@ void quorate_list_blob_files(DB** db, void* numbers) {
   }
 }
 
+void quorate_drop_cached_blocks(DB** db) {
+  const Options options = (*db)->GetOptions();
+  const auto* table_options = options.table_factory->GetOptions<BlockBasedTableOptions>();
+  if (table_options && table_options->block_cache) table_options->block_cache->EraseUnRefEntries();
+}
+
 bool quorate_rewrite_table(DB** db, ColumnFamilyHandle** family, Bytes name, int level, void* failure) {
   return Report((*db)->CompactFiles(CompactionOptions(), *family, {name.slice().ToString()}, level), failure);
 }
 
 bool quorate_verify_table(Bytes path, bool is_direct, void* failure) {
-  // The reader has a cache of its own, and a filter policy, so that it also loads the parts of a split filter.
-  BlockBasedTableOptions table_options;
-  table_options.block_cache = LRUCacheOptions(1 << 20, 0, false, 0).MakeSharedCache();
-  table_options.filter_policy.reset(NewBloomFilterPolicy(10));
-  Options options;
-  options.table_factory.reset(NewBlockBasedTableFactory(table_options));
-  options.use_direct_reads = is_direct;
-  SstFileReader reader(options);
-  return Report(reader.Open(path.slice().ToString()), failure) && Report(reader.VerifyChecksum(), failure);
+  const auto read = [&](std::shared_ptr<const FilterPolicy> filter, bool is_whole) {
+    BlockBasedTableOptions table_options;
+    table_options.block_cache = LRUCacheOptions(1 << 20, 0, false, 0).MakeSharedCache();
+    table_options.filter_policy = std::move(filter);
+    Options options;
+    options.table_factory.reset(NewBlockBasedTableFactory(table_options));
+    options.use_direct_reads = is_direct;
+    SstFileReader reader(options);
+    return Report(reader.Open(path.slice().ToString()), failure) &&
+           (!is_whole || Report(reader.VerifyChecksum(), failure));
+  };
+  // Each reader has a cache of its own. Opening loads the parts of a split filter, if it knows that kind of filter.
+  const std::shared_ptr<const FilterPolicy> bloom(NewBloomFilterPolicy(10));
+  return read(bloom, false) && read(NewPrefixFilter(bloom, 0), true);
 }
 
 }  // extern "C"

@@ -1,14 +1,22 @@
-// RocksDB's ordinary tables, with two changes: a table with a bad index or filter still opens, and a
-// compaction can step over blocks that cannot be read. Every other read fails on them as it always did.
+// RocksDB's ordinary tables, with three changes: a table with a bad index or filter still opens, a large index is
+// not pinned in memory, and a compaction can step over blocks that cannot be read. Every other read fails on them
+// as it always did.
 
+#include <map>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
+#include <vector>
 
 #include "bridge.h"
 #include "file/random_access_file_reader.h"
+#include "filter.h"
 #include "memory/arena.h"
 #include "rocksdb/options.h"
+#include "rocksdb/slice_transform.h"
 #include "table/block_based/block_based_table_factory.h"
+#include "table/block_based/block_based_table_reader.h"
 #include "table/table_builder.h"
 #include "table/table_reader.h"
 
@@ -16,15 +24,55 @@ using namespace rocksdb;
 
 namespace {
 
+// The tables that are open, by their paths. RocksDB has no call that leads from a database to one table's filter.
+struct OpenTables {
+  using ByPath = std::multimap<std::string, std::weak_ptr<TableReader>>;
+
+  static OpenTables& All() {
+    static OpenTables* const all = new OpenTables;
+    return *all;
+  }
+
+  std::mutex mutex;
+  ByPath by_path;
+};
+
+// Asks a table's filter whether the table may have any key with this prefix.
+bool MayHold(const TableReader& table, const Slice& prefix, const ReadOptions& options) {
+  const auto& reader = static_cast<const BlockBasedTable&>(table);
+  if (!reader.get_rep()->table_prefix_extractor) return true;
+  const InternalKey key(prefix, kMaxSequenceNumber, kValueTypeForSeek);
+  BlockCacheLookupContext context(kUncategorized);
+  bool has_asked_filter = false;
+  return reader.PrefixRangeMayMatch(key.Encode(), options, nullptr, false, &context, &has_asked_filter);
+}
+
+// The prefix of all keys that a scan can see, if they have the same.
+std::optional<Slice> OnlyPrefix(const ReadOptions& options, const SliceTransform* prefixes) {
+  const Slice *lower = options.iterate_lower_bound, *upper = options.iterate_upper_bound;
+  if (!prefixes || !lower || !upper || !prefixes->InDomain(*lower)) return {};
+  const Slice prefix = prefixes->Transform(*lower);
+  return upper->starts_with(prefix) ? std::optional(prefix) : std::nullopt;
+}
+
 // Forwards everything to the ordinary reader of one table, and wraps only the iterators of compactions.
 class GuardedTable : public TableReader {
  public:
-  GuardedTable(std::unique_ptr<TableReader> table, const TableReaderOptions& options,
-               std::shared_ptr<const Watcher> watcher)
+  GuardedTable(std::unique_ptr<TableReader> table, const std::string& path, const TableReaderOptions& options,
+               bool is_lazy, std::shared_ptr<const Watcher> watcher)
       : table_(std::move(table)),
+        is_lazy_(is_lazy),
         number_(options.cur_file_num),
         order_(options.internal_comparator),
-        watcher_(std::move(watcher)) {}
+        watcher_(std::move(watcher)) {
+    std::lock_guard lock(OpenTables::All().mutex);
+    listed_ = OpenTables::All().by_path.emplace(path, table_);
+  }
+
+  ~GuardedTable() override {
+    std::lock_guard lock(OpenTables::All().mutex);
+    OpenTables::All().by_path.erase(listed_);
+  }
 
   InternalIterator* NewIterator(const ReadOptions& options, const SliceTransform* prefixes, Arena* arena,
                                 bool skip_filters, TableReaderCaller caller, size_t readahead,
@@ -80,7 +128,10 @@ class GuardedTable : public TableReader {
  private:
   friend class SkippingIterator;
 
-  std::unique_ptr<TableReader> table_;
+  std::shared_ptr<TableReader> table_;
+  // Its index is bad or large, and is not pinned.
+  bool is_lazy_;
+  OpenTables::ByPath::iterator listed_;
   uint64_t number_;
   const InternalKeyComparator& order_;
   std::shared_ptr<const Watcher> watcher_;
@@ -126,27 +177,45 @@ class SkippingIterator : public InternalIterator {
     if (entries_->Valid() || entries_->status().ok()) return;
     const Status failure = entries_->status();
 
-    // Reads backwards from the end of the table, so two bad places in one table count as one long gap.
-    // If this gets all the way back to the last key that was passed, the failure has not repeated itself.
+    // Reads backwards from a readable place beyond the failure. If this gets all the way back to the last key
+    // that was passed, the failure has not repeated itself.
+    const std::string beyond = FindReadablePlace();
     std::string next;
-    auto isAhead = [&](Slice key) { return passed_.empty() || table_.order_.Compare(key, passed_) > 0; };
-    for (Reopen(), entries_->SeekToLast(); entries_->Valid() && isAhead(entries_->key()); entries_->Prev()) {
+    for (StartAt(beyond); entries_->Valid() && IsAhead(entries_->key()); entries_->Prev()) {
       next.assign(entries_->key().ToStringView());
     }
-    if (!entries_->status().ok() && !MaySkipTo(next)) {
+    if (!entries_->status().ok() && !MaySkipTo(next, entries_->status().IsIOError())) {
       status_ = Status::Corruption("a table has an unreadable gap", failure.ToString());
     } else if (next.empty()) {
       entries_.reset(NewEmptyInternalIterator<Slice>());
     } else {
-      Resume(next);
+      Resume(beyond, next);
     }
   }
 
-  // The index may send a seek to the block before the key's own, so the key is reached from the end again.
-  void Resume(const std::string& next) {
-    for (Reopen(), entries_->SeekToLast(); entries_->Valid() && entries_->key() != Slice(next);) {
-      entries_->Prev();
+  bool IsAhead(const Slice& key) const { return passed_.empty() || table_.order_.Compare(key, passed_) > 0; }
+
+  // The first of up to 128 places, spread evenly over the table, that lies ahead and can be read. Bad blocks with
+  // such a place between them are separate gaps. The result is empty if there is none.
+  std::string FindReadablePlace() {
+    std::vector<TableReader::Anchor> anchors;
+    table_.table_->ApproximateKeyAnchors(options_, anchors).PermitUncheckedError();
+    for (const auto& anchor : anchors) {
+      std::string place = InternalKey(anchor.user_key, kMaxSequenceNumber, kValueTypeForSeek).Encode().ToString();
+      if (IsAhead(place) && (StartAt(place), entries_->Valid())) return place;
     }
+    return {};
+  }
+
+  // Goes to such a place, or to the end of the table.
+  void StartAt(const std::string& place) {
+    Reopen();
+    place.empty() ? entries_->SeekToLast() : entries_->Seek(place);
+  }
+
+  // The index may send a seek to the block before the key's own, so the key is reached from beyond it again.
+  void Resume(const std::string& beyond, const std::string& next) {
+    for (StartAt(beyond); entries_->Valid() && entries_->key() != Slice(next);) entries_->Prev();
     if (!entries_->Valid()) {
       status_ = Status::Corruption("a table has an unreadable gap", "it grew while it was being measured");
     }
@@ -157,9 +226,10 @@ class SkippingIterator : public InternalIterator {
     entries_.reset(table_.table_->NewIterator(options_, nullptr, nullptr, true, kUncategorized));
   }
 
-  bool MaySkipTo(const std::string& next) const {
+  bool MaySkipTo(const std::string& next, bool is_read_error) const {
     auto userKey = [](const std::string& key) { return key.empty() ? Slice() : ExtractUserKey(key); };
-    return quorate_may_skip(table_.watcher_.get(), table_.number_, Lend(userKey(passed_)), Lend(userKey(next)));
+    return quorate_may_skip(table_.watcher_.get(), table_.number_, Lend(userKey(passed_)), Lend(userKey(next)),
+                            is_read_error);
   }
 
   const GuardedTable& table_;
@@ -173,8 +243,14 @@ class SkippingIterator : public InternalIterator {
 InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const SliceTransform* prefixes,
                                             Arena* arena, bool skip_filters, TableReaderCaller caller,
                                             size_t readahead, bool allow_unprepared_value) {
-  auto* entries =
-      table_->NewIterator(options, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
+  // An ordinary iterator loads the index before it asks the filter.
+  if (const auto prefix = OnlyPrefix(options, prefixes); is_lazy_ && prefix && !MayHold(*table_, *prefix, options)) {
+    return NewEmptyInternalIterator<Slice>(arena);
+  }
+  // Reading a new table back to check it must not push out of the cache what clients read.
+  static const ReadOptions* const uncached = new ReadOptions(/*verify_checksums=*/true, /*fill_cache=*/false);
+  const ReadOptions& used = caller == kFlush || caller == kCompactionRefill ? *uncached : options;
+  auto* entries = table_->NewIterator(used, prefixes, arena, skip_filters, caller, readahead, allow_unprepared_value);
   const bool is_compaction = caller == kCompaction && arena == nullptr && !allow_unprepared_value;
   return is_compaction ? new SkippingIterator(*this, options, entries) : entries;
 }
@@ -194,14 +270,26 @@ class GuardedFactory : public BlockBasedTableFactory {
     const std::string path = file->file_name();
     Status status =
         BlockBasedTableFactory::NewTableReader(read_options, options, std::move(file), size, table, prefetch);
-    if ((status.IsCorruption() || status.IsIOError()) && OpenLazily(read_options, options, path, size, table)) {
+    const bool wants_lazy = status.ok() ? HasLargeIndex(**table, size) : status.IsCorruption() || status.IsIOError();
+    std::unique_ptr<TableReader> lazy;
+    const bool is_lazy = wants_lazy && OpenLazily(read_options, options, path, size, &lazy);
+    if (is_lazy) {
+      *table = std::move(lazy);
       status = Status::OK();
     }
-    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), options, watcher_);
+    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), path, options, is_lazy, watcher_);
     return status;
   }
 
  private:
+  // An index has about one whole key for each block, so with long keys it can be most of the table, and the top
+  // level of a split one can be too. Such an index must be left to the cache, which cannot evict what is pinned.
+  static bool HasLargeIndex(const TableReader& table, uint64_t size) {
+    const auto properties = table.GetTableProperties();
+    return properties->index_size > (16 << 10) + size / 16 ||
+           properties->top_level_index_size > (4 << 10) + size / 2048;
+  }
+
   // Settings under which opening a table reads neither its index nor its filter.
   static std::shared_ptr<BlockBasedTableFactory> Lazy(BlockBasedTableOptions options) {
     options.cache_index_and_filter_blocks = true;
@@ -213,7 +301,6 @@ class GuardedFactory : public BlockBasedTableFactory {
   bool OpenLazily(const ReadOptions& read_options, TableReaderOptions options, const std::string& path,
                   uint64_t size, std::unique_ptr<TableReader>* table) const {
     std::unique_ptr<RandomAccessFileReader> file;
-    options.skip_filters = true;
     // RocksDB reads the index of a table in level 0 at once, whatever the settings say.
     options.level = -1;
     return RandomAccessFileReader::Create(options.ioptions.fs, path, FileOptions(), &file, nullptr).ok() &&
@@ -229,6 +316,26 @@ class GuardedFactory : public BlockBasedTableFactory {
 // A `rocksdb_options_t` is a struct whose only member is the `Options`.
 extern "C" void quorate_guard_tables(Options* options, const Watcher* watcher) {
   std::shared_ptr<const Watcher> owned(watcher, quorate_release_watcher);
-  const auto* table_options = options->table_factory->GetOptions<BlockBasedTableOptions>();
-  if (table_options) options->table_factory = std::make_shared<GuardedFactory>(*table_options, owned);
+  const auto* given = options->table_factory->GetOptions<BlockBasedTableOptions>();
+  if (!given) return;
+  BlockBasedTableOptions table_options = *given;
+  // RocksDB limits a compaction by the sizes of its files, which must therefore show how large an index is.
+  table_options.enable_index_compression = false;
+  size_t prefix_length = 0;
+  if (given->filter_policy && options->prefix_extractor &&
+      options->prefix_extractor->FullLengthEnabled(&prefix_length)) {
+    table_options.filter_policy = NewPrefixFilter(given->filter_policy, prefix_length);
+  }
+  options->table_factory = std::make_shared<GuardedFactory>(table_options, owned);
+}
+
+// The caller keeps the table's database open.
+extern "C" bool quorate_table_may_hold(Bytes path, Bytes prefix) {
+  std::shared_ptr<TableReader> table;
+  {
+    std::lock_guard lock(OpenTables::All().mutex);
+    const auto found = OpenTables::All().by_path.find(path.slice().ToString());
+    if (found != OpenTables::All().by_path.end()) table = found->second.lock();
+  }
+  return !table || MayHold(*table, prefix.slice(), ReadOptions());
 }

@@ -70,6 +70,7 @@ fn examine(bytes: &[u8], family: u32) -> Option<BlobDamage> {
     let gap = |keys: &[&[u8]], before: Option<&[u8]>| Gap {
         after: keys.last().map(|key| key.to_vec()),
         before: before.map(<[u8]>::to_vec),
+        is_read_error: false,
     };
     while at < end {
         // After a bad record, the next good one may begin at any byte.

@@ -34,6 +34,9 @@ impl Bytes {
 unsafe extern "C" {
     fn quorate_guard_tables(options: *mut rocksdb_options_t, watcher: *mut c_void);
     fn quorate_guard_compactions(options: *mut rocksdb_options_t, watcher: *mut c_void);
+    fn quorate_guard_files(options: *mut rocksdb_options_t);
+    fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
+    fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
     fn quorate_list_blob_files(db: *mut rocksdb_t, numbers: *mut c_void);
     fn quorate_rewrite_table(
         db: *mut rocksdb_t,
@@ -47,6 +50,8 @@ unsafe extern "C" {
 
 /// Makes compactions of a column family report their gaps to `watcher`, and lets a table open although its
 /// index or its filter is bad. Call it after the family's table settings have been set.
+///
+/// If the family has a filter and prefixes of a fixed length, the filter becomes fit for [`table_may_hold`].
 pub fn guard_tables(family: &mut Options, watcher: Arc<dyn Watcher>) {
     // SAFETY: the options are borrowed exclusively, and C++ takes over the watcher.
     unsafe { quorate_guard_tables(family.as_raw_ptr(), hand_over(watcher)) }
@@ -56,6 +61,27 @@ pub fn guard_tables(family: &mut Options, watcher: Arc<dyn Watcher>) {
 pub fn guard_compactions(database: &mut Options, watcher: Arc<dyn Watcher>) {
     // SAFETY: as in `guard_tables`.
     unsafe { quorate_guard_compactions(database.as_raw_ptr(), hand_over(watcher)) }
+}
+
+/// Keeps a database from deleting any file once a sync of its folder has failed, and from holding more tables and
+/// blob files open than a quarter of the process's limit.
+pub fn guard_files(database: &mut Options) {
+    // SAFETY: the options are borrowed exclusively.
+    unsafe { quorate_guard_files(database.as_raw_ptr()) }
+}
+
+/// Whether a table may have any key with this prefix, even a deletion. It asks only the table's filter, which takes
+/// one absent prefix in a hundred million for present. If the filter cannot be read, the answer is yes.
+pub fn table_may_hold(db: &DB, table: &LiveFile, prefix: &[u8]) -> bool {
+    let path = db.path().join(table.name.trim_start_matches('/'));
+    // SAFETY: the database, the path and the prefix are all borrowed for the length of the call.
+    unsafe { quorate_table_may_hold(Bytes::lend(path.as_os_str().as_bytes()), Bytes::lend(prefix)) }
+}
+
+/// Empties the cache of the database's default column family, but for the blocks that are pinned or being read.
+pub fn drop_cached_blocks(db: &DB) {
+    // SAFETY: the database is open.
+    unsafe { quorate_drop_cached_blocks(db.as_raw_ptr()) }
 }
 
 /// The numbers of the blob files that the database uses now. All of them are complete.
@@ -105,11 +131,12 @@ unsafe extern "C" fn quorate_may_skip(
     table: u64,
     after: Bytes,
     before: Bytes,
+    is_read_error: bool,
 ) -> bool {
     // SAFETY: the caller holds the watcher, and lends the bytes for this call.
     let (watcher, after, before) = unsafe { (&*watcher, after.to_vec(), before.to_vec()) };
     let bound = |key: Vec<u8>| Some(key).filter(|key| !key.is_empty());
-    watcher.may_skip(table, Gap { after: bound(after), before: bound(before) })
+    watcher.may_skip(table, Gap { after: bound(after), before: bound(before), is_read_error })
 }
 
 #[unsafe(no_mangle)]

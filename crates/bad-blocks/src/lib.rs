@@ -17,7 +17,10 @@ mod bridge;
 use std::path::Path;
 
 pub use blob_file::{BlobDamage, verify_blob_file};
-pub use bridge::{blob_files, guard_compactions, guard_tables, rewrite_table};
+pub use bridge::{
+    blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, rewrite_table,
+    table_may_hold,
+};
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.
 pub const GAP_REFUSED: &str = "Corruption: a table has an unreadable gap";
@@ -29,6 +32,8 @@ pub struct Gap {
     pub after: Option<Vec<u8>>,
     /// The first readable key after the gap, or `None` if the gap is at the end of the file.
     pub before: Option<Vec<u8>>,
+    /// The disk failed to give back the bytes of a table, which may pass. Otherwise it gave back wrong ones.
+    pub is_read_error: bool,
 }
 
 /// Decides what a bad block may cost. RocksDB's threads call it, possibly while they hold the database's

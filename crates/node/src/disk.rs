@@ -52,12 +52,12 @@ pub async fn outwait_full_disk(data: &Path, why: &str, waiting: &Waiting) -> boo
     is_full
 }
 
-/// Puts back a store that was set aside: the one in `kept`, or else the oldest in the data folder, which is
-/// the one that was last in good standing. The node must not be running.
+/// Puts back all the stores that are set aside in the data folder, and the one in `kept` too. The node must not be
+/// running.
 pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, Error> {
-    let oldest = quorate_storage::kept_stores(&config.data).into_iter().next().map(|store| store.path);
+    let newest = quorate_storage::kept_stores(&config.data).pop().map(|store| store.path);
     let none = || Error::Incompatible(format!("no store has been set aside in {}", config.data.display()));
-    quorate_storage::restore(&config.data, kept.or(oldest.as_deref()).ok_or_else(none)?, &options(config))
+    quorate_storage::restore(&config.data, kept.or(newest.as_deref()).ok_or_else(none)?, &options(config))
 }
 
 /// See [`Node::on_storing_thread`](crate::Node::on_storing_thread).

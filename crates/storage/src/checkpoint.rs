@@ -99,7 +99,7 @@ fn mark_broken_groups(parts: &Parts, shards: &[(&Shard, &ShardChanges)]) -> Resu
     let mut has_marked = false;
     for (&group, changes) in shards.iter().flat_map(|(_, changes)| &changes.groups) {
         if !changes.rows.iter().all(ChangedRows::is_sound) {
-            mark::mark_if_present(parts, group)?;
+            mark::mark_if_present(parts, group, true)?;
             has_marked = true;
         } else if !changes.record.iter().all(GroupRecord::is_sound) {
             parts.engine.findings.report_read(group, "");
@@ -126,8 +126,8 @@ fn add_shard(parts: &Parts, batch: &mut WriteBatch, family: Family, shard: Shard
                     let value = postcard::to_slice(state, &mut small).expect("an acceptor state is small");
                     batch.put_cf(handle, layout::acceptor_key(group), value);
                 }
-                if let Some(record) = &changes.record {
-                    let value = postcard::to_slice(&record.state, &mut small).expect("a state is small");
+                if let Some(state) = &changes.state {
+                    let value = postcard::to_slice(state, &mut small).expect("a state is small");
                     batch.put_cf(handle, layout::head_key(group), value);
                 }
             }

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::io::Errno;
 
 use crate::{Error, Result};
@@ -21,6 +22,8 @@ pub(crate) const VERDICT: &str = "DAMAGED";
 const PRESERVED: &str = "PRESERVED";
 /// How long a disk is given to get over a failed read, before the read is tried again.
 const SECOND_CHANCE: Duration = Duration::from_millis(200);
+/// If this many tables cannot be read at all, the fault is not in the tables.
+const TABLES_PROBED: usize = 8;
 /// A process that has been killed may hold its lock for a moment longer.
 const LONGEST_EXIT: Duration = Duration::from_secs(1);
 /// Freeing many files at once would hold up the syncs of votes. See `maintenance/deleter.rs`.
@@ -121,21 +124,38 @@ impl Folder {
     }
 
     /// Turns a failure of the disk into damage, if it names one of the store's files and that file cannot
-    /// be read at a second attempt either. Restarting would not help then.
+    /// be read at a second attempt either, while others can. Restarting would not help then.
     pub fn diagnose(&self, error: Error) -> Error {
         let Error::Io(why) = &error else { return error };
         let files = fs::read_dir(self.state()).into_iter().flatten().flatten();
         let named = files.filter(|file| why.contains(&format!("/{}:", file.file_name().display())));
         for file in named.filter(|_| !error.is_full_disk()) {
             std::thread::sleep(SECOND_CHANCE);
-            let read = File::open(file.path()).and_then(|mut file| read_through(&mut file));
-            if read
-                .is_err_and(|again| Errno::from_io_error(&again).is_some_and(|it| UNREADABLE.contains(&it)))
-            {
+            let is_unreadable = || {
+                let read = File::open(file.path()).and_then(|mut file| read_through(&mut file));
+                read.is_err_and(|again| {
+                    Errno::from_io_error(&again).is_some_and(|it| UNREADABLE.contains(&it))
+                })
+            };
+            if self.is_disk_answering() && is_unreadable() && self.is_disk_answering() {
                 return Error::Damaged(format!("a file could not be read, twice: {why}"));
             }
         }
         error
+    }
+
+    /// Whether any table can be read from the disk itself. If none can, the disk is away and may come back, which
+    /// says nothing about any one block.
+    pub fn is_disk_answering(&self) -> bool {
+        let files = fs::read_dir(self.state()).into_iter().flatten().flatten().map(|file| file.path());
+        let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+        // An old table is the least likely to have pages that the kernel must keep.
+        let mut tables = Vec::from_iter(tables);
+        tables.sort_unstable();
+        tables.into_iter().take(TABLES_PROBED).flat_map(File::open).any(|table| {
+            let _ = fadvise(&table, 0, None, Advice::DontNeed);
+            table.read_exact_at(&mut [0], 0).is_ok()
+        })
     }
 
     /// Files come and go meanwhile, so one that cannot be measured is left out.
@@ -160,7 +180,7 @@ pub(crate) fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-fn read_through(file: &mut File) -> io::Result<u64> {
+pub(crate) fn read_through(file: &mut File) -> io::Result<u64> {
     io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut io::sink())
 }
 

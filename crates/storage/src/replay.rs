@@ -37,13 +37,14 @@ pub struct Replayed {
 /// A record that concerns one group, with its position, and with the entry that was logged for it, if any was.
 type Step = (GroupId, Logged, Position, Option<Entry>);
 
-/// Replays the log from the cut of the checkpoint that `parts` was loaded from.
+/// Replays the log from the cut of the checkpoint that `parts` was loaded from. If bad blocks are skipped, it goes on
+/// past a gap with every record that can be read.
 pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed> {
     let (mut lanes, failed) = (<[Vec<Step>; THREADS]>::default(), Mutex::default());
     let unrepeated = Unrepeated::default();
     let (mut wave_start, mut entry) = (cut.position, None);
     indexer::share_stored_catalog(parts)?;
-    let ending = recover::read_from(&parts.log.segments, cut, bad_blocks, |record, at| {
+    let mut take = |record: Logged, at: Position| {
         if at.0 - wave_start > WAVE_BYTES || matches!(record, Logged::Forget(_)) {
             run(parts, &mut lanes, &failed, &unrepeated)?;
             wave_start = at.0;
@@ -52,13 +53,17 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             Logged::AcceptorState(group, _)
             | Logged::Vote(group, _)
             | Logged::Page(group, _)
-            | Logged::Damaged(group)
+            | Logged::Damaged(group, _)
             | Logged::Applied(Applied { group, .. }) => {
-                lanes[usize::from(group.0[15]) % THREADS].push((group, record, at, entry.take()));
+                // The record that followed an entry may be missing from a log that has gaps.
+                let is_its =
+                    |&(of, _): &(Position, Entry)| matches!(&record, Logged::Applied(it) if it.entry == of);
+                let entry = entry.take().filter(is_its).map(|(_, entry)| entry);
+                lanes[usize::from(group.0[15]) % THREADS].push((group, record, at, entry));
                 return Ok(());
             }
             Logged::Entry(_, _, chosen) => {
-                entry = Some(chosen);
+                entry = Some((at, chosen));
                 return Ok(());
             }
             Logged::Forget(shard) => {
@@ -77,7 +82,16 @@ pub fn replay(parts: &Parts, cut: Cut, bad_blocks: BadBlocks) -> Result<Replayed
             indexer::share_stored_catalog(parts)?;
         }
         Ok(())
-    })?;
+    };
+    let ending = recover::read_from(&parts.log.segments, cut, bad_blocks, &mut take)?;
+    if bad_blocks == BadBlocks::Skip && ending.gap.is_some() {
+        recover::read_remains(&parts.log.segments, cut.salt, ending.position, |record, at| match record {
+            // A page may be missing from a state, and so may the repair that ended a stop.
+            Logged::Page(_, page) if page.from.is_some() || page.next.is_some() => Ok(()),
+            Logged::Stop(_, None) => Ok(()),
+            record => take(record, at),
+        })?;
+    }
     run(parts, &mut lanes, &failed, &unrepeated)?;
     unrepeated.stop_groups(parts);
     Ok(Replayed { ending, failed: failed.into_inner(), unrepeated })
@@ -97,7 +111,8 @@ fn run(
                 .map(|differing| unrepeated.note(group, applied.slot, differing)),
             Logged::Page(_, page) => install::replay(parts, group, &page)
                 .inspect(|()| unrepeated.note_gone(|it| it == group && page.next.is_none())),
-            Logged::Damaged(_) => mark::mark(parts, group, During::Replay),
+            Logged::Damaged(_, false) => mark::mark(parts, group, During::Replay),
+            Logged::Damaged(_, true) => mark::mark_for_good(parts, group, During::Replay),
             other => return parts.memory_of(group).perform(&other, at),
         };
         if let Err(error) = result {

@@ -165,10 +165,10 @@ impl Store {
         self.parts.sync()
     }
 
-    /// The groups of a partition that wait for a peer's state. The caller passes each to
+    /// The groups of a partition that are marked as damaged, in order. The caller passes each to
     /// [`Host::damaged`](quorate_protocol::Host::damaged), again and again. It never waits for the disk.
     pub fn damaged_groups(&self, partition: Partition) -> Vec<GroupId> {
-        self.parts.memory(partition).metadata.damaged.iter().copied().collect()
+        self.parts.memory(partition).metadata.damaged.keys().copied().collect()
     }
 
     /// Has every file read and checked once in each `period`, from where the last run left off. Until this is called,

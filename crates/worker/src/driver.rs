@@ -179,11 +179,17 @@ impl Driver {
         self.synced.notify_waiters();
     }
 
-    /// Tells the protocol which of this partition's groups the store holds damaged copies of, so that it repairs them.
+    /// Tells the protocol which of this partition's groups the store holds damaged copies of, so that it repairs them,
+    /// and which it no longer does.
     pub fn report_damage(&self) {
         let damaged = self.shared.store.damaged_groups(self.partition);
-        if !damaged.is_empty() {
-            self.act(|host, now| damaged.into_iter().for_each(|group| host.damaged(now, group)));
+        let is_sound = |group: &_| damaged.binary_search(group).is_err();
+        let mended = self.look(|host, _| Vec::from_iter(host.damaged_groups().filter(is_sound)));
+        if !damaged.is_empty() || !mended.is_empty() {
+            self.act(|host, now| {
+                mended.into_iter().for_each(|group| host.mended(now, group));
+                damaged.into_iter().for_each(|group| host.damaged(now, group));
+            });
         }
     }
 

@@ -18,6 +18,9 @@ const MAX_COVERED_BYTES: usize = 1000;
 const MAX_GROWTH: usize = 32;
 /// A writer can pad an entity at no cost, so the keys of its rows have an absolute limit too.
 const MAX_KEY_BYTES: usize = 256 << 10;
+/// One key may hold two of the longest values that can be indexed, and a long path. The store's tables repeat long
+/// keys in their own indexes, and a small entity must not fill those.
+const MAX_BYTES_PER_KEY: usize = 4096;
 /// What a row takes in memory and in a write, beside its key and its value.
 const ROW_OVERHEAD_BYTES: usize = 128;
 const WORK_PER_ROW_BYTE: Work = 4;
@@ -129,7 +132,8 @@ pub fn revise<E: From<Corrupt>>(
     Ok(())
 }
 
-/// The rows of an entity in one index. If they are too many, this marks the index as given up, and returns none.
+/// The rows of an entity in one index. If they are too many or too long, this marks the index as given up, and
+/// returns none.
 pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<EntityRows, Corrupt> {
     let Some(keys) = keys(held, path, entity)? else {
         held.state = State::Clearing { next: Vec::new(), unfit: true };
@@ -140,7 +144,7 @@ pub(super) fn rows(held: &mut GroupIndex, path: &[u8], entity: &[u8]) -> Result<
     Ok(EntityRows { keys, value: Row { only, path_length: path.len(), covered }.encode() })
 }
 
-/// The keys of an entity's rows, unless they are too many.
+/// The keys of an entity's rows, unless they are too many or too long.
 fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>, Corrupt> {
     let Index { depth, columns, .. } = &held.index;
     let (Some(lineage), Some((by_key, by_values))) = (layout::lineage_at(path, *depth), columns.split_last())
@@ -174,5 +178,5 @@ fn keys(held: &GroupIndex, path: &[u8], entity: &[u8]) -> Result<Option<Several>
         }
     }
     keys.iter_mut().for_each(|key| ordered::directed(key, path, by_key.descending));
-    Ok(Some(keys))
+    Ok(keys.iter().all(|key| key.len() <= MAX_BYTES_PER_KEY).then_some(keys))
 }

@@ -122,6 +122,17 @@ fn arrays_that_explode_an_index_cost_the_index_and_not_the_write() {
 }
 
 #[test]
+fn a_key_that_is_too_long_costs_the_index_and_not_the_write() {
+    let mut replica = mailbox(BY_FOLDER, 30);
+    let long = "x".repeat(1500);
+    let (path, time) = (format!("User/ada/Folder/{long}/Message/{long}"), text(&long));
+    replica.write([upsert(&path, &[("folder", text("inbox")), ("time", time)])]);
+    while replica.upkeep(None) {}
+    assert_eq!(replica.index_rows(), 0);
+    assert!(replica.keys(&newest())[0].starts_with("User/ada/Folder/x"));
+}
+
+#[test]
 fn index_yaml_is_read_written_and_checked() {
     let catalog = Catalog::from_yaml(BY_FOLDER).unwrap();
     assert_eq!(Catalog::from_yaml(&catalog.to_yaml()).unwrap(), catalog);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_cluster::Holdings;
 use quorate_protocol::ReplicaStatus;
 use quorate_storage::{KeptStore, RESTORED};
 use tokio::task::{block_in_place, spawn_blocking};
@@ -31,15 +32,18 @@ impl Membership {
         if block_in_place(|| self.kept_stores().is_empty() && !self.is_restored()) {
             return;
         }
-        let mut looks = 0;
-        while looks < LOOKS_BEFORE_DELETING {
-            tokio::time::sleep(LOOK_EVERY).await;
-            looks = if self.has_recovered().await { looks + 1 } else { 0 };
+        self.await_recovery(false).await;
+        if let Err(error) = block_in_place(|| self.node.store.set_local(RESTORED, &[])) {
+            return tracing::warn!(%error, "could not note that the restored store has recovered");
         }
-        let delete = move || {
-            self.node.store.set_local(RESTORED, &[])?;
-            quorate_storage::delete_kept_stores(&self.node.config.data)
-        };
+        if !self.has_every_group().await {
+            tracing::warn!(
+                "some groups are damaged here or cannot be fetched, so the damaged store is kept. If no region has \
+                 them, `quorate restore-store` may bring them back"
+            );
+            self.await_recovery(true).await;
+        }
+        let delete = move || quorate_storage::delete_kept_stores(&self.node.config.data);
         match spawn_blocking(delete).await {
             Ok(Ok(())) => tracing::info!(
                 "this node has recovered, so the damaged store has been deleted, unless a salvage preserved it"
@@ -47,6 +51,23 @@ impl Membership {
             Ok(Err(error)) => tracing::warn!(%error, "could not delete the damaged store; delete it by hand"),
             Err(_) => {}
         }
+    }
+
+    /// Waits until the node has been found recovered at several looks in a row.
+    async fn await_recovery(&self, of_every_group: bool) {
+        let mut looks = 0;
+        while looks < LOOKS_BEFORE_DELETING {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let has_recovered =
+                self.has_recovered().await && (!of_every_group || self.has_every_group().await);
+            looks = if has_recovered { looks + 1 } else { 0 };
+        }
+    }
+
+    /// A recovery ends without the groups that no peer can send. Their last readable rows may be in a kept store.
+    async fn has_every_group(&self) -> bool {
+        let is_whole = |holdings: Holdings| holdings.replicas.values().all(|replica| !replica.has_damage);
+        self.node.store.damage().damaged_groups == 0 && self.holdings().await.is_some_and(is_whole)
     }
 
     /// A node with no replica has not recovered anything: its shards may be waiting elsewhere for what it kept.

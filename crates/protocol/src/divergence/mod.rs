@@ -141,7 +141,12 @@ impl Disputes {
 
     /// How many groups are stopped because their copies here are damaged.
     pub fn count_damaged(&self) -> usize {
-        self.open.values().filter(|dispute| dispute.is_damaged).count()
+        self.damaged().count()
+    }
+
+    /// Those groups.
+    pub fn damaged(&self) -> impl Iterator<Item = GroupId> {
+        self.open.iter().filter(|(_, dispute)| dispute.is_damaged).map(|(&group, _)| group)
     }
 
     /// Whether this replica's copy of any of these groups is damaged.
@@ -219,6 +224,15 @@ impl Env {
                 self.next_round(replica, group);
             }
         }
+    }
+
+    /// The copy is no longer damaged, and is still this replica's own. So whatever has been ruled about it stands.
+    pub fn note_mended(&mut self, replica: &Replica, group: GroupId) {
+        let Some(dispute) = self.disputes.open.get_mut(&group).filter(|it| it.is_damaged) else { return };
+        (dispute.is_damaged, dispute.sources, dispute.round) = (false, RegionSet::NONE, None);
+        self.out.notices.push(Notice::Stop { group, stop: dispute.stop });
+        self.count(Event::DamageRepaired);
+        self.dispute(replica, group);
     }
 
     /// A peer's state has been installed. If that peer served the group, a stopped replica may serve it again, unless an

@@ -59,6 +59,19 @@ impl Host {
         self.finish();
     }
 
+    /// The groups whose copies this host takes for damaged.
+    pub fn damaged_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.env.disputes.damaged()
+    }
+
+    /// The disk no longer calls one of those groups damaged. It has read all of the copy after all, and executed the
+    /// entries that it had passed over. As with [`Host::damaged`], no answer depends on when this is called.
+    pub fn mended(&mut self, now: Instant, group: GroupId) {
+        self.begin(now);
+        self.with_dispute(group, |env, replica| env.note_mended(replica, group));
+        self.finish();
+    }
+
     /// Has the replicas of a group compare their histories, as they do when their digests differ.
     pub fn compare(&mut self, now: Instant, group: GroupId) {
         self.begin(now);

@@ -9,7 +9,7 @@ use crate::output::say;
 
 const MAX_LOSSES_SHOWN: usize = 20;
 
-/// Put back a store that a node set aside as damaged, with whatever of it can be read.
+/// Put back the stores that a node set aside as damaged, with whatever of them can be read.
 ///
 /// A node normally recovers from the other regions, and then deletes the damaged store. You need this
 /// only if it cannot, because too many of them have lost their stores too. Stop the node, and run this on
@@ -20,7 +20,7 @@ pub struct Args {
     /// The node's configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// The folder of the store to put back [default: the oldest that was set aside in the data folder]
+    /// A store that has been moved out of the data folder. Those that are in it are always used
     #[arg(long, value_name = "DIR")]
     from: Option<PathBuf>,
 }
@@ -35,6 +35,8 @@ pub fn run(args: &Args) -> Result<()> {
         )
     })?;
     say!("{} has a store again, with {} groups.", config.name, restored.groups)?;
+    let sources = Vec::from_iter(restored.sources.iter().map(|path| path.display().to_string()));
+    say!("It has the newest of each that could be read in {}.", sources.join(" and "))?;
     if !restored.losses.is_empty() {
         say!("These could not be read. Each comes back only if another region has it:")?;
     }
@@ -43,6 +45,13 @@ pub fn run(args: &Args) -> Result<()> {
     }
     if restored.losses.len() > MAX_LOSSES_SHOWN {
         say!("  and {} more", restored.losses.len() - MAX_LOSSES_SHOWN)?;
+    }
+    if restored.shards_with_lost_writes > 0 {
+        say!(
+            "In {} shards it may lack votes, and counts as a lost disk. With three such disks a shard waits for \
+             `quorate cluster salvage`.",
+            restored.shards_with_lost_writes
+        )?;
     }
     if let Some(displaced) = restored.displaced {
         say!("The store that was in use is kept in {}.", displaced.display())?;

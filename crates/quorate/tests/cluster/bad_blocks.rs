@@ -10,11 +10,11 @@ use quorate_lab::Region::{UsCentral, UsEast, UsWest};
 use quorate_lab::{DemoOptions, Fault, Region};
 use tempfile::TempDir;
 
-use crate::client::{key, put_noise};
+use crate::client::key;
 use crate::load::Load;
 use crate::operator::SHARDS;
-use crate::recovery::{ends_whole, preload, run, to_nodes, was_found_damaged};
-use crate::rig::{Rig, eventually, metric};
+use crate::recovery::{ends_whole, preload, restart_into_tables, run, to_nodes, was_found_damaged};
+use crate::rig::{BINARY, Rig, eventually, metric};
 
 const THREE: [Region; 3] = [UsEast, UsCentral, UsWest];
 const GROUPS: i64 = 20;
@@ -27,16 +27,7 @@ async fn with_idle_groups(parts: i64, size: usize, adjust: impl FnOnce(&mut Demo
     })
     .await;
     preload(&rig, (1..=GROUPS).flat_map(|group| (1..=parts).map(move |part| (group, part, size)))).await;
-    eventually("every replica has them", async || rig.verifies()).await;
-    // An apply becomes durable with its node's next vote.
-    for region in Region::ALL {
-        eventually("its applies are durable", async || {
-            rig.client(region).commit(None, vec![put_noise(GROUPS + 1, 1, 1)]).await.is_ok()
-        })
-        .await;
-    }
-    to_nodes(&rig, &Region::ALL, |node| Fault::Kill { node }).await;
-    rig.mend().await;
+    restart_into_tables(&rig, &Region::ALL).await;
     rig
 }
 
@@ -160,4 +151,59 @@ async fn a_group_that_is_damaged_in_every_region_is_refused_and_listed_and_no_ot
     for (group, region) in (2..=GROUPS).zip(Region::ALL.into_iter().cycle()) {
         assert!(read_part(&rig, region, group).await.is_some());
     }
+}
+
+/// Leaves a group whose rows only us-east can read, and whose entries are in no log. All nodes are down afterwards.
+async fn keep_one_copy(rig: &Rig, bytes: &[u8]) {
+    to_nodes(rig, &Region::ALL, |node| Fault::Kill { node }).await;
+    for region in Region::ALL {
+        let files =
+            fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
+        files
+            .filter(|file| file.extension() == Some("old".as_ref()))
+            .for_each(|old| fs::remove_file(old).unwrap());
+        if region != UsEast {
+            flip_in_blob(rig, region, bytes);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
+    keep_one_copy(&rig, &bytes).await;
+    let (file, at) = find(&rig, UsEast, "blob", &bytes);
+    flip_in_blob(&rig, UsEast, &bytes);
+    rig.mend().await;
+    eventually("the last copy is marked", async || {
+        assert_eq!(read_part(&rig, UsEast, 1).await, None);
+        metric(rig.node(UsEast), "quorate_groups_damaged ").await == 1
+    })
+    .await;
+
+    let file = fs::File::options().write(true).open(file).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, at as u64).unwrap();
+    eventually("it is served", async || read_part(&rig, UsEast, 1).await == entity).await;
+    eventually("the others are repaired from it", async || rig.verifies()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_kept_store_that_has_the_last_copy_of_a_group_stays_and_can_be_put_back_later() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
+    keep_one_copy(&rig, &bytes).await;
+    let node = rig.node(UsEast);
+    fs::write(node.data.join("state/DAMAGED"), "a bad bit").unwrap();
+    rig.mend().await;
+    eventually("the node has recovered all other groups", async || {
+        assert!(node.data.join("damaged").exists(), "the last copy has been deleted");
+        fs::read_to_string(&node.log).unwrap().contains("so the damaged store is kept")
+    })
+    .await;
+
+    to_nodes(&rig, &[UsEast], |node| Fault::Kill { node }).await;
+    run(BINARY, "restore-store --config", &[&node.config]);
+    rig.mend().await;
+    eventually("the group is served", async || read_part(&rig, UsWest, 1).await == entity).await;
 }

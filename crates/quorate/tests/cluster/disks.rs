@@ -11,7 +11,9 @@ use tokio::task::{JoinSet, block_in_place};
 
 use crate::client::put_noise;
 use crate::load::Load;
-use crate::recovery::{cut_power, ends_whole, kill, preload, run, to_nodes, was_found_damaged};
+use crate::recovery::{
+    cut_power, ends_whole, kill, preload, restart_into_tables, run, to_nodes, was_found_damaged,
+};
 use crate::rig::{BINARY, Rig, eventually, metric};
 
 /// Each region has a bad bit in another entity. Three damaged stores are more than recovery allows.
@@ -20,12 +22,8 @@ async fn three_damaged_stores_are_kept_until_one_is_put_back_and_all_have_recove
     const DAMAGED: [Region; 3] = [UsEast, UsCentral, UsWest];
     let rig = Rig::with_few_shards().await;
     preload(&rig, (1..=30).map(|group| (group, 1, 20_000))).await;
+    restart_into_tables(&rig, &DAMAGED).await;
     let load = Load::start(&rig).await;
-    for region in DAMAGED {
-        // A restart moves what the log holds into tables.
-        kill(&rig, region).await;
-        rig.mend().await;
-    }
     to_nodes(&rig, &DAMAGED, |node| Fault::Kill { node }).await;
     for region in DAMAGED {
         let files =
@@ -57,6 +55,8 @@ async fn three_damaged_stores_are_kept_until_one_is_put_back_and_all_have_recove
     of_another_node.arg("--from").arg(rig.node(UsWest).data.join("damaged"));
     let refusal = String::from_utf8(block_in_place(|| of_another_node.output()).unwrap().stderr).unwrap();
     assert!(refusal.contains(&format!("belongs to node {}", rig.name(UsWest))), "{refusal}");
+    // The new store may have fetched the unreadable group meanwhile, and the restore would then lack nothing.
+    fs::remove_dir_all(rig.node(UsEast).data.join("state")).unwrap();
     let said = String::from_utf8(restore().unwrap().stdout).unwrap();
     assert!(said.contains("could not be read"), "{said}");
     to_nodes(&rig, &[UsEast], |node| Fault::Start { node }).await;

@@ -30,6 +30,26 @@ pub async fn preload(rig: &Rig, parts: impl Iterator<Item = (i64, i64, usize)>) 
     tokio::time::timeout(crate::rig::PATIENCE, puts.join_all()).await.unwrap();
 }
 
+/// Restarts nodes in such a way that all which has been written is in their tables afterwards. A restart saves only
+/// the applies that were durable, and an apply becomes so with its node's next sync. A commit does not prove that a
+/// particular node has synced, because any three can decide it.
+pub async fn restart_into_tables(rig: &Rig, regions: &[Region]) {
+    const SPARE_GROUP: i64 = 1_000_000;
+    eventually("every node has applied it", async || rig.verifies()).await;
+    for &region in regions {
+        let syncs = async || metric(rig.node(region), "quorate_disk_sync_seconds_count ").await;
+        // The first sync to end may have begun before the applies.
+        let enough = syncs().await + 2;
+        eventually("the node has synced since", async || {
+            _ = rig.client(region).commit(None, vec![put_noise(SPARE_GROUP, 1, 1)]).await;
+            syncs().await >= enough
+        })
+        .await;
+    }
+    to_nodes(rig, regions, |node| Fault::Kill { node }).await;
+    rig.mend().await;
+}
+
 /// Beside the load's busy groups there are idle ones, of which one takes several pages to transfer.
 async fn under_load() -> (Rig, Load) {
     let rig = Rig::with_few_shards().await;

@@ -108,9 +108,8 @@ impl BadBlobs {
             return Ok(());
         }
         let ranges = || self.files.values().flatten();
-        let is_near_bad_blob = |group| ranges().any(|range| range.contains(group));
-        let damaged = Vec::from_iter(parts.memories().flat_map(|memory| memory.metadata.damaged.clone()));
-        if damaged.iter().any(is_near_bad_blob) {
+        let is_near_bad_blob = |group: &GroupId| ranges().any(|range| range.contains(group));
+        if parts.memories().any(|memory| memory.metadata.damaged.keys().any(is_near_bad_blob)) {
             return Ok(());
         }
         // The deletions that the repairs have made must be in the tables, and then meet the references.

@@ -1,7 +1,8 @@
 //! Bad blocks: finding them, making each cost only the groups that it held, and getting rid of it.
 //!
 //! A group whose record or rows cannot be read is [marked](mark) as damaged. The store then gives out nothing of
-//! it, and moves only its head when it is given entries, until the protocol installs a peer's state.
+//! it, and moves only its head when it is given entries, until the protocol installs a peer's state or the group
+//! [can be read again](mend).
 //!
 //! Reads, compactions and the [scrubber](scrubber) report what they run into as [`Findings`]. The scrubber's
 //! thread acts on those, in one way for [tables] and in another for [blob files](blobs).
@@ -11,6 +12,7 @@
 
 mod blobs;
 pub mod mark;
+mod mend;
 mod schedule;
 pub mod scrubber;
 mod tables;
@@ -27,8 +29,11 @@ use serde::{Deserialize, Serialize};
 use crate::engine::layout::{self, LAST_GROUP};
 use crate::maintenance::Alarm;
 
-/// A store with more damaged groups than this counts as a lost disk, which is then quicker to recover.
-const MAX_DAMAGED_GROUPS: usize = 16_384;
+/// A store with more damaged groups than this counts as a lost disk, since each mark takes memory. No table has
+/// the records of so many.
+const MAX_DAMAGED_GROUPS: usize = 1 << 20;
+/// Failed reads beyond this many are not reported. Whoever needs those groups will read them again.
+const MAX_REPORTED_GROUPS: usize = 16_384;
 
 /// What a store knows about its bad blocks, for metrics. The totals count from when it was opened.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -86,7 +91,7 @@ impl Findings {
     pub fn report_read(&self, group: GroupId, why: &str) {
         let name = why.split_once(".sst").and_then(|(before, _)| before.rsplit('/').next());
         self.report(|reports| {
-            reports.groups.extend((reports.groups.len() < MAX_DAMAGED_GROUPS).then_some(group));
+            reports.groups.extend((reports.groups.len() < MAX_REPORTED_GROUPS).then_some(group));
             reports.tables.extend(name.and_then(|number| number.parse::<u64>().ok()));
         });
     }
@@ -131,8 +136,19 @@ impl Watcher for Findings {
         if is_bad_blob {
             self.report(|reports| reports.has_bad_blob = true);
         }
-        is_bad_blob || failure.starts_with(GAP_REFUSED)
+        is_bad_blob || failure.starts_with(GAP_REFUSED) || is_wrong_new_table(failure)
     }
+}
+
+/// Whether a flush or a compaction has failed because a table that it had written did not read back as it should.
+/// A bad block in a table that it reads is reported as a gap instead.
+pub fn is_wrong_new_table(failure: &str) -> bool {
+    let signs = [
+        "Paranoid checksums do not match",
+        "Key-value checksum of compaction output",
+        "block checksum mismatch",
+    ];
+    !failure.starts_with(GAP_REFUSED) && signs.iter().any(|sign| failure.contains(sign))
 }
 
 /// The groups that may have keys from `first` to `last`. A bound that is unknown, or is no group's, is left open.

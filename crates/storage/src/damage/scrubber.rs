@@ -10,7 +10,9 @@ use std::time::{Duration, Instant, SystemTime};
 use quorate_bad_blocks::{blob_files, verify_blob_file, verify_table};
 
 use super::blobs::BadBlobs;
+use super::mend::Mender;
 use super::schedule::Step;
+use super::tables::BadTables;
 use super::{DamageReport, Reports, mark, tables};
 use crate::engine::layout::{self, Family};
 use crate::parts::Parts;
@@ -97,8 +99,10 @@ struct Scrubber<'a> {
     plan: Option<Plan>,
     /// Blob files that are read ahead of the schedule, because one of them has failed a compaction.
     suspects: VecDeque<u64>,
-    /// The tables that are to be rewritten.
-    bad_tables: BTreeSet<u64>,
+    bad_tables: BadTables,
+    mender: Mender,
+    /// The marks are not looked at before then.
+    mender_rested: Instant,
     bad_blobs: BadBlobs,
     /// The numbers of all files that have been counted as bad.
     counted: BTreeSet<u64>,
@@ -108,8 +112,19 @@ struct Scrubber<'a> {
 
 impl<'a> Scrubber<'a> {
     fn new(parts: &'a Parts) -> Scrubber<'a> {
-        let (suspects, bad_tables, bad_blobs, counted) = Default::default();
-        Scrubber { parts, plan: None, suspects, bad_tables, bad_blobs, counted, rested: Instant::now() }
+        let (suspects, bad_tables, mender, bad_blobs, counted) = Default::default();
+        let (rested, mender_rested) = (Instant::now(), Instant::now());
+        Scrubber {
+            parts,
+            plan: None,
+            suspects,
+            bad_tables,
+            mender,
+            mender_rested,
+            bad_blobs,
+            counted,
+            rested,
+        }
     }
 
     /// Acts on the findings, reads one thing if it has rested, and returns how long it can sleep.
@@ -121,12 +136,24 @@ impl<'a> Scrubber<'a> {
             sleep = self.read_next()?;
             self.rested = Instant::now() + began.elapsed().min(MAX_SLEEP) * REST_PER_WORK;
         }
-        let is_unfinished = !self.bad_tables.is_empty() || self.bad_blobs.is_paused();
+        sleep = sleep.min(self.read_marked_groups()?);
+        let is_unfinished = !self.bad_tables.numbers.is_empty() || self.bad_blobs.is_paused();
         Ok(match () {
             _ if has_more_groups => Duration::ZERO,
             _ if is_unfinished => sleep.min(RETRY_AFTER),
             _ => sleep.min(MAX_SLEEP),
         })
+    }
+
+    /// Reads marked groups again, if it has rested. Returns how long it can sleep.
+    fn read_marked_groups(&mut self) -> Result<Duration> {
+        let began = Instant::now();
+        let mut sleep = Duration::ZERO;
+        if began >= self.mender_rested {
+            sleep = self.mender.work(self.parts, |group| self.bad_tables.holds(group))?;
+            self.mender_rested = Instant::now() + began.elapsed() * REST_PER_WORK;
+        }
+        Ok(sleep.max(self.mender_rested.saturating_duration_since(Instant::now())))
     }
 
     /// A compaction that fails holds up all others in the end, so its findings come first, and only one group is
@@ -143,13 +170,13 @@ impl<'a> Scrubber<'a> {
         if has_bad_blob {
             self.suspects.extend(self.bad_blobs.pause_collection(parts)?);
         }
-        self.bad_tables.extend(tables);
+        self.bad_tables.numbers.extend(tables);
         if !gaps.is_empty() {
-            self.bad_tables.extend(tables::write_off(parts, &gaps)?);
+            self.bad_tables.found(parts, &gaps)?;
         }
-        if !self.bad_tables.is_empty() {
-            self.bad_tables.clone().into_iter().for_each(|table| self.count_bad(table));
-            self.bad_tables = tables::rewrite(parts, &self.bad_tables)?;
+        if !self.bad_tables.numbers.is_empty() {
+            self.bad_tables.numbers.clone().into_iter().for_each(|table| self.count_bad(table));
+            self.bad_tables.rewrite(parts)?;
         }
         groups.into_iter().try_for_each(|group| mark::mark_if_unreadable(parts, group))?;
         Ok(has_more_groups)
@@ -214,7 +241,7 @@ impl<'a> Scrubber<'a> {
         tracing::error!(file = file.name(), why, "the scrubber has found a bad file");
         self.count_bad(file.number());
         match (file, blob_damage) {
-            (File::Table(number), _) => _ = self.bad_tables.insert(number),
+            (File::Table(number), _) => _ = self.bad_tables.numbers.insert(number),
             (File::Blobs(number), Some(damage)) => self.bad_blobs.found(number, &damage),
             (File::Blobs(_), None)
                 if bytes.is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound) =>

@@ -12,7 +12,7 @@
 //! | `meta`    | `replica/`, shard          | `ReplicaRecord`                                        |
 //! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
 //! | `meta`    | `staged/`, group           | whether the rows in the spare generation are spoiled   |
-//! | `meta`    | `damaged/`, group          | nothing: the group's record says that it is damaged    |
+//! | `meta`    | `damaged/`, group          | `Damage`: the mark that hides the group's record       |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/sweep`               | which of those are built                               |

@@ -17,7 +17,7 @@ use rocksdb::{ColumnFamily, DB, FlushOptions, ReadOptions, ReadTier, WriteBatch}
 use serde::Serialize;
 use tuning::{Settings, Tuning};
 
-use crate::damage::Findings;
+use crate::damage::{Findings, is_wrong_new_table};
 use crate::folder::Folder;
 use crate::vote_log::Cut;
 use crate::{Error, Result};
@@ -102,9 +102,13 @@ impl Engine {
         // whoever goes on to mark the group makes a second attempt anyway.
         let is_bad_block = |why: &str| why.starts_with("Corruption") || why.contains("While pread");
         match Error::from(error) {
+            // A store that is being restored may lack whole files too.
             Error::Damaged(why) | Error::Io(why)
-                if self.purpose == Purpose::Serving && is_bad_block(&why) =>
+                if self.purpose == Purpose::Salvage && !why.contains("Too many open") =>
             {
+                Error::GroupDamaged(why)
+            }
+            Error::Damaged(why) | Error::Io(why) if is_bad_block(&why) => {
                 self.findings.report_read(group, &why);
                 Error::GroupDamaged(why)
             }
@@ -169,7 +173,13 @@ impl Engine {
         in_tables.set_read_tier(ReadTier::Persisted);
         // When an earlier flush is under way, RocksDB may report success as soon as that one has ended.
         loop {
-            self.db.flush_cfs_opt(&families, &FlushOptions::default())?;
+            self.db.flush_cfs_opt(&families, &FlushOptions::default()).map_err(|error| {
+                match error.into() {
+                    // The new table is not in use, and the log still has all that it was to hold.
+                    Error::Damaged(why) if is_wrong_new_table(&why) => Error::Io(why),
+                    other => other,
+                }
+            })?;
             if self.db.get_opt(layout::CUT, &in_tables)? == Some(layout::encode(&cut)) {
                 return Ok(());
             }
@@ -219,9 +229,10 @@ impl Engine {
         let all = |name| Family::ALL.into_iter().map(|family| of(family, name)).sum::<u64>();
         let blobs = of(Family::Rows, "rocksdb.live-blob-file-size");
         let garbage = of(Family::Rows, "rocksdb.live-blob-file-garbage-size");
+        // This estimate leaves out the garbage in blob files already.
         let live = |family| of(family, "rocksdb.estimate-live-data-size");
         Sizes {
-            live: live(Family::Records) + live(Family::Rows).saturating_sub(garbage),
+            live: live(Family::Records) + live(Family::Rows),
             tables: all("rocksdb.live-sst-files-size") + blobs,
             garbage,
             write_buffers: all("rocksdb.size-all-mem-tables"),

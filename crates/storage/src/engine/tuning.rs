@@ -97,11 +97,16 @@ impl Tuning {
         let mut options = options
             .get_options_from_string("max_manifest_space_amp_pct=0;avoid_flush_during_shutdown=true")?;
         quorate_bad_blocks::guard_compactions(&mut options, self.findings.clone());
+        quorate_bad_blocks::guard_files(&mut options);
         Ok(options)
     }
 
     pub fn family(&self, family: Family) -> rocksdb::Options {
-        let mut options = rocksdb::Options::default();
+        // A table's index counts towards its size, since long keys can make it far larger than the rest. And each new
+        // table is read back before anything relies on it, so a wrong one never takes the place of its inputs.
+        let mut options = rocksdb::Options::default()
+            .get_options_from_string("target_file_size_is_upper_bound=true;paranoid_file_checks=true")
+            .expect("RocksDB has these settings");
         let mut table = self.table();
         options.set_compression_type(DBCompressionType::Lz4);
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
@@ -122,6 +127,8 @@ impl Tuning {
                 // Each checkpoint has records from all over, so compacting even a few rewrites the whole next level.
                 options.set_level_zero_file_num_compaction_trigger(8);
                 options.set_write_buffer_size(self.buffer);
+                // The filter can then tell which groups a table with a bad block has.
+                options.set_prefix_extractor(SliceTransform::create_fixed_prefix(GROUP_LEN));
                 filter(&mut options, &mut table);
             }
             Family::Rows => {
@@ -191,8 +198,8 @@ pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
 /// The settings that follow the data.
 pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
     // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
-    // piece. They take up to 3% of the tables, so they are kept whole for as long as they fit the
-    // cache with room to spare.
+    // piece. They usually take 3% of the tables, so they are kept whole for as long as they fit the
+    // cache with room to spare. An index of over a sixteenth of its table is never pinned.
     let shape = if space.sizes.tables / 8 < cache_bytes as u64 {
         "{partition_filters=false;index_type=kBinarySearch;}"
     } else {
@@ -238,6 +245,7 @@ fn database() -> Result<rocksdb::Options> {
         tracing::warn!(%error, "could not raise the limit on open files");
     }
     // All tables stay open: a cache-only read of a closed one would find an empty value, not fail.
+    // Their descriptors are limited all the same, by `guard_files`.
     options.set_max_open_files(-1);
     // Tables trickle out, or else a vote's fsync would queue behind a whole one.
     options.set_bytes_per_sync(MIB as u64 / 2);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use quorate_entity::Window;
+use quorate_entity::{Catalog, Window};
 use quorate_protocol::{Advance, Advanced, Digest, Effort, Entry, GroupId, Head, Slot};
 
 use super::load;
@@ -17,7 +17,7 @@ use crate::memory::Memory;
 use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::vote_log::record::{Applied, Logged, Position};
-use crate::{Error, Result};
+use crate::{Error, Result, View};
 
 /// Only the hottest groups of a node need a window kept, and each may take megabytes.
 const MAX_WINDOWS: usize = 8;
@@ -150,8 +150,8 @@ fn decide_or_mark<'a>(
 }
 
 fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Reach) -> Result<Decided<'a>> {
-    let &Advance { group, ref entries, head } = advance;
-    let (lock, view, (catalog, mut window)) =
+    let group = advance.group;
+    let (lock, view, (catalog, window)) =
         GroupLock::acquire(parts, group, reach, reach != Reach::Memory, |memory| {
             let window = match memory.windows.place(group) {
                 // The group is hot. An attempt that fails loses the window, which is costly to build again.
@@ -161,6 +161,31 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
             };
             Ok((memory.catalog.clone(), window))
         })?;
+    execute(lock, &view, advance, effort, &catalog, window)
+}
+
+/// Executes the next of the entries that a damaged group has passed over, on the `view` of what is beneath its mark.
+pub fn make_up_for(lock: GroupLock<'_>, view: &View, catalog: &Catalog, entry: Entry) -> Result<()> {
+    let head = view.head().after(&entry);
+    let advance = Advance { group: lock.group, entries: vec![entry], head };
+    let Decided { lock, write, work, .. } =
+        execute(lock, view, &advance, Effort::Long, catalog, Window::default())?;
+    lock.commit(GroupWrite { is_beneath_mark: true, ..write }, (Class::Heavy, work), false, |_, record| {
+        // The log's records of these slots have no digests, as if the state had been installed.
+        let state = &mut record.expect("an apply changes the record").state;
+        (state.installed, state.pointers, state.last_entry) = (head.applied, <_>::default(), <_>::default());
+    })
+}
+
+fn execute<'a>(
+    lock: GroupLock<'a>,
+    view: &View,
+    advance: &'a Advance,
+    effort: Effort,
+    catalog: &Catalog,
+    mut window: Window,
+) -> Result<Decided<'a>> {
+    let &Advance { group, ref entries, head } = advance;
     let before = view.record().state;
     if before.head.applied.0.checked_add(entries.len() as u64) != Some(head.applied.0) {
         return Err(Error::Refused(format!(
@@ -174,7 +199,7 @@ fn decide<'a>(parts: &'a Parts, advance: &'a Advance, effort: Effort, reach: Rea
         pass_over(entries)
     } else {
         execute_admitted(before.head, entries, |entries| {
-            quorate_entity::apply(&view, &catalog, before.head.applied.next(), entries, effort, &mut window)
+            quorate_entity::apply(view, catalog, before.head.applied.next(), entries, effort, &mut window)
         })?
     };
 
@@ -216,6 +241,29 @@ fn execute_admitted(
         }
     }
     Ok(applied)
+}
+
+/// Begins the log of a damaged group that is being restored with the entries of the slots that end at its head.
+/// Each comes with the digest of the log before it.
+pub fn log_passed_entries(parts: &Parts, group: GroupId, state: &mut State, entries: Vec<(Entry, u64)>) {
+    (state.pointers, state.last_entry) = Default::default();
+    let (partition, first) = (parts.partition_of(group), state.head.applied.next().0 - entries.len() as u64);
+    for (slot, (entry, log_digest_before)) in (first..).map(Slot).zip(entries) {
+        parts.log.append(partition, &mut [Logged::Entry(group, slot, entry)], |_, at| state.last_entry = at);
+        let (entry, earlier) = (state.last_entry, state.pointers);
+        let applied = Applied {
+            group,
+            slot,
+            entry,
+            digest_before: Digest::default(),
+            digest: None,
+            log_digest_before,
+            earlier,
+        };
+        parts.log.append(partition, &mut [Logged::Applied(applied)], |_, at| {
+            state.pointers = earlier.after(slot, at)
+        });
+    }
 }
 
 /// A damaged group's entries are logged and move its head like any others, but they change no row and decide nothing.

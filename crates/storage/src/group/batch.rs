@@ -81,7 +81,7 @@ impl Memory {
             Logged::NodeValue(key, value) => {
                 drop(self.metadata.node_values.insert(key.clone(), value.clone()))
             }
-            Logged::Entry(..) | Logged::Applied(_) | Logged::Page(..) | Logged::Damaged(_) => {
+            Logged::Entry(..) | Logged::Applied(_) | Logged::Page(..) | Logged::Damaged(..) => {
                 unreachable!("these are executed")
             }
         }
@@ -99,7 +99,7 @@ impl Memory {
         }
         self.metadata.replicas.remove(&shard);
         self.metadata.votes.retain(|group, _| !is_gone(group));
-        self.metadata.damaged.retain(|group| !is_gone(group));
+        self.metadata.damaged.retain(|group, _| !is_gone(group));
         self.metadata.staged.retain(|group, _| !is_gone(group));
         self.active.shards.insert(shard, ShardChanges { is_cleared: true, ..ShardChanges::default() });
         self.cache.retain(|group, _| !is_gone(group));

@@ -30,6 +30,8 @@ pub struct GroupWrite {
     pub rows: [RowEdits; 2],
     /// The rows that differ afterwards. If this is `None` and there is a new record, any row may.
     pub changes: Option<Changes>,
+    /// The write brings what is beneath a mark of damage forward, and leaves the mark as it is.
+    pub is_beneath_mark: bool,
 }
 
 impl GroupWrite {
@@ -119,7 +121,7 @@ impl<'a> GroupLock<'a> {
         is_in_use: bool,
         log: impl FnOnce(&mut Memory, Option<&mut GroupRecord>),
     ) -> Result<()> {
-        let (parts, group, GroupWrite { mut record, rows: edits, changes: changed }) =
+        let (parts, group, GroupWrite { mut record, rows: edits, changes: changed, is_beneath_mark }) =
             (self.parts, self.group, write);
         // A large write takes milliseconds to sort in, so that is done outside the lock.
         let (mut memory, rows) = loop {
@@ -138,21 +140,27 @@ impl<'a> GroupLock<'a> {
         log(&mut memory, record.as_mut());
 
         let mut bytes = edits.iter().map(RowEdits::bytes).sum::<u64>() + size_of::<GroupChanges>() as u64;
-        if let Some(record) = &record {
+        let shard = memory.shard_of(group);
+        if let Some(state) = record.as_ref().map(|record| record.state).filter(|_| !is_beneath_mark) {
             memory.listings.note_write(group, changed.as_ref());
-            memory.metadata.drop_votes_through(group, record.state.head.applied);
-            if record.state.is_damaged {
-                memory.metadata.damaged.insert(group);
+            memory.metadata.drop_votes_through(group, state.head.applied);
+            memory.active.touch(shard, group).state = Some(state);
+            if state.is_damaged {
+                // The group's last sound record stays, in case it can be read again.
+                record = None;
+                memory.metadata.damaged.entry(group).or_default().state = state;
+                memory.cache.remove(&group);
             } else {
                 memory.metadata.damaged.remove(&group);
             }
+        }
+        if let Some(record) = record.as_ref().filter(|_| !is_beneath_mark) {
             let cached = memory.cache.peek_mut(&group).map(|mut cached| cached.record = record.clone());
             if cached.is_none() && is_in_use {
                 memory.cache.insert(group, CachedGroup::new(record.clone()));
             }
-            bytes += record.size() as u64;
         }
-        let shard = memory.shard_of(group);
+        bytes += record.as_ref().map_or(0, GroupRecord::size) as u64;
         let changes = memory.active.touch(shard, group);
         if let Some(replaced) = record.and_then(|record| changes.record.replace(record)) {
             bytes = bytes.saturating_sub((replaced.size() + size_of::<GroupChanges>()) as u64);

@@ -82,6 +82,7 @@ impl GroupRecord {
     }
 
     /// [`GroupRecord::encode`], into a new buffer.
+    #[cfg(test)]
     pub fn encoded(&self) -> Vec<u8> {
         let mut value = Vec::new();
         self.encode(&mut value);

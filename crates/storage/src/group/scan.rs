@@ -53,7 +53,7 @@ fn scan_shard(
     let (mut newest_first, mut tables) = (Vec::new(), Some(memory.tables.clone()));
     for changes in memory.change_sets().filter_map(|set| set.shards.get(&shard)) {
         for (&group, changes) in changes.groups.iter().filter(|(group, _)| range.contains(group)) {
-            let head = changes.record.as_ref().map(|record| record.state.head);
+            let head = changes.state.map(|state| state.head);
             // A group may have nothing but staged rows.
             if head.is_some() || changes.acceptor_state.is_some() {
                 newest_first.push((group, Known { acceptor_state: changes.acceptor_state, head }));

@@ -16,11 +16,6 @@ pub fn of(key: &[u8], value: &[u8]) -> [u8; BYTES] {
     xxh3_64_with_seed(value, xxh3_64(key)).to_le_bytes()
 }
 
-/// A value with its seal.
-pub fn sealed(key: &[u8], value: &[u8]) -> Vec<u8> {
-    [value, &of(key, value)].concat()
-}
-
 /// The value without its seal, unless either has changed, or the key has.
 pub fn open<'a>(key: &[u8], sealed: &'a [u8]) -> Option<&'a [u8]> {
     let (value, seal) = sealed.split_last_chunk()?;

@@ -55,6 +55,15 @@ impl Memory {
         let cached = use_cache.then(|| self.cache.get(&group)).flatten().map(|cached| &cached.record);
         let record =
             cached.filter(|record| record.is_sound()).cloned().or_else(|| self.changed_record(group));
+        self.capture_with(group, record)
+    }
+
+    /// Captures what a group's mark of damage hides: the group as it was when the mark was set.
+    pub(crate) fn capture_beneath_mark(&self, group: GroupId) -> Captured {
+        self.capture_with(group, self.changed_record_beneath_mark(group))
+    }
+
+    fn capture_with(&self, group: GroupId, record: Option<GroupRecord>) -> Captured {
         let Some(record) = record else { return Captured::Cold(group, self.tables.clone()) };
         let overflow = (!record.overflow().is_empty()).then(|| Overflow {
             changed: self.changed_rows(group, record.state.generation),
@@ -174,6 +183,12 @@ impl View {
     fn broken(&self) -> Error {
         self.overflow.iter().for_each(|overflow| overflow.tables.report(self.group));
         seal::broken()
+    }
+
+    /// Reads all of the group, and fails if any of it is bad.
+    pub(crate) fn check_whole(&self) -> Result<()> {
+        self.check_record()?;
+        self.scan_overflow(ALL_KEYS, false, &mut |_, _| ControlFlow::Continue(()))
     }
 
     fn check_record(&self) -> Result<()> {

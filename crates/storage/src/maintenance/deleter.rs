@@ -36,7 +36,7 @@ impl PacedDeleter {
     /// Frees one piece, and says whether there was any. Beyond `most_waiting` bytes, whole files go at once.
     pub fn free_a_piece(&mut self, most_waiting: u64) -> io::Result<bool> {
         self.look()?;
-        while self.waiting() > most_waiting {
+        while self.waiting() > most_waiting || self.deleted.len() > most_watched() {
             self.deleted.pop_front();
         }
         let Some((file, length)) = self.deleted.pop_front() else { return Ok(false) };
@@ -85,12 +85,19 @@ impl PacedDeleter {
         let files: BTreeMap<u64, PathBuf> =
             fs::read_dir(&self.folder)?.flatten().filter_map(|file| numbered(file.path())).collect();
         let mut before = std::mem::take(&mut self.watched);
-        for (number, path) in files.into_iter().rev().take(MAX_WATCHED) {
+        for (number, path) in files.into_iter().rev().take(most_watched()) {
             let file = before.remove(&number).or_else(|| open_counted(path));
             self.watched.extend(file.map(|file| (number, file)));
         }
         Ok(())
     }
+}
+
+/// How many files are held open before their deletion, and how many after it. It is a sixteenth of those that the
+/// process may have open, at most.
+fn most_watched() -> usize {
+    let limit = rlimit::Resource::NOFILE.get_soft().unwrap_or(u64::MAX);
+    (limit / 16).min(MAX_WATCHED as u64) as usize
 }
 
 /// Some file systems report no links for any file. There, every live one would look deleted.

@@ -11,6 +11,7 @@ use super::{Maintenance, Rest};
 use crate::Result;
 use crate::damage::mark;
 use crate::vote_log::frame::BLOCK;
+use crate::vote_log::segments;
 
 /// Long enough for a region to be away for 20 minutes, and then to catch up at a modest pace.
 const KEPT_FOR: Duration = Duration::from_secs(60 * 60);
@@ -64,7 +65,8 @@ impl Maintenance {
         while let Some(path) = self.take_oldest(self.log_bytes().saturating_sub(size), KEPT_FOR)? {
             // A file that has another name too may be part of a backup.
             let length = fs::metadata(&path).ok().filter(|it| it.nlink() == 1).map_or(0, |it| it.len());
-            if length >= size / 2 {
+            // Opening would take a bad sector just where the log ends for a frame that has been lost.
+            if length >= size / 2 && segments::is_readable(&path) {
                 parts.engine.write(|| Ok(log.segments.extend_with(&path, length - length % BLOCK)?))?;
                 return Ok(Rest::exactly(Duration::ZERO));
             }

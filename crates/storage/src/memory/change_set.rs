@@ -6,6 +6,7 @@ use quorate_protocol::{AcceptorState, GroupId, Shard};
 use rustc_hash::FxHashMap;
 
 use super::changed_rows::ChangedRows;
+use crate::engine::layout::State;
 use crate::group::record::GroupRecord;
 use crate::group::view::Captured;
 
@@ -13,6 +14,8 @@ use crate::group::view::Captured;
 #[derive(Default)]
 pub struct GroupChanges {
     pub acceptor_state: Option<AcceptorState>,
+    /// The state of the group's record, or of its mark if it is damaged.
+    pub state: Option<State>,
     /// It is always there if a row of the live generation has changed.
     pub record: Option<GroupRecord>,
     /// For each of the group's two generations.

@@ -1,6 +1,6 @@
 //! The small things that a partition always has in memory, and that each checkpoint saves in the `meta` family.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use quorate_protocol::{GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::Result;
-use crate::engine::layout::{self, Family, Format};
+use crate::engine::layout::{self, Family, Format, State};
 use crate::engine::reader::Reader;
 use crate::vote_log::record::Position;
 
@@ -32,6 +32,15 @@ pub struct Staging {
     pub is_spoiled: bool,
 }
 
+/// The mark on a damaged group. The group's record and rows stay beneath it, as they were when it was set.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Damage {
+    /// Stands in for the state in the group's record, and goes on moving.
+    pub state: State,
+    /// What is beneath the mark may be wrong although it can be read, so only a peer's state ends the damage.
+    pub is_final: bool,
+}
+
 /// One partition's metadata.
 #[derive(Clone, Default)]
 pub struct Metadata {
@@ -42,8 +51,7 @@ pub struct Metadata {
     pub stopped: BTreeMap<GroupId, Stop>,
     /// The groups whose spare generation has rows.
     pub staged: BTreeMap<GroupId, Staging>,
-    /// The groups whose records say that they are damaged.
-    pub damaged: BTreeSet<GroupId>,
+    pub damaged: BTreeMap<GroupId, Damage>,
     /// What belongs to the whole node, by its key. Only the first partition has any.
     pub node_values: BTreeMap<Bytes, Bytes>,
 }
@@ -111,7 +119,7 @@ impl SavedMetadata {
                 all[partition].staged.insert(group, Staging { is_spoiled, ..Staging::default() });
             } else if let Some(rest) = key.strip_prefix(layout::DAMAGED) {
                 let (partition, group) = of_group(rest)?;
-                all[partition].damaged.insert(group);
+                all[partition].damaged.insert(group, postcard::from_bytes(value)?);
             } else if key.starts_with(layout::NODE) {
                 all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             } else {
@@ -146,7 +154,7 @@ impl SavedMetadata {
             for (&group, staging) in &metadata.staged {
                 save(layout::staged_key(group), &layout::encode(&staging.is_spoiled));
             }
-            metadata.damaged.iter().for_each(|&group| save(layout::damaged_key(group), &[]));
+            metadata.damaged.iter().for_each(|(&id, it)| save(layout::damaged_key(id), &layout::encode(it)));
             metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
         }
         before.into_keys().for_each(|key| batch.delete(key));

@@ -132,15 +132,26 @@ impl Memory {
         })
     }
 
+    /// What stands in for the record of a group that is marked as damaged.
+    fn stand_in(&self, group: GroupId) -> Option<GroupRecord> {
+        self.metadata.damaged.get(&group).map(|damage| GroupRecord::empty(damage.state))
+    }
+
     /// A group's record, unless the tables have its newest version.
     pub fn changed_record(&self, group: GroupId) -> Option<GroupRecord> {
+        self.stand_in(group).or_else(|| self.changed_record_beneath_mark(group))
+    }
+
+    /// [`Memory::changed_record`], as if the group were not marked as damaged.
+    pub fn changed_record_beneath_mark(&self, group: GroupId) -> Option<GroupRecord> {
         self.changed(group, |changes| changes.record.clone())
     }
 
     /// What `take` makes of a group's record, unless that has to be read from the tables.
     pub fn with_record<T: Default>(&self, group: GroupId, take: impl Fn(&GroupRecord) -> T) -> Option<T> {
         let cached = self.cache.get(&group).map(|cached| take(&cached.record));
-        cached.or_else(|| self.changed(group, |changes| changes.record.as_ref().map(&take)))
+        let known = cached.or_else(|| self.stand_in(group).as_ref().map(&take));
+        known.or_else(|| self.changed(group, |changes| changes.record.as_ref().map(&take)))
     }
 
     /// A group's acceptor state, unless that has to be read from the tables.

@@ -137,7 +137,11 @@ impl Prepared<'_> {
     fn commit(self, parts: &Parts, source: Source) -> Result<()> {
         let Prepared { lock, page, is_broken, write, work } = self;
         let (partition, group) = (lock.partition, lock.group);
-        lock.commit(write, (Class::Heavy, work), false, |memory, _| {
+        lock.commit(write, (Class::Heavy, work), false, |memory, record| {
+            if record.is_some_and(|record| record.state.is_damaged) {
+                // The rows that were beneath any earlier mark are gone.
+                memory.metadata.damaged.entry(group).or_default().is_final = true;
+            }
             if source == Source::Peer {
                 parts.log.append(partition, &mut [Logged::Page(group, Box::new(page.clone()))], |_, _| {});
             }

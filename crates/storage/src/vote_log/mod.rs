@@ -138,6 +138,11 @@ impl VoteLog {
         Ok(())
     }
 
+    /// Lets [`VoteLog::read`] find whatever the segments hold, in a log that is never going to be written.
+    pub fn open_to_read(&self) {
+        self.synced.store(self.segments.end(), SeqCst);
+    }
+
     /// Adds records to the open frame, without waiting for the disk. A crash keeps all of them or none.
     /// `place` is shown each with its position, and may fill in its pointers.
     pub fn append(
@@ -204,14 +209,13 @@ impl VoteLog {
         let header = Header::new(self.run, &frame[HEADER_BYTES as usize..collected]);
         frame[..HEADER_BYTES as usize].copy_from_slice(&header.encode(self.salt, Position(start)));
 
+        // The next frame's place exists before this one does, so a log that ends with its files has lost some.
+        self.segments.extend_beyond(padded_end, self.segment_bytes.load(SeqCst))?;
         let mut position = start;
         while position < padded_end {
             let segment = match writer.segment.take().filter(|segment| position < segment.end) {
                 Some(segment) => segment,
-                None => {
-                    let size = self.segment_bytes.load(SeqCst).max(padded_end - position);
-                    self.segments.open_to_write(position, size)?
-                }
+                None => self.segments.open_to_write(position, self.segment_bytes.load(SeqCst))?,
             };
             let (segment, from) = (writer.segment.insert(segment), position);
             position = padded_end.min(segment.end);

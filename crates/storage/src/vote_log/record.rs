@@ -69,8 +69,8 @@ pub enum Logged {
     Applied(Applied),
     /// A page of a peer's state has been installed.
     Page(GroupId, Box<Page>),
-    /// The group has been marked as damaged.
-    Damaged(GroupId),
+    /// The group has been marked as damaged, and whether that is final.
+    Damaged(GroupId, bool),
     Replica(Shard, Box<ReplicaRecord>),
     Stop(GroupId, Option<Stop>),
     Forget(Shard),

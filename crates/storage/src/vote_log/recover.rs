@@ -4,6 +4,11 @@
 //! not whole, and that is what a crash leaves, unless the header of a later frame can be found. Then a synced
 //! frame has been lost, which is damage. Damage to the very last frame cannot be told from a torn write. It
 //! costs the store its newest stamps, and the freshness counter notices that.
+//!
+//! A frame is also written only once there are segments for it and for the beginning of the next. So a log that
+//! ends where its segments end has lost a file.
+
+use std::collections::BTreeMap;
 
 use super::Cut;
 use super::frame::{BLOCK, HEADER_BYTES, Header};
@@ -12,11 +17,13 @@ use super::segments::SegmentLog;
 use crate::{Error, Result};
 
 const READ_BYTES: usize = 1 << 20;
+/// More than any frame holds.
+const MAX_SEARCHED_BYTES: u64 = 1 << 30;
 
 /// What to do about a block that the disk cannot give back.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BadBlocks {
-    /// Return the error.
+    /// Return the error, unless the block lies beyond the end of the log.
     Fail,
     /// Take the block for zeros.
     Skip,
@@ -49,9 +56,8 @@ pub fn read_from(
     bad_blocks: BadBlocks,
     mut visit: impl FnMut(Logged, Position) -> Result<()>,
 ) -> Result<Ending> {
-    let later = segments.reaching(cut.position);
-    later.iter().for_each(|segment| segment.drop_cached());
-    let mut window = Window { segments, bad_blocks, start: 0, bytes: Vec::new() };
+    segments.reaching(cut.position).iter().for_each(|segment| segment.drop_cached());
+    let mut window = Window { segments, bad_blocks, start: 0, bytes: Vec::new(), failures: BTreeMap::new() };
     let mut position = cut.position;
     while let Some(header) = window.header(cut.salt, position)?.filter(|header| header.run == cut.run) {
         let mut at = position + HEADER_BYTES;
@@ -67,16 +73,51 @@ pub fn read_from(
         position = at.next_multiple_of(BLOCK);
     }
 
+    let header = window.header(cut.salt, position)?;
+    let end =
+        header.map_or(position, |header| (position + HEADER_BYTES + header.length).next_multiple_of(BLOCK));
+    let lacks = |what: String| {
+        Ok(Ending { position, gap: Some(Error::Damaged(format!("the vote log lacks {what}"))) })
+    };
+    if let Some(missing) = segments.first_missing(position, end) {
+        return lacks(format!("the file that holds position {missing}"));
+    }
     // A later run begins beyond the end that it found, so its frames count as later ones too.
-    for segment in later {
-        for at in (segment.start.max(position + BLOCK)..segment.end).step_by(BLOCK as usize) {
-            if window.header(cut.salt, at)?.is_some() {
-                let why = format!("the vote log lacks the frame at position {position}, but has one at {at}");
-                return Ok(Ending { position, gap: Some(Error::Damaged(why)) });
-            }
+    if let Some(at) = window.next_frame(cut.salt, position) {
+        return lacks(format!("the frame at position {position}, but has one at {at}"));
+    }
+    // A block that could not be read may have been the last frame's.
+    match window.failure_within(position, end.max(position + BLOCK)) {
+        Some(error) => lacks(format!("a readable frame at position {position}: {}", error.cause())),
+        None => Ok(Ending { position, gap: None }),
+    }
+}
+
+/// Gives `visit` each record from the frame at `position` on that can still be read, whatever lies between them.
+pub fn read_remains(
+    segments: &SegmentLog,
+    salt: u64,
+    position: u64,
+    mut visit: impl FnMut(Logged, Position) -> Result<()>,
+) -> Result<()> {
+    let (bad_blocks, failures) = (BadBlocks::Skip, BTreeMap::new());
+    let mut window = Window { segments, bad_blocks, start: 0, bytes: Vec::new(), failures };
+    let mut frame = Some(position);
+    while let Some(position) = frame {
+        let (header, mut at) = (window.header(salt, position)?, position + HEADER_BYTES);
+        let last_block = header.map_or(position, |header| (at + header.length - 1) / BLOCK * BLOCK);
+        frame = window.next_frame(salt, last_block);
+        // Frames whose headers are lost reach up to the next one that has its own.
+        let end = frame.or(header.map(|header| at + header.length)).unwrap_or(at);
+        let mut body = window.get(at, (end - at).min(MAX_SEARCHED_BYTES) as usize)?;
+        while !body.is_empty() {
+            let record = Logged::decode(body, salt, Position(at));
+            let size = record.as_ref().and(Logged::claimed_size(body)).unwrap_or(1);
+            record.map_or(Ok(()), |record| visit(record, Position(at)))?;
+            (body, at) = (&body[size..], at + size as u64);
         }
     }
-    Ok(Ending { position, gap: None })
+    Ok(())
 }
 
 /// Whether the disk still has every frame from the cut up to `end`, which has been synced. The log may be in use, so
@@ -105,6 +146,8 @@ struct Window<'a> {
     bad_blocks: BadBlocks,
     start: u64,
     bytes: Vec<u8>,
+    /// The blocks that could not be read, by their positions.
+    failures: BTreeMap<u64, Error>,
 }
 
 impl Window<'_> {
@@ -112,30 +155,60 @@ impl Window<'_> {
         Ok(Header::decode(self.get(position, HEADER_BYTES as usize)?, salt, Position(position)))
     }
 
+    /// The position of the first header that can be read in a block after the one at `position`.
+    fn next_frame(&mut self, salt: u64, position: u64) -> Option<u64> {
+        for segment in self.segments.reaching(position) {
+            for at in (segment.start.max(position + BLOCK)..segment.end).step_by(BLOCK as usize) {
+                if Header::decode(self.get_or_zeros(at, HEADER_BYTES as usize), salt, Position(at)).is_some()
+                {
+                    return Some(at);
+                }
+            }
+        }
+        None
+    }
+
     fn get(&mut self, position: u64, length: usize) -> Result<&[u8]> {
+        self.get_or_zeros(position, length);
+        match self.failure_within(position, position + length as u64) {
+            Some(error) if self.bad_blocks == BadBlocks::Fail => Err(error),
+            _ => Ok(self.get_or_zeros(position, length)),
+        }
+    }
+
+    fn failure_within(&self, start: u64, end: u64) -> Option<Error> {
+        self.failures.range(start - start % BLOCK..end).next().map(|(_, error)| error.clone())
+    }
+
+    fn get_or_zeros(&mut self, position: u64, length: usize) -> &[u8] {
         if position < self.start || position + length as u64 > self.start + self.bytes.len() as u64 {
             self.start = position - position % BLOCK;
             self.bytes.clear();
             self.bytes.resize(READ_BYTES.max(length + BLOCK as usize), 0);
-            self.fill()?;
+            self.fill();
         }
-        Ok(&self.bytes[(position - self.start) as usize..][..length])
+        &self.bytes[(position - self.start) as usize..][..length]
     }
 
-    fn fill(&mut self) -> Result<()> {
-        let mut done = 0;
+    fn fill(&mut self) {
+        // After a failure it goes on a block at a time, to lose no more than the disk has.
+        let (mut done, mut most) = (0, usize::MAX);
         while done < self.bytes.len() {
             let (at, rest) = (self.start + done as u64, &mut self.bytes[done..]);
-            let read = match self.bad_blocks {
-                BadBlocks::Fail => self.segments.read(at, rest)?,
-                BadBlocks::Skip => {
-                    let block = rest.len().min(BLOCK as usize);
-                    self.segments.read(at, &mut rest[..block]).unwrap_or(0)
+            let length = rest.len().min(most);
+            let read = match self.segments.read(at, &mut rest[..length]) {
+                Err(_) if most == usize::MAX => {
+                    most = BLOCK as usize;
+                    continue;
                 }
+                Err(error) => {
+                    self.failures.insert(at, error.into());
+                    0
+                }
+                Ok(read) => read,
             };
             // After a hole there may be more.
             done = (done + read.max(1)).next_multiple_of(BLOCK as usize);
         }
-        Ok(())
     }
 }

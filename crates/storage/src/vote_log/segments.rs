@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, OFlags, fadvise};
 
 use super::frame::{AlignedBuffer, BLOCK};
-use crate::folder::sync_folder;
+use crate::folder::{read_through, sync_folder};
 
 /// The file that is being filled with zeros, and is not a segment yet.
 const SPARE: &str = "votes-spare.tmp";
@@ -162,6 +162,29 @@ impl SegmentLog {
         SegmentWriter::open(self.path(&segment), segment.start, segment.end)
     }
 
+    /// Sees to it that a segment holds `position`. If none does, an empty one of at least `size` follows the last.
+    pub fn extend_beyond(&self, position: u64, size: u64) -> io::Result<()> {
+        if self.end() > position {
+            return Ok(());
+        }
+        let _adding = self.adding.lock();
+        let (end, create) = (self.end(), |path: &Path| File::create_new(path).map(drop));
+        if end > position {
+            Ok(())
+        } else {
+            self.add(end, size.max(position + BLOCK - end), create).map(drop)
+        }
+    }
+
+    /// The first position in a range that no segment holds, if there is one.
+    pub fn first_missing(&self, mut from: u64, through: u64) -> Option<u64> {
+        while from <= through {
+            let Some(segment) = self.holding(from) else { return Some(from) };
+            from = segment.end;
+        }
+        None
+    }
+
     /// Adds the file that `make` puts at a path. It is used only once its name is durable.
     fn add(&self, start: u64, size: u64, make: impl FnOnce(&Path) -> io::Result<()>) -> io::Result<Segment> {
         make(&self.folder.join(Segment::name(start, start + size, false)))?;
@@ -284,6 +307,15 @@ impl SegmentWriter {
     pub fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
     }
+}
+
+/// Whether the disk itself can give back all of a file.
+pub fn is_readable(path: &Path) -> bool {
+    let Ok(mut file) = File::open(path) else { return false };
+    let _ = fadvise(&file, 0, None, Advice::DontNeed);
+    let is_readable = read_through(&mut file).is_ok();
+    let _ = fadvise(&file, 0, None, Advice::DontNeed);
+    is_readable
 }
 
 /// Adds the file's name to an error, by which [`Folder::diagnose`](crate::folder::Folder::diagnose) finds it.

@@ -12,27 +12,27 @@ use crate::fixture::{
     CRAMPED, Fixture, deletion, delivery, eventually, files, group, has_message, head, tables_of, vote_for,
 };
 
-const USERS: i64 = 60;
+pub const USERS: i64 = 60;
 /// Such messages have keys of their own in the tables. Larger ones go to blob files.
-const SMALL: usize = 600;
-const LARGE: usize = 3000;
+pub const SMALL: usize = 600;
+pub const LARGE: usize = 3000;
 /// The end of a table, without which RocksDB cannot open it, is shorter than this.
 const TABLE_TAIL: u64 = 1600;
-const OFTEN: Duration = Duration::from_millis(300);
+pub const OFTEN: Duration = Duration::from_millis(300);
 
 /// A store whose files are damaged, and a peer that has executed the same entries.
-struct Pair {
-    own: Fixture,
-    peer: Fixture,
+pub struct Pair {
+    pub own: Fixture,
+    pub peer: Fixture,
 }
 
 impl Pair {
-    fn new() -> Pair {
+    pub fn new() -> Pair {
         Pair { own: Fixture::new(), peer: Fixture::new() }
     }
 
     /// Every user has that many messages of that size, all in one table or blob file.
-    fn with_messages(count: i64, size: usize) -> Pair {
+    pub fn with_messages(count: i64, size: usize) -> Pair {
         let pair = Pair::new();
         for (user, message) in (1..=USERS).flat_map(|user| (1..=count).map(move |message| (user, message))) {
             pair.apply(user, delivery(user, message, size));
@@ -41,23 +41,23 @@ impl Pair {
         pair
     }
 
-    fn apply(&self, user: i64, entry: Entry) {
+    pub fn apply(&self, user: i64, entry: Entry) {
         self.own.apply(user, entry.clone());
         self.peer.apply(user, entry);
     }
 
-    fn restart(self) -> Pair {
+    pub fn restart(self) -> Pair {
         Pair { own: self.own.reopen(), ..self }
     }
 
     /// Changes the files while the store is closed.
-    fn restart_after(self, change: impl FnOnce(&Path)) -> Pair {
+    pub fn restart_after(self, change: impl FnOnce(&Path)) -> Pair {
         let dir = self.own.close();
         change(dir.path());
         Pair { own: Fixture::open(dir), ..self }
     }
 
-    fn damaged(&self) -> Vec<GroupId> {
+    pub fn damaged(&self) -> Vec<GroupId> {
         self.own.store.damaged_groups(Partition(0))
     }
 
@@ -74,7 +74,7 @@ impl Pair {
     }
 
     /// Checks that every group has the peer's head, and is either refused or the same. Returns those that are refused.
-    fn refused(&self) -> Vec<i64> {
+    pub fn refused(&self) -> Vec<i64> {
         let is_refused = |&user: &i64| {
             assert_eq!(self.own.store.load(group(user)).unwrap().head, self.peer.view(user).head());
             match self.own.store.view(group(user), Reach::Sweep).and_then(|view| view.checksum()) {
@@ -88,7 +88,7 @@ impl Pair {
     }
 
     /// Plays the protocol's part until `is_over`, and nothing is refused any more.
-    fn repair_until(&self, is_over: impl Fn() -> bool) {
+    pub fn repair_until(&self, is_over: impl Fn() -> bool) {
         eventually("all groups are repaired", || {
             let is_over = is_over();
             self.damaged().into_iter().for_each(|group| self.repair(group));
@@ -97,13 +97,13 @@ impl Pair {
     }
 }
 
-fn flip(file: &Path, at: u64) {
+pub fn flip(file: &Path, at: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(file).unwrap(), [0]);
     file.read_exact_at(&mut byte, at).unwrap();
     file.write_all_at(&[byte[0] ^ 0x10], at).unwrap();
 }
 
-fn length(file: &Path) -> u64 {
+pub fn length(file: &Path) -> u64 {
     fs::metadata(file).unwrap().len()
 }
 

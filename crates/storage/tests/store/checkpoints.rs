@@ -160,3 +160,19 @@ fn a_stopped_group_is_kept_aside_before_its_shard_is_gone_even_across_a_crash() 
     let disk = Fixture::open(folder_with(&crashed));
     assert_eq!((kept(&disk), disk.saved.stopped.len(), disk.checksum(1).applied), (1, 0, Slot(0)));
 }
+
+#[test]
+fn the_garbage_in_blob_files_is_left_out_of_the_live_data_only_once() {
+    // A store that has few values collects their garbage at once, and this one has too many for that.
+    let disk = Fixture::new();
+    for message in (1..=300).chain((1..=300).step_by(4)) {
+        disk.apply(1, delivery(1, message, 20_000));
+    }
+    eventually("the garbage has been found", || {
+        disk.apply(1, delivery(1, 1, 20_000));
+        disk.store.checkpoint().unwrap();
+        let sizes = disk.store.sizes();
+        assert!(sizes.live >= 299 * 20_000, "{sizes:?}");
+        sizes.live < 320 * 20_000
+    });
+}

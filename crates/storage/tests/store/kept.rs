@@ -5,7 +5,7 @@ use std::path::Path;
 
 use quorate_protocol::{Disk, Record, ReplicaStatus, Shard, Slot, Stop};
 use quorate_storage::{
-    Error, IDENTITY, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside,
+    Error, IDENTITY, Reach, Restored, Store, delete_kept_stores, kept_stores, restore, set_aside,
 };
 use tempfile::TempDir;
 
@@ -15,7 +15,7 @@ use crate::history::{Contents, History, contents, folder_with, read_files, seat}
 const OLD: ReplicaStatus = ReplicaStatus::Recovering { blank: false };
 
 /// A store in good standing in every shard, with its rows in tables and its last few steps only in the log.
-fn in_good_standing() -> (TempDir, Contents) {
+pub fn in_good_standing() -> (TempDir, Contents) {
     let disk = Fixture::open(folder_with(&History::of(1, 12).files()));
     disk.write(13, (0..OPTIONS.shards).map(|shard| seat(Shard(shard), ReplicaStatus::Good)).collect());
     let disk = disk.reopen();
@@ -32,7 +32,7 @@ fn flip_the_middle(file: &Path) {
 }
 
 /// Also checks that the kept store is left as it was, and that every seat must recover.
-fn put_back(dir: TempDir, kept: &Path) -> (Fixture, Restored) {
+pub fn put_back(dir: TempDir, kept: &Path) -> (Fixture, Restored) {
     let before = read_files(kept);
     let restored = restore(dir.path(), kept, &OPTIONS).unwrap();
     assert!(read_files(kept) == before);
@@ -72,15 +72,17 @@ fn finding_a_store_damaged_deletes_none_of_its_tables() {
 }
 
 #[test]
-fn a_bad_block_costs_a_restored_store_only_the_group_that_it_is_in() {
+fn a_bad_block_costs_a_restored_store_only_the_rows_of_the_group_that_it_is_in() {
     let (dir, held) = in_good_standing();
     flip_the_middle(&files(dir.path(), "blob")[0]);
     let kept = set_aside(dir.path()).unwrap();
     let (disk, restored) = put_back(dir, &kept);
-    let found = contents(&disk.store).unwrap();
-    let lost: Vec<_> = found.iter().zip(&held).filter(|(found, held)| found != held).collect();
-    assert_eq!((lost.len(), restored.losses.len()), (1, 1), "{restored:?}");
-    assert_eq!(lost[0].0.1, Default::default());
+    let damaged = disk.store.damaged_groups(Default::default());
+    assert_eq!((damaged.len(), restored.losses.len()), (1, 1), "{restored:?}");
+    for (user, (checksum, stored)) in (1..).zip(held) {
+        assert!(disk.store.load(group(user)).unwrap() == stored);
+        assert!(damaged == [group(user)] || disk.checksum(user) == checksum);
+    }
 }
 
 #[test]
@@ -149,8 +151,15 @@ fn whichever_file_is_spoiled_a_restored_group_is_as_it_once_was() {
                 continue;
             }
             restored += 1;
-            for (user, found) in contents(&Fixture::open(dir).store).unwrap().into_iter().enumerate() {
-                assert!(history.moments.iter().any(|moment| moment[user] == found), "{}", path.display());
+            let disk = Fixture::open(dir);
+            let is_whole = disk.saved.replicas.iter().all(|(_, replica)| !replica.has_lost_writes);
+            for (user, (_, last)) in history.moments.last().unwrap().iter().enumerate() {
+                let (id, what) = (group(user as i64 + 1), path.display());
+                assert!(!is_whole || disk.store.load(id).unwrap() == *last, "{what}: a loss goes unreported");
+                match disk.store.view(id, Reach::Sweep).and_then(|view| view.checksum()) {
+                    Ok(found) => assert!(history.moments.iter().any(|it| it[user].0 == found), "{what}"),
+                    Err(error) => assert!(matches!(error, Error::GroupDamaged(_)), "{what}: {error}"),
+                }
             }
         }
     }

@@ -1,0 +1,206 @@
+// The ordinary file system, with two changes: nothing is deleted from a folder whose state is in doubt, and only
+// a limited number of tables and blob files are open at once.
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <atomic>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <string>
+
+#include "rocksdb/env.h"
+#include "rocksdb/file_system.h"
+#include "rocksdb/options.h"
+
+using namespace rocksdb;
+
+namespace {
+
+// The folders in which a sync or a rename has failed. Nobody knows then which manifest the next start will find,
+// and RocksDB protects the new tables of only the first manifest that it fails to install. A folder stays here
+// until the process ends, and the next process deletes what the manifest that it finds does not name.
+class Doubts {
+ public:
+  IOStatus Note(const std::string& folder, IOStatus status) {
+    std::lock_guard lock(mutex_);
+    if (!status.ok()) folders_.insert(folder);
+    return status;
+  }
+  bool Has(const std::string& folder) {
+    std::lock_guard lock(mutex_);
+    return folders_.contains(folder);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> folders_;
+};
+
+std::string FolderOf(const std::string& path) { return path.substr(0, path.rfind('/')); }
+
+class WatchedFolder : public FSDirectoryWrapper {
+ public:
+  WatchedFolder(std::unique_ptr<FSDirectory> folder, std::string path, Doubts& doubts)
+      : FSDirectoryWrapper(std::move(folder)), path_(std::move(path)), doubts_(doubts) {}
+
+  IOStatus Fsync(const IOOptions& options, IODebugContext* debug) override {
+    return doubts_.Note(path_, FSDirectoryWrapper::Fsync(options, debug));
+  }
+  IOStatus FsyncWithDirOptions(const IOOptions& options, IODebugContext* debug,
+                               const DirFsyncOptions& reason) override {
+    return doubts_.Note(path_, FSDirectoryWrapper::FsyncWithDirOptions(options, debug, reason));
+  }
+
+ private:
+  std::string path_;
+  Doubts& doubts_;
+};
+
+// The files that are open, the most recently read first. A read that is under way keeps its file open.
+class OpenFiles {
+ public:
+  using File = std::shared_ptr<FSRandomAccessFile>;
+  struct Slot {
+    File file;
+    std::list<Slot*>::iterator place;
+  };
+
+  File Find(Slot& slot) {
+    std::lock_guard lock(mutex_);
+    if (slot.file) recent_.splice(recent_.begin(), recent_, slot.place);
+    return slot.file;
+  }
+
+  void Keep(Slot& slot, File file) {
+    // These files are closed after the lock has been released.
+    std::list<File> closed;
+    const size_t capacity = Capacity();
+    std::lock_guard lock(mutex_);
+    if (slot.file) return;
+    slot = {std::move(file), recent_.insert(recent_.begin(), &slot)};
+    for (; recent_.size() > capacity; recent_.pop_back()) closed.push_back(std::move(recent_.back()->file));
+  }
+
+  void Close(Slot& slot) {
+    File closed;
+    std::lock_guard lock(mutex_);
+    if (slot.file) recent_.erase(slot.place);
+    closed = std::move(slot.file);
+  }
+
+ private:
+  // A quarter of the files that the process may have open.
+  static size_t Capacity() {
+    rlimit limit{};
+    getrlimit(RLIMIT_NOFILE, &limit);
+    return std::max<rlim_t>(limit.rlim_cur / 4, 1);
+  }
+
+  std::mutex mutex_;
+  std::list<Slot*> recent_;
+};
+
+// RocksDB keeps one of these for every table, and for every blob file that it has ever read. It deletes a file only
+// when no reader can need it any more, so the file can always be opened again by its name.
+class ReopenedFile : public FSRandomAccessFile {
+ public:
+  ReopenedFile(FileSystem& system, OpenFiles& open, std::string path, const FileOptions& options)
+      : system_(system), open_(open), path_(std::move(path)), options_(options) {}
+  ~ReopenedFile() override { open_.Close(slot_); }
+
+  IOStatus Open(OpenFiles::File* file) const {
+    if ((*file = open_.Find(slot_))) return IOStatus::OK();
+    std::unique_ptr<FSRandomAccessFile> opened;
+    IOStatus status = system_.NewRandomAccessFile(path_, options_, &opened, nullptr);
+    if (status.ok()) {
+      opened->Hint(pattern_);
+      open_.Keep(slot_, *file = std::move(opened));
+    }
+    return status;
+  }
+
+  IOStatus Read(uint64_t offset, size_t length, const IOOptions& options, Slice* result, char* scratch,
+                IODebugContext* debug) const override {
+    OpenFiles::File file;
+    IOStatus status = Open(&file);
+    return status.ok() ? file->Read(offset, length, options, result, scratch, debug) : status;
+  }
+
+  IOStatus MultiRead(FSReadRequest* requests, size_t count, const IOOptions& options, IODebugContext* debug) override {
+    OpenFiles::File file;
+    IOStatus status = Open(&file);
+    return status.ok() ? file->MultiRead(requests, count, options, debug) : status;
+  }
+
+  IOStatus Prefetch(uint64_t offset, size_t length, const IOOptions& options, IODebugContext* debug) override {
+    OpenFiles::File file;
+    IOStatus status = Open(&file);
+    return status.ok() ? file->Prefetch(offset, length, options, debug) : status;
+  }
+
+  void Hint(AccessPattern pattern) override {
+    pattern_ = pattern;
+    if (auto file = open_.Find(slot_)) file->Hint(pattern);
+  }
+
+  IOStatus GetFileSize(uint64_t* size) override { return system_.GetFileSize(path_, IOOptions(), size, nullptr); }
+
+ private:
+  FileSystem& system_;
+  OpenFiles& open_;
+  std::string path_;
+  FileOptions options_;
+  std::atomic<AccessPattern> pattern_ = kNormal;
+  mutable OpenFiles::Slot slot_;
+};
+
+class GuardedFiles : public FileSystemWrapper {
+ public:
+  GuardedFiles() : FileSystemWrapper(FileSystem::Default()) {}
+
+  const char* Name() const override { return "quorate.GuardedFiles"; }
+
+  IOStatus NewDirectory(const std::string& path, const IOOptions& options, std::unique_ptr<FSDirectory>* folder,
+                        IODebugContext* debug) override {
+    IOStatus status = target()->NewDirectory(path, options, folder, debug);
+    if (status.ok()) *folder = std::make_unique<WatchedFolder>(std::move(*folder), path, doubts_);
+    return status;
+  }
+
+  IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& options,
+                      IODebugContext* debug) override {
+    IOStatus status = target()->RenameFile(from, to, options, debug);
+    return to.ends_with("/CURRENT") ? doubts_.Note(FolderOf(to), status) : status;
+  }
+
+  IOStatus DeleteFile(const std::string& path, const IOOptions& options, IODebugContext* debug) override {
+    return doubts_.Has(FolderOf(path)) ? IOStatus::OK() : target()->DeleteFile(path, options, debug);
+  }
+
+  IOStatus NewRandomAccessFile(const std::string& path, const FileOptions& options,
+                               std::unique_ptr<FSRandomAccessFile>* file, IODebugContext* debug) override {
+    if (!(path.ends_with(".blob") || path.ends_with(".sst")) || options.use_direct_reads || options.use_mmap_reads) {
+      return target()->NewRandomAccessFile(path, options, file, debug);
+    }
+    auto reopened = std::make_unique<ReopenedFile>(*target(), open_, path, options);
+    OpenFiles::File opened;
+    IOStatus status = reopened->Open(&opened);
+    if (status.ok()) *file = std::move(reopened);
+    return status;
+  }
+
+ private:
+  Doubts doubts_;
+  OpenFiles open_;
+};
+
+}  // namespace
+
+extern "C" void quorate_guard_files(Options* options) {
+  // It is never freed, because RocksDB's threads may use it while the process ends.
+  static Env* const env = NewCompositeEnv(std::make_shared<GuardedFiles>()).release();
+  options->env = env;
+}

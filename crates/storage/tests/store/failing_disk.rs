@@ -1,0 +1,78 @@
+//! A disk that fails chosen reads and syncs with `EIO`. The functions at the end take the place of the C library's
+//! in this test program, for RocksDB too.
+
+#![allow(unsafe_code, reason = "it stands in for system calls")]
+
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock};
+
+use nix::errno::Errno;
+use nix::libc::{SYS_fsync, SYS_pread64, syscall};
+
+pub enum Call {
+    /// Of these bytes.
+    Read(Range<u64>),
+    Sync,
+}
+
+type Rule = Arc<dyn Fn(&Path, &Call) -> bool + Send + Sync>;
+
+static RULES: RwLock<Vec<(PathBuf, Rule)>> = RwLock::new(Vec::new());
+
+/// Lasts until it is dropped.
+pub struct Fault(Rule);
+
+impl Fault {
+    /// Fails the calls that `fails` selects among those on files in a folder.
+    pub fn new(dir: &Path, fails: impl Fn(&Path, &Call) -> bool + Send + Sync + 'static) -> Fault {
+        let rule: Rule = Arc::new(fails);
+        RULES.write().unwrap().push((dir.canonicalize().unwrap(), rule.clone()));
+        Fault(rule)
+    }
+
+    /// Fails the reads of one byte of a file.
+    pub fn bad_sector(file: &Path, at: u64) -> Fault {
+        Fault::new(file, move |_, call| matches!(call, Call::Read(bytes) if bytes.contains(&at)))
+    }
+}
+
+impl Drop for Fault {
+    fn drop(&mut self) {
+        RULES.write().unwrap().retain(|(_, rule)| !Arc::ptr_eq(rule, &self.0));
+    }
+}
+
+fn fails(file: c_int, call: Call) -> bool {
+    let rules = RULES.read().unwrap().clone();
+    let path =
+        (!rules.is_empty()).then(|| std::fs::read_link(format!("/proc/self/fd/{file}")).ok()).flatten();
+    let fails =
+        path.is_some_and(|path| rules.iter().any(|(dir, rule)| path.starts_with(dir) && rule(&path, &call)));
+    if fails {
+        Errno::EIO.set();
+    }
+    fails
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread64(file: c_int, into: *mut c_void, size: usize, at: i64) -> isize {
+    if fails(file, Call::Read(at as u64..at as u64 + size as u64)) {
+        return -1;
+    }
+    // SAFETY: the arguments are the caller's own, for this very call.
+    unsafe { syscall(SYS_pread64, file, into, size, at) as isize }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pread(file: c_int, into: *mut c_void, size: usize, at: i64) -> isize {
+    // SAFETY: as above.
+    unsafe { pread64(file, into, size, at) }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(file: c_int) -> c_int {
+    // SAFETY: the call touches no memory.
+    if fails(file, Call::Sync) { -1 } else { unsafe { syscall(SYS_fsync, file) as c_int } }
+}

@@ -1,0 +1,141 @@
+//! Errors of the disk that harm no byte which is needed cost nothing for good.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use quorate_protocol::{Disk, Seq, Slot};
+use quorate_storage::{Error, Store};
+
+use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, length};
+use crate::failing_disk::{Call, Fault};
+use crate::fixture::{Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of};
+
+fn await_mending(pair: &Pair) {
+    eventually("no group is damaged", || pair.refused().is_empty() && pair.damaged().is_empty());
+}
+
+#[test]
+fn a_group_that_can_be_read_again_makes_up_for_the_entries_that_it_passed_over() {
+    for (is_record, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fault = None;
+        let mut pair = Pair::with_messages(2, LARGE).restart_after(|dir| {
+            let file = if is_record { tables_of(dir, "records") } else { files(dir, "blob") }.pop().unwrap();
+            // Only reads that end within the data fail, so the store opens.
+            let data = 100..length(&file) * 2 / 3;
+            let fails = move |_: &_, call: &_| matches!(call, Call::Read(bytes) if data.contains(&bytes.end));
+            fault = Some(Fault::new(&file, fails));
+        });
+        let user = pair.refused()[0];
+        for entry in [delivery(user, 1, 10), deletion(user, 2), delivery(user, 3, LARGE)] {
+            pair.apply(user, entry);
+        }
+        assert!(pair.damaged().contains(&group(user)));
+        if restarts {
+            pair = pair.restart();
+        }
+        drop(fault);
+        await_mending(&pair);
+
+        pair.apply(user, delivery(user, 4, 10));
+        for slot in (1..=6).map(Slot) {
+            let [own, peer] =
+                [&pair.own, &pair.peer].map(|disk| disk.store.digest(group(user), slot).unwrap());
+            assert!(own == peer || (own.is_none() && slot < Slot(5)), "{slot:?}");
+        }
+        // The replay finds the mark again, and passes over the last entry too.
+        await_mending(&pair.restart());
+    }
+}
+
+#[test]
+fn a_block_that_the_disk_fails_to_read_is_kept_until_its_groups_have_been_repaired() {
+    for passes in [true, false] {
+        let (mut table, mut fault) = Default::default();
+        let pair = Pair::with_messages(8, SMALL).restart_after(|dir| {
+            table = tables_of(dir, "rows").pop().unwrap();
+            fault = Some(Fault::bad_sector(&table, length(&table) / 4));
+        });
+        pair.own.store.scrub_every(OFTEN);
+        eventually("the block's groups are marked", || !pair.damaged().is_empty());
+        std::thread::sleep(Duration::from_secs(2));
+        assert!(table.exists());
+        if passes {
+            drop(fault);
+            await_mending(&pair);
+        } else {
+            pair.repair_until(|| !table.exists());
+        }
+    }
+}
+
+#[test]
+fn a_disk_that_fails_all_reads_for_a_while_keeps_its_store() {
+    let pair = Pair::with_messages(8, SMALL).restart();
+    let failures = Arc::new(AtomicU32::new(0));
+    let (counted, promises) = (failures.clone(), tables_of(pair.own.path(), "groups"));
+    let fault = Fault::new(pair.own.path(), move |path, call| {
+        let fails = matches!(call, Call::Read(_)) && path.extension().is_some_and(|it| it == "sst");
+        counted.fetch_add(
+            (fails && promises.iter().any(|it| it.file_name() == path.file_name())).into(),
+            SeqCst,
+        );
+        fails
+    });
+    pair.own.store.scrub_every(OFTEN);
+    eventually("the promises have failed again and again", || {
+        assert!(!matches!(pair.own.store.check_writable(), Err(Error::Damaged(_))));
+        failures.load(SeqCst) > 40 || pair.own.store.check_writable().is_err()
+    });
+    drop(fault);
+    await_mending(&pair.restart());
+}
+
+#[test]
+fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing_and_one_within_it_is_never_taken_for_its_end() {
+    let disk = Fixture::new();
+    disk.write(1, Vec::new());
+    disk.write(2, Vec::new());
+    let dir = disk.close();
+    let segment = files(dir.path(), "log").remove(0);
+    let end = length(&segment);
+    // As if the segment had been prepared.
+    fs::File::options().write(true).open(&segment).unwrap().set_len(end + (64 << 10)).unwrap();
+    let fault = Fault::bad_sector(&segment, end - 1);
+    assert!(Store::open(dir.path(), &OPTIONS).is_err());
+    drop(fault);
+    let _fault = Fault::bad_sector(&segment, end + (32 << 10));
+    assert_eq!(Fixture::open(dir).saved.stamp.seq, Seq(2));
+}
+
+/// RocksDB protects the new tables of only the first of several manifests in a row that it fails to install.
+#[test]
+fn failed_syncs_of_the_folder_delete_no_table_that_is_needed() {
+    for _ in 0..6 {
+        let disk = Fixture::new();
+        let (current, has_begun) = (Mutex::new(Vec::new()), AtomicBool::new(false));
+        let fault = Fault::new(disk.path(), move |path, call| {
+            let Some(named) =
+                matches!(call, Call::Sync).then(|| fs::read(path.join("CURRENT")).ok()).flatten()
+            else {
+                return false;
+            };
+            let follows_rename = std::mem::replace(&mut *current.lock().unwrap(), named.clone()) != named;
+            let is_compacting = fs::read("/proc/thread-self/comm").unwrap().starts_with(b"rocksdb:low");
+            let fails = follows_rename && (has_begun.fetch_or(is_compacting, SeqCst) || is_compacting);
+            // Meanwhile a checkpoint lines up behind the compaction.
+            std::thread::sleep(Duration::from_millis(if fails { 300 } else { 0 }));
+            fails
+        });
+        let mut messages = 0;
+        eventually("a checkpoint has failed", || {
+            messages += 1;
+            let (entry, head) = (delivery(1, messages, LARGE), crate::fixture::head(messages as u64));
+            disk.store.apply(group(1), &[entry], head).and_then(|_| disk.store.checkpoint()).is_err()
+        });
+        let dir = disk.close();
+        drop(fault);
+        assert!(Fixture::open(dir).checksum(1).applied.0 + 1 >= messages as u64);
+    }
+}
