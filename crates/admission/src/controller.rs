@@ -6,7 +6,7 @@ use quorate_protocol::Tenant;
 
 use crate::adaptive::{Adaptive, Level};
 use crate::budget::{Amount, Budget, HELD_PER_FREE};
-use crate::load::{CROWDED, STRAINED};
+use crate::load::{CROWDED, OVERLOADED, STRAINED};
 use crate::queue::{Part, Queue, Waiter};
 use crate::quota::{Accounts, Neighbours, project_mark};
 use crate::{Class, Decision, Grant, Limit, Load, Priority, Rejected, Request, Rules, Settings};
@@ -26,9 +26,18 @@ const REFUSALS_PER_SECOND: f64 = 500.0;
 const ADMITTED_PER_REFUSAL: f64 = 32.0;
 /// A longer time between ticks earns no more starts, so that they do not come in a burst.
 const MAX_TICK: Duration = Duration::from_millis(20);
-/// A project is behind in a class while this many of its requests wait, and the first has waited this long.
-const BEHIND_REQUESTS: usize = 16;
+/// A project is behind in a class, or far behind, while this much of its work waits, and the first has waited this long.
+const BEHIND: Amount = Amount { requests: 16, bytes: 16 << 20 };
+const FAR_BEHIND: Amount = Amount { requests: 512, bytes: 64 << 20 };
 const BEHIND_AFTER: Duration = Duration::from_secs(1);
+/// What a long apply writes is flushed and compacted later, on other threads, so it is charged twice.
+const MIN_SURCHARGE: f64 = 2.0;
+/// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
+/// charged once more for each so much time that it takes, up to the most.
+const SURCHARGE_STEP: Duration = Duration::from_millis(25);
+const MAX_SURCHARGE: f64 = 8.0;
+/// A project's share of the disk is a quarter of the time, so at this rate its long applies keep one thread busy.
+const CLEARANCE: f64 = 0.25;
 
 /// Admission control for one worker, or for the classes that the whole node shares.
 ///
@@ -41,6 +50,8 @@ pub struct Controller<W> {
     catch_up: Level,
     demand: Level,
     held_rate: Level,
+    /// The pressure at the last adjustment.
+    pressure: f64,
     ticked: Instant,
     adjusted: Instant,
 }
@@ -82,6 +93,7 @@ impl<W> Controller<W> {
             catch_up: window(256, 256, settings.catch_up_window, STRAINED),
             demand: window(16, usize::MAX, settings.demand_window, CROWDED),
             held_rate: Level::new(HELD_RATE),
+            pressure: 0.0,
             ticked: now,
             adjusted: now,
         }
@@ -149,6 +161,18 @@ impl<W> Controller<W> {
         self.classes[class as usize].charge(now, tenant, cost, &self.neighbours);
     }
 
+    /// Counts the time that a long apply took. The pause that follows spares other projects' votes, and is no end in
+    /// itself. So a project that is behind needs none while the node is at ease, nor does one that is far behind, and has all
+    /// its commits refused, until the node is overloaded.
+    pub fn charge_long_apply(&mut self, now: Instant, tenant: Tenant, took: Duration) {
+        let class = Class::LongApply;
+        let clears_backlog = (self.pressure < STRAINED && self.is_behind(now, class, tenant))
+            || (self.pressure < OVERLOADED && self.is_far_behind(now, class, tenant));
+        let surcharge = (MIN_SURCHARGE + took.div_duration_f64(SURCHARGE_STEP)).min(MAX_SURCHARGE);
+        let cost = took.mul_f64(if clears_backlog { CLEARANCE } else { surcharge });
+        self.charge(now, class, tenant, cost.as_micros() as u64);
+    }
+
     /// Takes a cost off a project's account.
     pub fn refund(&mut self, class: Class, tenant: Tenant, cost: u64) {
         self.classes[class as usize].accounts.iter_mut().for_each(|accounts| accounts.refund(tenant, cost));
@@ -160,21 +184,26 @@ impl<W> Controller<W> {
     }
 
     /// Whether a project has a backlog in that class. Where work cannot be refused, this is the
-    /// reason to refuse what causes it.
+    /// reason to refuse what is sure to add to it.
     pub fn is_behind(&self, now: Instant, class: Class, tenant: Tenant) -> bool {
-        self.behind(now, class).any(|behind| behind == tenant)
+        self.behind(now, class, BEHIND).any(|behind| behind == tenant)
     }
 
-    fn behind(&self, now: Instant, class: Class) -> impl Iterator<Item = Tenant> {
+    /// Whether that backlog is so large that whatever might add to it must be refused.
+    pub fn is_far_behind(&self, now: Instant, class: Class, tenant: Tenant) -> bool {
+        self.behind(now, class, FAR_BEHIND).any(|behind| behind == tenant)
+    }
+
+    fn behind(&self, now: Instant, class: Class, least: Amount) -> impl Iterator<Item = Tenant> {
         let moment = now.checked_sub(BEHIND_AFTER).unwrap_or(now);
-        self.classes[class as usize].queue.backlogged(BEHIND_REQUESTS, moment)
+        self.classes[class as usize].queue.backlogged(least, moment)
     }
 
     /// The [marks](project_mark) of all projects that may have a debt in that class, or be behind. A caller that
     /// shares the controller publishes them, so that the ordinary requests of other projects need not lock it.
     pub fn marks(&self, now: Instant, class: Class) -> u64 {
         let of_accounts = self.classes[class as usize].accounts.as_ref().map_or(0, Accounts::marks);
-        self.behind(now, class).fold(of_accounts, |marks, tenant| marks | project_mark(tenant))
+        self.behind(now, class, BEHIND).fold(of_accounts, |marks, tenant| marks | project_mark(tenant))
     }
 
     /// Takes note that a project uses the node, unless that was known within `recently`. Returns whether it was news.
@@ -232,7 +261,7 @@ impl<W> Controller<W> {
     pub fn adjust(&mut self, now: Instant, load: &Load) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted, now));
         let (elapsed, pressure) = (elapsed.max(Duration::from_millis(1)), load.pressure());
-        self.neighbours.cpu = load.cpu;
+        (self.neighbours.cpu, self.pressure) = (load.cpu, pressure);
         for ClassState { accounts, queue, .. } in &mut self.classes {
             accounts.iter_mut().for_each(|accounts| accounts.adjust(now, pressure, queue.len() > 0, elapsed));
         }

@@ -74,12 +74,14 @@ impl<W> Queue<W> {
             .any(|flow| flow.key == (request.tenant, request.priority) && !flow.timely.is_empty())
     }
 
-    /// The projects that have at least `count` requests waiting, the first of them since before `moment`.
-    pub fn backlogged(&self, count: usize, moment: Instant) -> impl Iterator<Item = Tenant> {
+    /// The projects that have at least so many requests or so many bytes waiting, the first since before `moment`.
+    pub fn backlogged(&self, least: Amount, moment: Instant) -> impl Iterator<Item = Tenant> {
         let is_old = move |flow: &Flow<W>| flow.timely.front().is_some_and(|first| first.since < moment);
         self.flows
             .iter()
-            .filter(move |flow| flow.amount.requests >= count && is_old(flow))
+            .filter(move |flow| {
+                (flow.amount.requests >= least.requests || flow.amount.bytes >= least.bytes) && is_old(flow)
+            })
             .map(|flow| flow.key.0)
     }
 

@@ -419,3 +419,38 @@ fn the_documents_name_every_class() {
         assert!(page.contains(&format!("| `{}` |", class.name())), "{}", class.name());
     }
 }
+
+/// How long a project takes to apply that many entries of 200 ms, beside another project, and under that load.
+fn time_to_apply(entries: usize, load: Load) -> Duration {
+    let (mut rig, took) = (Rig::new(Settings::default()), millis(200));
+    let (began, apply) = (rig.now, Request::new(Class::LongApply, GREEDY));
+    let mut running = rig.fill(apply);
+    (running.len() + 1..entries).for_each(|_| _ = rig.admit(apply));
+    // The last few are no backlog, and are paced as ever.
+    while rig.controller.waiting(Class::LongApply) >= 16 {
+        rig.note(MODEST);
+        let started = rig.pass(took, load);
+        for grant in std::mem::replace(&mut running, started.into_iter().map(Result::unwrap).collect()) {
+            rig.controller.charge_long_apply(rig.now, GREEDY, took);
+            rig.controller.release(rig.now, grant);
+        }
+    }
+    rig.now - began
+}
+
+#[test]
+fn a_backlog_of_long_applies_is_paced_only_while_the_node_is_strained() {
+    assert!(time_to_apply(60, Load::default()) < millis(30_000));
+    assert!(time_to_apply(60, Load { sync: millis(50), ..Load::default() }) > millis(200_000));
+}
+
+#[test]
+fn only_a_backlog_of_long_applies_that_threatens_memory_costs_a_project_all_its_commits() {
+    for (entries, bytes, is_far_behind) in [(60, 3000, false), (600, 3000, true), (20, 9_000_000, true)] {
+        let mut rig = Rig::new(Settings::default());
+        (0..entries).for_each(|_| _ = rig.admit(Request::new(Class::LongApply, GREEDY).holding(bytes)));
+        rig.pass(millis(2000), Load::default());
+        assert!(rig.controller.is_behind(rig.now, Class::LongApply, GREEDY));
+        assert_eq!(rig.controller.is_far_behind(rig.now, Class::LongApply, GREEDY), is_far_behind);
+    }
+}

@@ -33,9 +33,15 @@ pub(crate) struct Env {
     pub changes_left: u32,
     /// Whether the groups that are catching up held too many entries between them, when that was last measured.
     pub is_short_of_memory: bool,
-    /// If too many released entries waited for the disk when that was last measured, how many bytes of them one
-    /// group may have.
-    pub unapplied_share: Option<usize>,
+    pub unapplied_shares: UnappliedShares,
+}
+
+/// If too many released entries waited for the disk when that was last measured, how many bytes of them one group may
+/// have. Groups that wait for a long apply are counted apart, since their own projects decide how long that takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct UnappliedShares {
+    pub quick: Option<usize>,
+    pub long: Option<usize>,
 }
 
 impl Env {
@@ -114,6 +120,12 @@ impl Cx<'_> {
 
     pub fn has_majority(&self) -> bool {
         self.reachable().count() >= MAJORITY
+    }
+
+    /// Whether this replica is one of a bare majority: of the replicas that can be heard, or of those that are healthy.
+    pub fn has_none_to_spare(&self) -> bool {
+        let healthy = self.replica.peers().filter(|&peer| self.env.is_healthy(peer)).count();
+        healthy + 1 == MAJORITY || self.reachable().count() == MAJORITY
     }
 
     /// For how long after `then` the peer is known to have been answering. Time-outs are measured by this and

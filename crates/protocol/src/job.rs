@@ -1,8 +1,10 @@
 //! Work that blocks on the disk, done outside the host so that it stalls no other group.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use crate::context::Env;
 use crate::divergence::Purpose;
@@ -186,17 +188,33 @@ pub(crate) struct Jobs {
     running: usize,
     /// When a job last came back, or when the first of the running ones was started.
     moved: Instant,
+    /// When each load or quick apply began that a client may be waiting for. A group has one of those at a time.
+    awaited: FxHashMap<GroupId, Instant>,
+    /// How long the oldest of those had taken, when that was last measured.
+    pub delay: Duration,
 }
 
 impl Jobs {
-    pub fn finish(&mut self, now: Instant) {
+    pub fn finish(&mut self, now: Instant, finished: &Finished) {
         self.running = self.running.saturating_sub(1);
         self.moved = now;
+        if let Finished::Loaded { group, .. } | Finished::Written(Written { group, .. }) = finished {
+            self.awaited.remove(group);
+        }
+    }
+
+    pub fn measure_delay(&mut self, now: Instant) {
+        self.delay = self.awaited.values().min().map_or(Duration::ZERO, |&began| now.since(began));
     }
 }
 
 impl Env {
     pub fn start(&mut self, work: Work) {
+        if let Work::Load { group, background: false } | Work::Apply { advance: Advance { group, .. }, .. } =
+            work
+        {
+            self.jobs.awaited.insert(group, self.now);
+        }
         let job = Job(work);
         if job.long_for().is_none() {
             if self.jobs.running == 0 {
@@ -227,6 +245,19 @@ impl Env {
     pub fn is_disk_hung(&self) -> bool {
         self.jobs.running > 0 && self.now.since(self.jobs.moved) > 2 * self.settings.suspect_after
     }
+
+    /// Whether some load or apply is overdue, however many other jobs come back. Most jobs need only memory, so a disk
+    /// that hangs may show in no other way. The node then stops being well. It does not fall silent, because a heavy
+    /// load can make the disks of all regions late at once.
+    /// Script: health/jobs_that_come_back_do_not_hide_one_that_hangs
+    pub fn is_disk_late(&self) -> bool {
+        self.jobs.delay > 2 * self.settings.suspect_after
+    }
+
+    /// Whether the disk is late, and some other region is better placed to serve this node's clients.
+    pub fn gives_way_to_peers(&self) -> bool {
+        self.is_disk_late() && self.links.all.iter().any(|(peer, _)| self.is_healthy(peer))
+    }
 }
 
 impl Job {
@@ -245,6 +276,14 @@ impl Job {
                 txns.map(|txn| txn.tenant).max().unwrap_or_default()
             }
             _ => Tenant::default(),
+        }
+    }
+
+    /// About how many bytes of entries a long apply holds.
+    pub fn long_bytes(&self) -> usize {
+        match &self.0 {
+            Work::ApplyAtLength { advance, .. } => advance.entries.iter().map(Entry::size).sum(),
+            _ => 0,
         }
     }
 

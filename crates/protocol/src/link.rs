@@ -227,7 +227,7 @@ impl Env {
             heard = heard.with(peer.region);
             heard.count() >= MAJORITY
         });
-        has_majority && self.writer.delay(self.now) < within && !self.links.resigned
+        has_majority && self.writer.delay(self.now) < within && !self.is_disk_late() && !self.links.resigned
     }
 
     pub fn round_trips_ms(&self) -> [u16; REGIONS] {

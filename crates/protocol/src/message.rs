@@ -224,6 +224,22 @@ pub struct PromisedVote {
 }
 
 impl GroupMessage {
+    /// About how many bytes of entries, transactions and outcomes it carries.
+    pub(crate) fn payload(&self) -> usize {
+        match self {
+            GroupMessage::Vote { entry, .. } => entry.as_ref().map_or(0, Entry::size),
+            GroupMessage::Accept { entry, .. } | GroupMessage::Entry(crate::Vote { entry, .. }) => {
+                entry.size()
+            }
+            GroupMessage::Promise { votes, .. } => {
+                votes.iter().flat_map(|vote| &vote.entry).map(Entry::size).sum()
+            }
+            GroupMessage::Forward { txn, .. } => txn.body.len(),
+            GroupMessage::Outcome { outcome, .. } => outcome.len(),
+            _ => 0,
+        }
+    }
+
     /// Whether the sender may be unable to go on without an answer.
     pub(crate) fn is_request(&self) -> bool {
         use GroupMessage::{Accept, Fill, Forward, Prepare, Vote};

@@ -22,6 +22,9 @@ pub struct Report {
     pub busy_groups: usize,
     /// How many bytes of entries and states have been fetched from peers.
     pub fetched_bytes: u64,
+    /// For how long a job has waited for the disk, if that makes the node send its clients to other regions.
+    #[serde(default)]
+    pub disk_delay: Duration,
     /// How many groups this node does not serve because their replicas differ.
     pub stopped_groups: usize,
     /// The first few of those groups, each with the reason.
@@ -53,7 +56,9 @@ impl Report {
             all.groups_in_memory += part.groups_in_memory;
             all.busy_groups += part.busy_groups;
             all.fetched_bytes += part.fetched_bytes;
+            all.disk_delay = all.disk_delay.max(part.disk_delay);
             all.stopped_groups += part.stopped_groups;
+            all.damaged_groups += part.damaged_groups;
             part.events.into_iter().for_each(|(name, count)| *all.events.entry(name).or_default() += count);
         }
         all.links = links.into_values().collect();

@@ -163,6 +163,13 @@ impl Admission {
         });
     }
 
+    /// Counts the time that a long apply took.
+    pub(crate) fn charge_long_apply(&self, tenant: Tenant, took: Duration) {
+        self.spend(Class::LongApply, tenant, |controller, now| {
+            controller.charge_long_apply(now, tenant, took)
+        });
+    }
+
     fn spend<R>(
         &self,
         class: Class,
@@ -197,6 +204,11 @@ impl Admission {
     /// Whether the project has a backlog in one of the node's classes.
     pub(crate) fn is_behind(&self, class: Class, tenant: Tenant) -> bool {
         self.is_marked(class, tenant) && self.node.look(|it| it.is_behind(Instant::now(), class, tenant))
+    }
+
+    /// Whether that backlog is very large.
+    pub(crate) fn is_far_behind(&self, class: Class, tenant: Tenant) -> bool {
+        self.is_marked(class, tenant) && self.node.look(|it| it.is_far_behind(Instant::now(), class, tenant))
     }
 
     /// Takes a cost off the project's account in one of the node's classes.

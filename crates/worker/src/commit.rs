@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use quorate_admission::{Class, Limit, Priority, Rejected, Request};
 use quorate_entity::Outcome;
-use quorate_protocol::{Answer, Tenant};
+use quorate_protocol::{Answer, GroupId, Tenant};
 use tokio::time::sleep;
 
 use crate::{AttemptError, CommitRequest, Worker, count_refusal};
@@ -60,7 +60,9 @@ impl Worker {
     ) -> Result<Bytes, AttemptError> {
         let CommitRequest { group, txn, is_prepaid, max_result_bytes } = request;
         let (tenant, bytes, admission) = (txn.tenant, txn.body.len(), self.admission());
-        if let Some(rejected) = self.over_share(tenant).filter(|_| group != quorate_cluster::SYSTEM_GROUP) {
+        if let Some(rejected) =
+            self.over_share(tenant, group).filter(|_| group != quorate_cluster::SYSTEM_GROUP)
+        {
             sleep(REFUSE_AFTER).await;
             return Err(count_refusal(rejected).into());
         }
@@ -94,9 +96,13 @@ impl Worker {
     }
 
     /// A chosen entry must be applied and answered, so the only way to bound what a project's entries cost is to
-    /// refuse its next commits.
-    fn over_share(&self, tenant: Tenant) -> Option<Rejected> {
-        if self.admission().is_behind(Class::LongApply, tenant) {
+    /// refuse its next commits. While the backlog is small, that is only those which would wait behind it.
+    fn over_share(&self, tenant: Tenant, group: GroupId) -> Option<Rejected> {
+        let would_wait =
+            || self.driver(self.options().partition_of(group)).look(|host, _| host.awaits_long_apply(group));
+        if self.admission().is_behind(Class::LongApply, tenant)
+            && (would_wait() || self.admission().is_far_behind(Class::LongApply, tenant))
+        {
             return Some(Rejected::new(Class::LongApply, Limit::Quota));
         }
         let retry_after = self.admission().debt(Class::LargeOutcome, tenant)?;

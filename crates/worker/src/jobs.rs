@@ -17,13 +17,6 @@ const MAX_TOGETHER: usize = 16;
 /// than the round trip to a majority that a client's request at such a replica takes anyway.
 const MAX_DELAY: Duration = Duration::from_millis(16);
 
-/// What an apply writes is flushed and compacted later, on other threads, so it is charged twice.
-const MIN_SURCHARGE: f64 = 2.0;
-/// An apply is written in one piece, and a longer write delays more votes, each for longer. So an apply is
-/// charged once more for each so much time that it takes, up to the most.
-const SURCHARGE_STEP: Duration = Duration::from_millis(25);
-const MAX_SURCHARGE: f64 = 8.0;
-
 impl Worker {
     /// Sends a partition's new jobs on their way, and its deferred ones if they are due.
     pub(crate) fn dispatch(self: &Rc<Self>, partition: Partition, jobs: Vec<Job>, deferred: &mut Deferred) {
@@ -70,7 +63,8 @@ impl Worker {
     /// Projects take turns at expensive applies. So an expensive transaction delays its own group, and a flood
     /// of them delays its own project, and neither delays anybody else.
     async fn run_long_job(self: Rc<Self>, partition: Partition, tenant: Tenant, job: Job) {
-        let _permit = self.admission().admit(Request::new(Class::LongApply, tenant)).await;
+        let _permit =
+            self.admission().admit(Request::new(Class::LongApply, tenant).holding(job.long_bytes())).await;
         let shared = self.shared.clone();
         let run = move || {
             let began = thread_time();
@@ -78,8 +72,7 @@ impl Worker {
             (done, thread_time().saturating_sub(began))
         };
         let (done, took) = self.shared.pools.long_jobs.run(run).await;
-        let surcharge = (MIN_SURCHARGE + took.div_duration_f64(SURCHARGE_STEP)).min(MAX_SURCHARGE);
-        self.admission().charge(Class::LongApply, tenant, took.mul_f64(surcharge));
+        self.admission().charge_long_apply(tenant, took);
         match done {
             Some(Ok(done)) => self.driver(partition).act(|host, now| host.done(now, done)),
             Some(Err(error)) => self.shared.failure.report(error),

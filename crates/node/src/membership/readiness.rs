@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quorate_protocol::{MAJORITY, RegionId, RegionSet, ReplicaStatus, Shard};
+use quorate_protocol::{MAJORITY, RegionId, RegionSet, ReplicaStatus, Report, Shard};
 use quorate_worker::Driver;
 
 use super::Parts;
@@ -12,6 +12,8 @@ use crate::reachability::NO_MAJORITY;
 
 /// Anybody may ask, and the answer takes every worker some time, so it is kept for this long.
 const ANSWER_LASTS: Duration = Duration::from_millis(20);
+/// A node whose disk has not answered for this long is not ready. A shorter delay may be only a burst of work.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
 
 /// Finds out whether the node is ready, and remembers the answer for a moment.
 pub(super) struct Readiness {
@@ -45,7 +47,10 @@ impl Readiness {
     }
 
     async fn check_replicas(&self) -> Result<(), String> {
-        let replicas = self.node.workers.report().await.replicas;
+        let Report { replicas, disk_delay, .. } = self.node.workers.report().await;
+        if disk_delay > HUNG_AFTER {
+            return Err(format!("the disk has not answered for {} s", disk_delay.as_secs()));
+        }
         let replicas: HashMap<Shard, _> =
             replicas.into_iter().map(|replica| (replica.shard, replica)).collect();
         let map = self.node.map();

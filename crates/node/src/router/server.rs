@@ -14,6 +14,11 @@ use tokio::task::spawn_local;
 use super::Router;
 use crate::peer_rpc::{WorkerRequest, failure};
 
+/// The refusal of an answer that its connection is too slow for.
+fn no_room() -> AttemptError {
+    count_refusal(Rejected::new(Class::Reply, Limit::Queue)).into()
+}
+
 impl Router {
     /// Takes over a connection from another node's worker.
     pub(crate) fn accept(self: Rc<Self>, mut connection: Connection) {
@@ -39,7 +44,7 @@ impl Router {
                 };
                 if let Some(answer) = responder.unless_abandoned(reading).await {
                     let bytes = answer.as_ref().map_or(0, |(reply, _)| reply.body.len());
-                    responder.send_when_drained(bytes, answer).await;
+                    responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
             WorkerRequest::Commit { request, is_overflow } => {
@@ -56,7 +61,9 @@ impl Router {
                     Ok::<_, AttemptError>(handler(question, deadline).await)
                 };
                 if let Some(answer) = responder.unless_abandoned(answering).await {
-                    responder.send_when_drained(answer.as_ref().map_or(0, Bytes::len), answer).await;
+                    // The call may have taken effect. An asker that gets no answer has the logs settle it.
+                    let bytes = answer.as_ref().map_or(0, Bytes::len);
+                    responder.send_when_drained(bytes, answer, || Err(no_room())).await;
                 }
             }
             WorkerRequest::TakeSnapshot(snapshot) => {

@@ -15,8 +15,8 @@ use crate::job::Work;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Entry, FetchItem, Fetched, Fork, Instant, MAJORITY, Message, Need, NodeId, Page, REGIONS, RegionId,
-    RegionSet, Slot, Stop,
+    Entry, FetchItem, Fetched, Fork, Instant, Message, Need, NodeId, Page, REGIONS, RegionId, RegionSet,
+    Slot, Stop,
 };
 
 /// A slot that votes have not released after this long is fetched.
@@ -29,6 +29,14 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// each moment of silence began it again.
 const OUTLAST_SILENCE: Duration = Duration::from_secs(10);
 const PEERS: u32 = REGIONS as u32 - 1;
+/// A transfer leaves a source that has lagged for this long while another was healthy. It waits longer if the group can
+/// be written meanwhile, because the next source begins again with the first page.
+const LEAVE_AFTER: Duration = Duration::from_secs(10);
+const LEAVE_IF_NEEDED_AFTER: Duration = Duration::from_secs(3);
+/// A source lags if its pages are this far apart although the budget does not hold them back.
+const SLOW_PAGE: Duration = Duration::from_secs(1);
+/// A store discards the pages of a transfer that has stood still for half an hour, and then refuses the next one.
+const PAGES_EXPIRE_AFTER: Duration = Duration::from_secs(10 * 60);
 /// After this many fetches in vain, a recovering replica has asked every peer several times, and takes any
 /// state.
 const LAST_RESORT_AFTER: u32 = 4 * PEERS;
@@ -48,6 +56,7 @@ pub(super) struct CatchUp {
     /// Replicas that have left a fetch unanswered since the last progress. Their hints are ignored.
     mute: RegionSet,
     transfer: Option<Transfer>,
+    pace: Pace,
     /// Whether the last entries that came were only as many as one reply holds.
     has_more_entries: bool,
     /// A page that has arrived, and waits to be installed.
@@ -65,6 +74,20 @@ struct Asked {
     peer: NodeId,
     at: Instant,
     background: bool,
+}
+
+/// How well the source of a transfer keeps up.
+#[derive(Clone, Copy, Debug, Default)]
+struct Pace {
+    /// When the last page arrived, and how long after the one before it.
+    paged: Instant,
+    interval: Duration,
+    /// When a page last went to the disk.
+    staged: Instant,
+    /// Since when the source has lagged while another was healthy.
+    lags_since: Option<Instant>,
+    /// How many sources have been left. Each is given twice as long as the last, so that some transfer ends.
+    left: u32,
 }
 
 /// A state of several pages that is on its way.
@@ -168,7 +191,7 @@ impl Group {
         // What this replica has had no room to vote on, it has no room to fetch either. Many groups may be waiting
         // like this, so they join the backlog, or they would all fetch at once when there is room again.
         let has_no_room = |share| self.learner.has_declined() || self.learner.ready_bytes > share;
-        if cx.env.unapplied_share.is_some_and(has_no_room) && !self.has_clients() {
+        if self.learner.unapplied_share(cx.env).is_some_and(has_no_room) && !self.has_clients() {
             // A recovery waits for every goal of its shard, so it must have none that only a majority in good standing
             // could decide. Script: recovery/a_recovery_waits_for_no_undecided_slot
             let goal = if cx.replica.is_good() { self.learner.heard } else { self.learner.released.applied };
@@ -198,10 +221,34 @@ impl Group {
     /// budget. Script: catch_up/a_replica_whose_vote_is_needed_does_not_wait_for_the_budget
     fn is_vote_needed(&self, cx: &Cx) -> bool {
         let is_wanted = self.learner.wanted.is_some_and(|wanted| wanted.is_current(cx.now()));
-        self.learner.has_declined() && (is_wanted || cx.reachable().count() == MAJORITY)
+        self.learner.has_declined() && (is_wanted || cx.has_none_to_spare())
+    }
+
+    /// Begins a transfer again at a healthy peer, if its source has become slow.
+    /// Script: catch_up/a_transfer_leaves_a_source_that_has_become_slow
+    fn leave_slow_source(&mut self, cx: &mut Cx) {
+        let Some(source) = self.catch_up.transfer.as_ref().map(|transfer| transfer.peer) else { return };
+        let (is_needed, catch_up, now) = (self.is_vote_needed(cx), &mut self.catch_up, cx.now());
+        let is_slow = is_needed && catch_up.pace.interval.max(now.since(catch_up.pace.paged)) > SLOW_PAGE;
+        let is_better = |&peer: &NodeId| peer != source && cx.env.is_healthy(peer) && catch_up.may_ask(peer);
+        let others =
+            if is_slow || !cx.env.is_healthy(source) { cx.replica.sources(cx.env) } else { Vec::new() };
+        let untried = |peer: &NodeId| !catch_up.mute.contains(peer.region);
+        let Some(other) = others.into_iter().filter(is_better).min_by_key(|peer| !untried(peer)) else {
+            return catch_up.pace.lags_since = None;
+        };
+        let patience =
+            if is_needed { LEAVE_IF_NEEDED_AFTER } else { LEAVE_AFTER } * (1 << catch_up.pace.left.min(10));
+        if now.since(*catch_up.pace.lags_since.get_or_insert(now)) > patience {
+            catch_up.pace.left += 1;
+            catch_up.mute = catch_up.mute.with(source.region).without(other.region);
+            (catch_up.transfer, catch_up.page, catch_up.asked, catch_up.hint) =
+                (None, None, None, Some(other));
+        }
     }
 
     fn fetch(&mut self, cx: &mut Cx, background: bool) {
+        self.leave_slow_source(cx);
         let is_repair = self.catch_up.is_repairing();
         // The job may be installing the last page, and the repair would then begin all over again.
         if is_repair && self.learner.is_writing && !self.catch_up.is_transferring() {
@@ -297,6 +344,10 @@ impl Group {
         match fetched {
             Fetched::Entries { promise, after, entries, is_partial } => {
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
+                // The nearest peer may be one that has just left a fetch unanswered.
+                if is_partial && cx.env.is_healthy(peer) {
+                    self.catch_up.hint = Some(peer);
+                }
                 self.adopt_promise(cx, promise);
                 self.take_released(cx, after, entries, Event::EntriesFetched);
             }
@@ -358,6 +409,11 @@ impl Group {
             }
             self.catch_up.served_by = disputed.is_none().then_some(peer.region);
             cx.env.count(Event::PageFetched);
+            let pace = &mut self.catch_up.pace;
+            if page.from.is_none() {
+                (pace.paged, pace.lags_since) = (cx.now(), None);
+            }
+            pace.interval = cx.now().since(std::mem::replace(&mut pace.paged, cx.now()));
             self.learner.learn_of(page.head.applied);
             self.catch_up.transfer = page.next.clone().map(|next| Transfer {
                 peer,
@@ -382,7 +438,11 @@ impl Group {
             return None;
         }
         let least = self.least_useful_state();
-        let Some(page) = self.catch_up.page.take().filter(|page| page.head.applied >= least) else {
+        // A page can wait for a long apply. Script: catch_up/a_transfer_that_has_stood_still_for_long_begins_again
+        let has_expired =
+            cx.now().since(std::mem::replace(&mut self.catch_up.pace.staged, cx.now())) > PAGES_EXPIRE_AFTER;
+        let is_useful = |page: &Page| page.head.applied >= least && !(has_expired && page.from.is_some());
+        let Some(page) = self.catch_up.page.take().filter(|page| is_useful(page)) else {
             self.catch_up.transfer = None;
             return None;
         };

@@ -34,8 +34,8 @@ pub(super) struct Learner {
     ready: VecDeque<Entry>,
     /// The size of those entries.
     pub ready_bytes: usize,
-    /// Whether a quick apply has declined the first of the ready entries.
-    needs_long_apply: bool,
+    /// Whether a quick apply has declined the first of the ready entries, which has not been applied since.
+    pub needs_long_apply: bool,
     /// Whether a job is changing the group's rows.
     pub is_writing: bool,
     /// What is known of each slot after the applied one.
@@ -132,10 +132,11 @@ impl Learner {
     /// Script: catch_up/a_replica_whose_applies_fall_behind_stops_voting
     pub fn hold(&mut self, env: &mut Env, slot: Slot, ballot: Ballot, entry: &Entry) -> bool {
         let is_full = self.unreleased_bytes() >= env.settings.held_bytes
-            || (env.is_short_of_memory && self.has_missed_next());
+            || (env.is_short_of_memory && self.has_missed_next() && !self.is_in_step(env, slot));
         let is_exempt = || slot == self.released.applied.next() || self.own_ballot(slot).is_some();
-        let exceeds_share = env.unapplied_share.is_some_and(|share| self.ready_bytes + entry.size() > share)
-            && self.own_ballot(slot).is_none();
+        let exceeds_share =
+            self.unapplied_share(env).is_some_and(|share| self.ready_bytes + entry.size() > share)
+                && self.own_ballot(slot).is_none();
         let instance = if exceeds_share || (is_full && !is_exempt()) { None } else { self.instance(slot) };
         let Some(instance) = instance else {
             env.count(Event::VoteDeclined);
@@ -150,6 +151,21 @@ impl Learner {
         let added = instance.tally(ballot).keep(entry);
         self.held_bytes += added;
         true
+    }
+
+    /// Whether this replica has voted on the next slot, and `slot` may be in flight together with that. There is then no
+    /// gap before it, whatever votes were missed, and its leader bounds what is held. If such votes were declined, each would
+    /// count as missed in its turn, and the group would decide only one slot each time that its leader asked again.
+    /// Script: catch_up/a_replica_that_is_short_of_memory_keeps_up_with_a_small_group
+    fn is_in_step(&self, env: &Env, slot: Slot) -> bool {
+        let released = self.released.applied;
+        self.own_ballot(released.next()).is_some() && slot.since(released) <= env.settings.pipeline
+    }
+
+    /// How many bytes of released entries the group may have, if the host has too many.
+    /// Script: catch_up/long_applies_cost_other_groups_no_votes
+    pub fn unapplied_share(&self, env: &Env) -> Option<usize> {
+        if self.needs_long_apply { env.unapplied_shares.long } else { env.unapplied_shares.quick }
     }
 
     /// About how many bytes of entries it holds for slots that are not released.
@@ -357,7 +373,7 @@ impl Group {
     }
 
     fn apply_ready(&mut self, cx: &mut Cx) {
-        let is_long = std::mem::take(&mut self.learner.needs_long_apply);
+        let is_long = self.learner.needs_long_apply;
         let offered = self.learner.ready.iter().take(if is_long { 1 } else { MAX_OFFERED });
         let head = offered.clone().fold(self.state.head, Head::after);
         let advance = Advance { group: self.id, entries: offered.cloned().collect(), head };
@@ -391,6 +407,7 @@ impl Group {
             }
         };
         assert!(head.applied >= self.applied(), "a group's state never goes back");
+        self.learner.needs_long_apply = false;
         self.learner.note_applied(head.applied);
         self.state.head = head;
         while let Some(Instance { slot, own, tallies }) =

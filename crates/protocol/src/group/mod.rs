@@ -190,6 +190,10 @@ impl Group {
         if self.learner.is_applying() { self.learner.ready_bytes } else { 0 }
     }
 
+    pub fn awaits_long_apply(&self) -> bool {
+        self.learner.needs_long_apply
+    }
+
     pub fn applied(&self) -> Slot {
         self.state.head.applied
     }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::Host;
 use super::replicas::MIN_WINDOW;
 use crate::cache::Cache;
-use crate::context::Cx;
+use crate::context::{Cx, Env, UnappliedShares};
 use crate::group::{Group, IdleGroup, Input};
 use crate::job::{Change, Work, Written};
 use crate::report::Event;
@@ -24,6 +24,8 @@ const OVER_LIMIT_PER_POLL: usize = 4;
 /// How many groups' memory is kept for use again.
 const MAX_SPARE: usize = 256;
 const HOT_REPORTED: usize = 10;
+/// A group that is being loaded may keep this many bytes of messages, whatever the others keep.
+const LOADING_ALLOWANCE: usize = 2 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Groups {
@@ -32,11 +34,45 @@ pub(super) struct Groups {
     #[allow(clippy::vec_box, reason = "a box is handed on without moving what is in it")]
     spare: Vec<Box<Group>>,
     /// What has arrived for groups that are being read from the disk.
-    loading: FxHashMap<GroupId, Vec<Input>>,
+    loading: FxHashMap<GroupId, Loading>,
+    /// The sum of their `bytes`.
+    loading_bytes: usize,
     /// The idle groups. It may also hold an outdated copy of a busy group.
     cache: Cache,
     /// Groups taken on since the last poll, although there was no room.
     over_limit: usize,
+}
+
+/// What waits for a group that is being read from the disk.
+#[derive(Clone, Debug, Default)]
+struct Loading {
+    inputs: Vec<Input>,
+    /// The highest slot that is known only from marks, and from votes for which there was no room.
+    mark: Slot,
+    /// The size of the peers' messages that have been kept.
+    bytes: usize,
+}
+
+impl Loading {
+    /// Keeps an input, unless it is a peer's message and too many of those wait in the whole host. A read may hang for
+    /// ever, so such a message leaves only a mark, as it does at a host that is swamped.
+    /// Script: health/a_load_that_hangs_keeps_only_so_many_messages
+    fn push(&mut self, env: &mut Env, bytes_in_all: &mut usize, mark: Option<Slot>, input: Input) {
+        self.mark = self.mark.max(mark.unwrap_or_default());
+        if let Input::Message(_, message) = &input {
+            let bytes = size_of::<Input>() + message.payload();
+            if *bytes_in_all > env.settings.held_bytes_in_all / 4 && self.bytes + bytes > LOADING_ALLOWANCE {
+                env.count(Event::Swamped);
+                return self.mark = self.mark.max(input.slot());
+            }
+            self.bytes += bytes;
+            *bytes_in_all += bytes;
+        }
+        // A group is polled anyway once it has been loaded.
+        if !matches!(input, Input::Poll) {
+            self.inputs.push(input);
+        }
+    }
 }
 
 /// A group in which something is under way. A poll looks at every one, so what it needs is outside the box.
@@ -75,8 +111,8 @@ impl Groups {
 
     /// Each group with something under way, and the highest slot that it has heard of.
     pub fn heard(&self) -> impl Iterator<Item = (GroupId, Slot)> + '_ {
-        let queued = |(&id, inputs): (&GroupId, &Vec<Input>)| {
-            (id, inputs.iter().map(Input::slot).max().unwrap_or_default())
+        let queued = |(&id, loading): (&GroupId, &Loading)| {
+            (id, loading.inputs.iter().map(Input::slot).fold(loading.mark, Slot::max))
         };
         self.busy.iter().map(|(&id, busy)| (id, busy.group.heard())).chain(self.loading.iter().map(queued))
     }
@@ -85,6 +121,10 @@ impl Groups {
     /// those.
     pub fn has_applied(&self, id: GroupId, slot: Slot) -> bool {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
+    }
+
+    pub fn awaits_long_apply(&self, id: GroupId) -> bool {
+        self.busy.get(&id).is_some_and(|busy| busy.group.awaits_long_apply())
     }
 
     /// As [`Group::asked_in_vain`].
@@ -111,7 +151,8 @@ impl Host {
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {
         let shard = id.shard(self.env.settings.shards);
         let Some(replica) = self.replicas.get_mut(shard) else { return };
-        let (env, Groups { busy, spare, loading, cache, .. }) = (&mut self.env, &mut self.groups);
+        let (env, Groups { busy, spare, loading, loading_bytes, cache, .. }) =
+            (&mut self.env, &mut self.groups);
         env.links.note_activity();
         let mark = if replica.marks.is_empty() { None } else { replica.marks.remove(id) };
         if let Some(slot) = mark {
@@ -123,15 +164,14 @@ impl Host {
             Entry::Occupied(entry) => entry,
             Entry::Vacant(vacant) => {
                 if let Some(queued) = loading.get_mut(&id) {
-                    return queued.extend(mark.map(Input::Mark).into_iter().chain([input]));
+                    return queued.push(cx.env, loading_bytes, mark, input);
                 }
                 let Some(idle) = cache.get_mut(id, is_client) else {
                     // Another region's client may be waiting for this replica's vote.
                     let is_awaited = is_client || matches!(input, Input::Message(..));
                     let background = !is_awaited && cx.env.backlog.admitted.contains_key(&id);
                     cx.env.start(Work::Load { group: id, background });
-                    loading.insert(id, mark.map(Input::Mark).into_iter().chain([input]).collect());
-                    return;
+                    return loading.entry(id).or_default().push(cx.env, loading_bytes, mark, input);
                 };
                 if mark.is_none() && idle.try_handle(cx, &input) {
                     return;
@@ -178,12 +218,15 @@ impl Host {
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
         self.env.note_loaded(id, stored.head.applied);
-        let mut inputs = self.groups.loading.remove(&id).expect("only a loading group is loaded");
+        let Loading { mut inputs, mark, bytes } =
+            self.groups.loading.remove(&id).expect("only a loading group is loaded");
+        self.groups.loading_bytes -= bytes;
         let replica =
             self.replicas.get_mut(id.shard(self.env.settings.shards)).expect("a shard in use is not deleted");
         let mut busy = Busy::wake(self.groups.spare.pop(), id, &IdleGroup::loaded(&stored), self.env.now);
         busy.group.restore_votes(&stored.votes);
         let cx = &mut Cx { env: &mut self.env, replica };
+        busy.group.handle(cx, Input::Mark(mark));
         if let Some(slot) = cx.replica.marks.remove(id) {
             cx.env.backlog.admit(id, slot);
             busy.group.handle(cx, Input::Mark(slot));
@@ -209,7 +252,7 @@ impl Host {
     /// Sends the clients of groups that are being loaded to another region. That is safe, because nothing has
     /// been done for them yet.
     pub(super) fn redirect_loading(&mut self) {
-        for inputs in self.groups.loading.values_mut() {
+        for Loading { inputs, .. } in self.groups.loading.values_mut() {
             inputs.retain(|input| {
                 let (Input::Read(ticket, ..) | Input::Commit(ticket, ..)) = input else { return true };
                 self.env.count(Event::Elsewhere);
@@ -231,7 +274,7 @@ impl Host {
         if has_room || busy.contains_key(&id) || loading.contains_key(&id) {
             return self.enter(id, Input::Message(peer, message));
         }
-        if *over_limit < OVER_LIMIT_PER_POLL && message.is_request() {
+        if *over_limit < OVER_LIMIT_PER_POLL && message.is_request() && !self.env.is_disk_late() {
             *over_limit += 1;
             return self.enter(id, Input::Message(peer, message));
         }
@@ -277,7 +320,9 @@ impl Host {
         {
             group.forget(&mut cx, regions);
         }
-        for (_, inputs) in self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard) {
+        for (_, Loading { inputs, .. }) in
+            self.groups.loading.iter_mut().filter(|(id, _)| id.shard(shards) == shard)
+        {
             inputs.retain(|input| !matches!(input, Input::Message(peer, _) if regions.contains(peer.region)));
         }
     }
@@ -287,11 +332,14 @@ impl Host {
     pub(super) fn measure_held_entries(&mut self) {
         let held: usize = self.groups.busy.values().map(|busy| busy.group.bytes_held_behind_gap()).sum();
         self.env.is_short_of_memory = held > self.env.settings.held_bytes_in_all;
-        let waiting = self.groups.busy.values().map(|busy| busy.group.bytes_being_applied());
-        let (groups, bytes) =
-            waiting.filter(|&bytes| bytes > 0).fold((0, 0), |(n, sum), it| (n + 1, sum + it));
         let limit = self.env.settings.held_bytes_in_all / 2;
-        self.env.unapplied_share = (bytes > limit).then(|| limit / groups);
+        let share = |is_long| {
+            let groups = self.groups.busy.values().filter(|busy| busy.group.awaits_long_apply() == is_long);
+            let waiting = groups.map(|busy| busy.group.bytes_being_applied()).filter(|&bytes| bytes > 0);
+            let (groups, bytes) = waiting.fold((0, 0), |(n, sum), it| (n + 1, sum + it));
+            (bytes > limit).then(|| limit / groups)
+        };
+        self.env.unapplied_shares = UnappliedShares { quick: share(false), long: share(true) };
     }
 
     pub(super) fn age_cache(&mut self) {

@@ -11,7 +11,7 @@ use digests::Digests;
 use groups::Groups;
 
 use crate::backlog::Backlog;
-use crate::context::{Env, Random};
+use crate::context::{Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
 use crate::group::Input;
@@ -85,7 +85,7 @@ impl Host {
             random,
             changes_left: CHANGES_PER_SECOND,
             is_short_of_memory: false,
-            unapplied_share: None,
+            unapplied_shares: UnappliedShares::default(),
         };
         let mut host = Host {
             env,
@@ -246,6 +246,9 @@ impl Host {
         if env.disputes.stop(group).is_some() || env.backlog.stranded.contains(&group) {
             return Some(Event::Elsewhere);
         }
+        if env.is_disk_late() && replica.peers().any(|peer| env.is_healthy(peer)) {
+            return Some(Event::Elsewhere);
+        }
         let is_stale = replica.marks.contains(group) || env.backlog.admitted.contains_key(&group);
         (is_stale && !env.backlog.demand(group, env.settings.demand_window)).then_some(Event::StaleElsewhere)
     }
@@ -290,7 +293,7 @@ impl Host {
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
         if !matches!(done.0, Finished::WrittenAtLength(_)) {
-            self.env.jobs.finish(now);
+            self.env.jobs.finish(now, &done.0);
         }
         match done.0 {
             Finished::Loaded { group, stored } => self.on_loaded(group, stored),
@@ -341,8 +344,11 @@ impl Host {
     /// [`Host::deadline`].
     pub fn tick(&mut self, now: Instant) {
         self.begin(now);
+        if self.groups_due <= now {
+            self.env.jobs.measure_delay(now);
+        }
         self.env.review_links();
-        if self.env.is_disk_hung() {
+        if self.env.is_disk_hung() || self.env.gives_way_to_peers() {
             self.redirect_loading();
         }
         // A ruling that is due comes before any answer that the groups would give now.
@@ -386,6 +392,11 @@ impl Host {
         self.env.settings.demand_window = demand;
     }
 
+    /// Whether the group has an entry that needs a long apply, which holds up all that follows it.
+    pub fn awaits_long_apply(&self, group: GroupId) -> bool {
+        self.groups.awaits_long_apply(group)
+    }
+
     /// The round trip to a node of that region, if one can be heard.
     pub fn round_trip(&self, now: Instant, region: RegionId) -> Option<Duration> {
         self.env.links.round_trip(now, region)
@@ -404,6 +415,7 @@ impl Host {
             links: self.env.links.all.iter().map(link).collect(),
             replicas: self.replicas.values().map(|replica| replica.report(&self.env)).collect(),
             fetched_bytes: self.env.backlog.fetched_bytes,
+            disk_delay: if self.env.gives_way_to_peers() { self.env.jobs.delay } else { Duration::ZERO },
             stopped_groups: self.env.disputes.differing().count(),
             damaged_groups: self.env.disputes.count_damaged(),
             stopped: self.env.disputes.differing().take(STOPPED_REPORTED).collect(),

@@ -62,17 +62,20 @@ pub fn heal(world: &mut World, plan: &Plan, last_value: u32) {
     if plan.heal_majority_first {
         let mut regions = RegionId::ALL;
         random.shuffle(&mut regions);
-        healing.majority(regions[..MAJORITY].iter().copied().collect());
+        healing.majority(regions[..MAJORITY].iter().copied().collect(), "run: progress with three regions");
     }
     if random.u8(..3) == 0 {
         healing.four_regions(&mut random);
+    }
+    if random.u8(..3) == 0 {
+        healing.two_ailing_regions(&mut random);
     }
     healing.everything();
 }
 
 impl Healing<'_> {
     /// The other two regions stay as broken as they are.
-    fn majority(&mut self, regions: RegionSet) {
+    fn majority(&mut self, regions: RegionSet, path: &'static str) {
         self.repair(Nodes::of_regions(regions));
         // Three regions owe progress only while they have all their replicas.
         // Nor do they for a group that one of them has stopped, since the witnesses may be among the others.
@@ -83,7 +86,7 @@ impl Healing<'_> {
                 || is_lost(world, group, regions)
         };
         if self.serve(regions, excused) {
-            self.world.count("run: progress with three regions");
+            self.world.count(path);
         }
     }
 
@@ -104,6 +107,25 @@ impl Healing<'_> {
         }
         self.wait("recovery with four regions", |world| held_up(world, four));
         self.world.count("run: recovery with four regions");
+    }
+
+    /// All regions come back, and two of them then become slow, or their disks hang. That is harder on the other three than
+    /// darkness, because those two still answer, and may be leading or sending a state.
+    fn two_ailing_regions(&mut self, random: &mut Rng) {
+        let mut regions = RegionId::ALL;
+        random.shuffle(&mut regions);
+        self.repair(Nodes::ALL);
+        (0..random.u8(..20)).for_each(|_| self.pass_time());
+        for &region in &regions[MAJORITY..] {
+            let nodes = Nodes::of_regions(RegionSet::NONE.with(region));
+            let slow = Fault::Slow(nodes, !nodes, random.u64(200..2500));
+            let ailments = [slow, slow, Fault::Stall(nodes), Fault::Congest(nodes), Fault::HangLoads(nodes)];
+            self.world.inject(ailments[random.usize(..ailments.len())]);
+        }
+        self.majority(
+            regions[..MAJORITY].iter().copied().collect(),
+            "run: progress beside two ailing regions",
+        );
     }
 
     fn everything(&mut self) {

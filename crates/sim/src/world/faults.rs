@@ -36,7 +36,9 @@ pub enum Fault {
     Congest(Nodes),
     /// Long jobs do not run, but all others do.
     Pace(Nodes),
-    /// Ends all three. From now on syncs take this many more milliseconds.
+    /// Groups cannot be loaded, but those that are in memory go on.
+    HangLoads(Nodes),
+    /// Ends all four. From now on syncs take this many more milliseconds.
     DiskDelay(Nodes, u64),
     /// Keeps only so many entries of each log, unless its group is known to be damaged.
     Trim(Nodes, usize),
@@ -167,6 +169,7 @@ impl World {
             }
             Fault::Stall(nodes) => nodes.iter().for_each(|node| self.machine(node).stalled = true),
             Fault::Congest(nodes) => nodes.iter().for_each(|node| self.machine(node).congested = true),
+            Fault::HangLoads(nodes) => nodes.iter().for_each(|node| self.machine(node).hangs_on_loads = true),
             Fault::Pace(nodes) => nodes.iter().for_each(|node| self.machine(node).paced = true),
             Fault::DiskDelay(nodes, millis) => nodes.iter().for_each(|node| self.delay_disk(node, millis)),
             Fault::Trim(nodes, keep) => nodes.iter().for_each(|node| self.machine(node).drive.trim(keep)),
@@ -266,7 +269,8 @@ impl World {
     fn delay_disk(&mut self, node: Node, millis: u64) {
         let machine = self.machine(node);
         machine.disk_delay = millis * MILLIS;
-        let holds = [&mut machine.stalled, &mut machine.congested, &mut machine.paced];
+        let holds =
+            [&mut machine.stalled, &mut machine.congested, &mut machine.paced, &mut machine.hangs_on_loads];
         if holds.map(std::mem::take).contains(&true) {
             self.wake(node);
         }

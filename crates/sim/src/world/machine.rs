@@ -31,6 +31,8 @@ pub struct Machine {
     /// Whether syncs, and jobs, are held up altogether.
     pub stalled: bool,
     pub congested: bool,
+    /// Whether loads hang, while all other jobs run.
+    pub hangs_on_loads: bool,
     /// Whether long jobs wait, as they do while their project is in debt.
     pub paced: bool,
     /// How many processes have been started here.
@@ -73,6 +75,7 @@ impl Machine {
             disk_delay: 0,
             stalled: false,
             congested: false,
+            hangs_on_loads: false,
             paced: false,
             lives: 0,
             process: None,
@@ -230,7 +233,11 @@ impl World {
         };
         let is_held_up = match local {
             Local::Writer(Stage::Sync(_)) => machine.stalled,
-            Local::Run(ref job, _) => machine.congested || (machine.paced && job.long_for().is_some()),
+            Local::Run(ref job, _) => {
+                machine.congested
+                    || (machine.hangs_on_loads && job.is_load())
+                    || (machine.paced && job.long_for().is_some())
+            }
             _ => false,
         };
         if process.paused || is_held_up {

@@ -1,10 +1,11 @@
 //! State transfer.
 
 use bytes::Bytes;
-use quorate_protocol::{Disk, Page, Record};
+use quorate_protocol::{Disk, Page, Record, Slot};
 use quorate_storage::{Error, validate_page};
 
-use crate::fixture::{Fixture, OPTIONS, delivery, group, has_message};
+use crate::fixture::{CRAMPED, Fixture, OPTIONS, delivery, group, has_message};
+use crate::history::folder_with;
 
 /// A store whose user 1 has these messages.
 fn holding(messages: impl Iterator<Item = i64>, size: usize) -> Fixture {
@@ -59,6 +60,33 @@ fn a_large_group_shows_one_moment_and_appears_all_at_once() {
     drop(reader);
     install(&target, &pages(&source));
     assert_eq!(target.reopen().checksum(1), source.checksum(1));
+}
+
+/// Otherwise a busy group's state would be too old by the time that it arrived, and be fetched again and again.
+#[test]
+fn the_entries_that_follow_a_state_stay_in_the_log_while_it_is_fetched() {
+    let [source, idle] = [(); 2].map(|()| Fixture::open_with(folder_with(&Default::default()), &CRAMPED));
+    for disk in [&source, &idle] {
+        (1..=3).for_each(|message| disk.apply(1, delivery(1, message, 500_000)));
+    }
+    let first = source.store.export(group(1), None).unwrap().unwrap();
+    assert!(first.next.is_some());
+
+    // Both stores take the same writes, until the one that nobody fetches from has lost the entry four times over.
+    let has = |disk: &Fixture, slot| disk.store.entry(group(1), Slot(slot)).unwrap().is_some();
+    for (round, slot) in (4..8).enumerate() {
+        [&source, &idle].iter().for_each(|disk| disk.apply(1, delivery(1, slot as i64, 10)));
+        for seq in (1..=2000).take_while(|_| has(&idle, slot)) {
+            for disk in [&source, &idle] {
+                disk.apply(2, delivery(2, 1, 50_000));
+                disk.write(2000 * round as u64 + seq, Vec::new());
+            }
+            // The peer is still there.
+            source.store.export(group(1), first.next.as_ref()).unwrap();
+        }
+        assert!(!has(&idle, slot), "the log is never trimmed");
+    }
+    assert!((4..8).all(|slot| has(&source, slot)));
 }
 
 #[test]

@@ -22,6 +22,9 @@ const MAX_TIME_LEFT: Duration = Duration::from_secs(3600);
 const LARGE_ANSWER: usize = 64 << 10;
 const SHORT_BACKLOG: usize = 1 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// An answer counts against a limit of the whole node while it waits, and a caller that is dark or frozen never gives its
+/// call up. So it waits only this long, and for as long again no other answer on that connection waits at all.
+const MAX_WAIT: Duration = Duration::from_secs(3);
 
 /// The calls of one connection that are being answered. Removing one tells its responder that the caller has left.
 type Open = Mutex<FxHashMap<u64, oneshot::Sender<()>>>;
@@ -61,6 +64,8 @@ impl AnswerHeader {
 pub struct Responder {
     outbox: Arc<Outbox>,
     open: Weak<Open>,
+    /// When an answer on this connection last found no room.
+    refused: Arc<Mutex<Option<tokio::time::Instant>>>,
     abandoned: oneshot::Receiver<()>,
     id: u64,
     /// When the caller stops waiting.
@@ -77,9 +82,21 @@ impl Responder {
         self.outbox.send(&(AnswerHeader::now(self.id), answer));
     }
 
-    /// Sends an answer of about `bytes`, once there is room for it, unless the caller has left by then.
-    pub async fn send_when_drained<A: Serialize>(mut self, bytes: usize, answer: A) {
+    /// Sends an answer of about `bytes`, once there is room for it, unless the caller has left by then. If the
+    /// connection is too slow for that, the caller gets the `refusal` instead.
+    pub async fn send_when_drained<A: Serialize>(
+        mut self,
+        bytes: usize,
+        answer: A,
+        refusal: impl FnOnce() -> A,
+    ) {
+        let began = tokio::time::Instant::now();
+        let is_clogged = self.refused.lock().is_some_and(|at| began < at + MAX_WAIT);
         while bytes > LARGE_ANSWER && self.outbox.backlog() > SHORT_BACKLOG {
+            if is_clogged || began.elapsed() >= MAX_WAIT {
+                *self.refused.lock() = Some(tokio::time::Instant::now());
+                return self.send(refusal());
+            }
             if self.unless_abandoned(tokio::time::sleep(LOOK_EVERY)).await.is_none() {
                 return;
             }
@@ -118,7 +135,7 @@ async fn listen<Q: DeserializeOwned>(
     outbox: Arc<Outbox>,
     answer: impl Fn(Q, Responder),
 ) -> io::Result<()> {
-    let open = Arc::new(Open::default());
+    let (open, refused) = (Arc::new(Open::default()), Arc::default());
     // This saves the first write on a connection the round trip of a ping.
     outbox.send(&AnswerHeader::now(PING));
     loop {
@@ -141,8 +158,11 @@ async fn listen<Q: DeserializeOwned>(
             let (deadline, expires, size) = (now + time_left, booted_for + time_left, frame.len());
             let (waiting, abandoned) = oneshot::channel();
             open.lock().insert(id, waiting);
-            let (outbox, open) = (outbox.clone(), Arc::downgrade(&open));
-            answer(decode(question)?, Responder { outbox, open, abandoned, id, deadline, expires, size });
+            let (outbox, open, refused) = (outbox.clone(), Arc::downgrade(&open), Arc::clone(&refused));
+            answer(
+                decode(question)?,
+                Responder { outbox, open, refused, abandoned, id, deadline, expires, size },
+            );
         }
         // The caller's pings are stuck behind the large question that is still arriving.
         if !whole {
@@ -179,5 +199,38 @@ mod tests {
         assert_eq!(has_stopped.recv().await, Some(22));
         drop(caller);
         assert_eq!(has_stopped.recv().await, Some(11));
+    }
+
+    #[tokio::test]
+    async fn large_answers_do_not_wait_for_ever_for_a_caller_that_has_stopped_reading() {
+        let (ours, theirs) = tokio::io::duplex(1024);
+        let [mut caller, callee] = [ours, theirs].map(|stream| {
+            let (reader, writer) = tokio::io::split(stream);
+            Connection::new(Box::new(reader), Box::new(writer))
+        });
+        let (ended, mut has_ended) = unbounded_channel();
+        tokio::spawn(serve(callee, move |_: u8, responder| {
+            let ended = ended.clone();
+            tokio::spawn(async move {
+                let answer = Some(bytes::Bytes::from(vec![0; SHORT_BACKLOG]));
+                responder.send_when_drained(SHORT_BACKLOG, answer, || None).await;
+                ended.send(())
+            });
+        }));
+        for id in 1..=10 {
+            caller.send(&(Header { id, time_left: MAX_TIME_LEFT, expires: None }, 0u8)).await.unwrap();
+        }
+        for _ in 1..=10 {
+            tokio::time::timeout(10 * MAX_WAIT, has_ended.recv()).await.expect("an answer still waits");
+        }
+
+        caller.inbox.trust();
+        caller.inbox.frame().await.unwrap();
+        let mut refusals = 0;
+        for _ in 1..=10 {
+            let (_, answer): (AnswerHeader, Option<bytes::Bytes>) = caller.inbox.next().await.unwrap();
+            refusals += usize::from(answer.is_none());
+        }
+        assert_eq!(refusals, 9, "the caller is told of every answer that was dropped");
     }
 }
