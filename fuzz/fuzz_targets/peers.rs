@@ -137,7 +137,7 @@ impl Cluster {
 }
 
 /// A new leader must fill every slot below the highest that it is told of, and cannot tell that
-/// one is made up. This is the one lie that is known to bring a node down, by using up its memory.
+/// one is made up. It does so in steps, but a run would never see the end of them.
 fn claims_far_slot(message: &Message) -> bool {
     const FAR: Slot = Slot(2000);
     let any_far = |votes: &[Vote]| votes.iter().any(|vote| vote.slot > FAR);

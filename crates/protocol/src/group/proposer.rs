@@ -21,6 +21,9 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
 const SPACING: Duration = Duration::from_millis(3);
+/// A campaign that finds more undecided slots than this many full pipelines proposes only in the first few.
+const MAX_PIPELINES_INHERITED: u64 = 128;
+const PIPELINES_PER_STEP: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Proposer {
@@ -268,6 +271,10 @@ impl Group {
 
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
     /// have been chosen.
+    ///
+    /// A vote may name a slot so far ahead that no memory could hold a no-op for each slot before it. The replica then
+    /// proposes in the first of those slots, as Paxos allows for any of them, but does not lead. The next campaign goes on from
+    /// there. Script: basics/a_vote_far_beyond_the_log_is_reached_in_steps
     fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
         let mut inherited = furthest(self.learner.released, self.decided());
         let mut votes = self.learner.own_votes();
@@ -283,9 +290,15 @@ impl Group {
         let mut likeliest: BTreeMap<Slot, Entry> =
             votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
         let acceptor = &mut self.state.acceptor;
-        let last = likeliest.keys().copied().fold(decided.max(acceptor.highest), Slot::max);
-        acceptor.leading = true;
-        acceptor.highest = last;
+        let mut last = likeliest.keys().copied().fold(decided.max(acceptor.highest), Slot::max);
+        let pipelines = |count: u64| count.saturating_mul(cx.env.settings.pipeline);
+        if last.since(decided) > pipelines(MAX_PIPELINES_INHERITED) {
+            last = Slot(decided.0 + pipelines(PIPELINES_PER_STEP));
+            // The next Prepare must not overtake these votes, which wait for the disk.
+            self.proposer.backoff_until = cx.now() + FIRST_BACKOFF * (4 << self.proposer.attempts.min(5));
+        } else {
+            (acceptor.leading, acceptor.highest) = (true, last);
+        }
         self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.sent = Sent::now(cx);

@@ -1,6 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{Handover, Mandate, NodeId, Shard, Slot};
+use quorate_protocol::{Entry, GroupMessage, Handover, Mandate, Message, NodeId, Shard, Slot};
 
 use super::machine::Machine;
 use super::time::Clock;
@@ -69,6 +69,8 @@ pub enum Fault {
     Glitch(Nodes),
     /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
     Damage(Nodes, u8),
+    /// A flipped bit makes this node vote for a no-op in that slot of the first group, at the ballot that it has promised.
+    Misvote(Node, u64),
     /// An operator chooses this node's copy of the group with that number.
     Overrule(Node, u8),
     /// An operator has this node compare its copy of that group with the others.
@@ -130,6 +132,9 @@ impl World {
                 self.is_awake(node) && !self.disk(node).is_damaged(names::group(group))
             }
             Fault::Compare(node, _) => self.is_awake(node),
+            Fault::Misvote(node, _) => {
+                self.is_awake(node) && self.disk(node).groups.contains_key(&names::group(0))
+            }
             _ => true,
         }
     }
@@ -245,6 +250,13 @@ impl World {
             }
             Fault::Compare(node, group) => {
                 self.call(node, |host, now| host.compare(now, names::group(group)))
+            }
+            Fault::Misvote(node, slot) => {
+                let group = names::group(0);
+                let ballot = self.disk(node).groups[&group].acceptor.promise;
+                let leader = self.node_for(self.shard_of(group), ballot.region).id();
+                let accept = GroupMessage::Accept { slot: Slot(slot), ballot, entry: Entry::default() };
+                self.call(node, |host, now| host.receive(now, leader, Message::Group(group, accept)));
             }
             Fault::Move(shard, to) => self.reassign(Shard(shard), to, Mandate::Move),
         }
