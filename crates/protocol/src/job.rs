@@ -472,7 +472,7 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
             is_partial,
         }))
     };
-    if item.after > Slot(0)
+    if (item.after > Slot(0) || item.need == Need::MoreEntries)
         && let Some(entries) = entries()?
     {
         return Ok(entries);

@@ -23,8 +23,8 @@ use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
     Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
-    LinkReport, Message, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard,
-    ShardMessage, Stop, Ticket, Txn,
+    LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard,
+    ShardMessage, Slot, Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -176,7 +176,19 @@ impl Host {
                 self.hear_dispute(peer, group, |env, replica| env.on_order(replica, group, peer, number))
             }
             Message::Overruled { group, number } => self.env.on_order_confirmed(group, peer, number),
-            Message::Fetch { items, background } => {
+            Message::Fetch { mut items, background } => {
+                // A state that will be withheld must not be chosen in place of entries. An overruled replica is left out,
+                // or the chosen one could lose its copy, execute the log anew, and impose the result.
+                // Script: damage/a_condemned_replica_sends_its_log_to_one_that_has_nothing
+                for item in
+                    items.iter_mut().filter(|item| item.need == Need::CatchUp && item.after == Slot(0))
+                {
+                    if let Some(Stop::Outvoted(..) | Stop::Unrepeatable(_)) =
+                        self.env.disputes.ruling(item.group)
+                    {
+                        item.need = Need::MoreEntries;
+                    }
+                }
                 self.env.start(Work::FetchReply { peer, items, background })
             }
             Message::FetchReply { fetched, background } => {
