@@ -16,11 +16,14 @@ again in RocksDB's cache. Digests cover only what an entry writes.
 | A group's record | One of its rows, and in the tables one of its state | The same, unless the tables still have a sound one |
 | A cached answer | Of the request, the answer and what it depends on | The query is run again |
 | A page of a transfer | Of its rows | Another peer is asked, or the group is installed as damaged |
-| A row in one of RocksDB's cached blocks | RocksDB's `block_protection_bytes_per_key` as well | As for a bad block |
+| A row in one of RocksDB's cached blocks | RocksDB's `block_protection_bytes_per_key` as well | The cache is emptied, and the block is read again |
 
 A checksum in each value alone was not enough. A flipped bit in a *key* makes a search of the changed rows miss, and the read then
 falls through to an older value whose checksum is good. A checkpoint would make that permanent, so it checks all changed rows, and
 marks a group durably before it writes a bad one. A record that has failed its check is never given a new checksum.
+
+RocksDB's check also fails the reads of neighbouring groups that stop at the changed row. At first the block stayed in the cache, and so cost them their copies too.
+Now they are refused only until the store has emptied the cache.
 
 [Bug 451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) is what remains.
 

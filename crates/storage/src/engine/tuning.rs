@@ -107,6 +107,11 @@ impl Tuning {
         let mut options = rocksdb::Options::default()
             .get_options_from_string("target_file_size_is_upper_bound=true;paranoid_file_checks=true")
             .expect("RocksDB has these settings");
+        if Family::REPAIRABLE.contains(&family) {
+            // A row's own checksum is of no use if a changed key in a cached block ends a scan before that row.
+            let protected = options.get_options_from_string("block_protection_bytes_per_key=4");
+            options = protected.expect("RocksDB has this setting");
+        }
         let mut table = self.table();
         options.set_compression_type(DBCompressionType::Lz4);
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
