@@ -53,10 +53,13 @@ impl ClusterMap {
             let names = |is: fn(&ReplicaState) -> bool| {
                 replicas().filter(|(_, replica)| is(replica)).map(|(node, _)| name(node)).collect()
             };
+            // A replica that lacked a link when the consent came goes on refusing, but may not be needed.
+            let is_refused =
+                replicas().any(|(_, it)| it.needs_salvage) && !replicas().any(|(_, it)| it.is_salvaging);
             if good < MAJORITY && !silent.is_empty() {
                 damage.waiting.push(shard.0);
                 damage.silent.extend(silent.into_iter().map(name));
-            } else if good < MAJORITY && replicas().any(|(_, replica)| replica.needs_salvage) {
+            } else if good < MAJORITY && is_refused {
                 let (leftovers, unused) = sort_leftovers(census, shard);
                 let is_unproven = |&(node, replica): &(NodeId, &ReplicaState)| {
                     replica.status == ReplicaStatus::Recovering { blank: false } || leftovers.contains(&node)
@@ -112,6 +115,7 @@ mod tests {
         occupant: None,
         is_confirmed: true,
         needs_salvage: false,
+        is_salvaging: false,
         is_obsolete: false,
         salvage: None,
         has_damage: false,
@@ -120,6 +124,20 @@ mod tests {
         ReplicaState { status: ReplicaStatus::Recovering { blank: true }, needs_salvage: true, ..GOOD };
     const LEFT: ReplicaState =
         ReplicaState { status: ReplicaStatus::Superseded, handover: Some(Handover::Left), ..GOOD };
+
+    /// Bug 420.
+    #[test]
+    fn a_shard_that_one_replica_is_salvaging_is_not_lost() {
+        let map = cluster(1, 1);
+        let salvaging = ReplicaState { needs_salvage: false, is_salvaging: true, ..EMPTY };
+        let holding = |replica| Holdings { replicas: [(Shard(0), replica)].into(), ..Holdings::default() };
+        for (first, expected) in [(EMPTY, [1, 0]), (salvaging, [0, 1])] {
+            let holders = map.holders(Shard(0)).into_iter().zip([first, EMPTY, EMPTY, GOOD, GOOD]);
+            let damage =
+                map.damage(&Census(holders.map(|(node, it)| (node, holding(it))).collect()), Shard(0));
+            assert_eq!([damage.lost.len(), damage.recovering.len()], expected);
+        }
+    }
 
     /// Bug 269.
     #[test]

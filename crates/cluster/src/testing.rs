@@ -37,6 +37,7 @@ pub fn healthy_but_for(map: &ClusterMap, silent: &[NodeId]) -> Census {
         occupant: None,
         is_confirmed: true,
         needs_salvage: false,
+        is_salvaging: false,
         is_obsolete: false,
         has_damage: false,
         salvage: None,

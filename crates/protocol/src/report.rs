@@ -121,6 +121,8 @@ pub struct ReplicaState {
     /// Whether the replica refuses to recover because a majority of the shard's disks are empty or have lost
     /// writes.
     pub needs_salvage: bool,
+    /// Whether it is recovering in spite of such a loss, with an operator's consent.
+    pub is_salvaging: bool,
     /// The copy is from before a salvage that it had no part in, and will never be used again.
     pub is_obsolete: bool,
     /// The replica is no copy of some of the shard's groups: it cannot read them, or no peer can send them to it.

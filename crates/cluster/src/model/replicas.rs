@@ -109,6 +109,7 @@ impl Replicas {
             occupant,
             is_confirmed,
             needs_salvage: false,
+            is_salvaging: false,
             is_obsolete: false,
             has_damage: false,
             salvage: None,

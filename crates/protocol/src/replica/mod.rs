@@ -500,6 +500,7 @@ impl Replica {
             occupant: self.table[env.me.region.index()],
             is_confirmed: self.is_confirmed(),
             needs_salvage: self.needs_salvage(env),
+            is_salvaging: self.is_salvaging(env),
             is_obsolete: self.is_obsolete,
             salvage: self.salvage,
         }

@@ -50,6 +50,11 @@ impl Replica {
         is_refusing
     }
 
+    /// Whether the replica has a consent, and all that it needs to use it.
+    pub(super) fn is_salvaging(&self, env: &Env) -> bool {
+        self.recovery.as_ref().is_some_and(|it| it.accepted.is_some() && self.choose_counted(env, it).is_ok())
+    }
+
     fn has_had(&self, name: u64) -> bool {
         self.salvage.is_some_and(|salvage| salvage.name == name)
     }
