@@ -21,6 +21,10 @@ mod folder {
     pub fn sync_folder(_: &std::path::Path) -> std::io::Result<()> {
         Ok(())
     }
+
+    pub fn read_through(file: &mut std::fs::File) -> std::io::Result<u64> {
+        std::io::copy(file, &mut std::io::sink())
+    }
 }
 
 extern crate self as rocksdb;
@@ -59,6 +63,12 @@ enum Error {
     Io(String),
 }
 
+impl Error {
+    fn cause(&self) -> String {
+        self.to_string()
+    }
+}
+
 impl From<std::io::Error> for Error {
     fn from(error: std::io::Error) -> Error {
         Error::Io(error.to_string())
@@ -83,11 +93,17 @@ fuzz_target!(|data: &[u8]| {
     }
 });
 
+fn encoded(record: &GroupRecord) -> Vec<u8> {
+    let mut value = Vec::new();
+    record.encode(&mut value);
+    value
+}
+
 fn read_record(value: &[u8]) {
     let Ok(record) = GroupRecord::decode(Bytes::copy_from_slice(value)) else { return };
     assert!(record.rows().all(|(key, _)| record.get(key).is_some()));
     let (revised, _) = record.revise([(&b"a"[..], None), (b"h", Some(&b"new"[..]))].into_iter());
-    GroupRecord::decode(revised.encoded().into()).unwrap();
+    GroupRecord::decode(encoded(&revised).into()).unwrap();
 }
 
 /// Each row must end up in the record, or where the record says to look.
@@ -96,7 +112,7 @@ fn install(packed: &[u8]) {
     let Some(content) = Content::unpack(packed, &mut buffer) else { return };
     let empty = GroupRecord::default();
     let (record, overflow) = empty.revise(content.changes());
-    let record = GroupRecord::decode(record.encoded().into()).unwrap();
+    let record = GroupRecord::decode(encoded(&record).into()).unwrap();
     let keys = Vec::from_iter(content.rows.iter().map(|&(key, _)| key));
     // Only a peer that lies sends other keys.
     if keys.is_sorted_by(|a, b| a < b) && keys.iter().all(|key| record::ALL_KEYS.contains(key)) {
@@ -122,7 +138,15 @@ fn read_damaged_log(damage: &[u8]) {
     for slot in (1..=SLOTS).map(Slot) {
         for (&group, state) in &mut states {
             let (digest_before, earlier) = (Digest::default(), state.pointers);
-            let applied = Applied { group, slot, entry: state.last_entry, digest_before, digest: None, log_digest_before: 0, earlier };
+            let applied = Applied {
+                group,
+                slot,
+                entry: state.last_entry,
+                digest_before,
+                digest: None,
+                log_digest_before: 0,
+                earlier,
+            };
             let mut records = [Logged::Entry(group, slot, entry(group, slot)), Logged::Applied(applied)];
             log.append(partition, &mut records, |record, at| {
                 positions.push(at);
@@ -172,7 +196,7 @@ fuzz_mutator!(|data: &mut [u8], size: usize, most: usize, seed: u32| {
             rows: rows.map(|(key, row)| (&key[..], &row[..])).collect(),
         };
         match rng.bool() {
-            true => [&[0], &GroupRecord::default().revise(content.changes()).0.encoded()[..]].concat(),
+            true => [&[0], &encoded(&GroupRecord::default().revise(content.changes()).0)[..]].concat(),
             false => [&[1], &content.pack()[..]].concat(),
         }
     })
