@@ -47,18 +47,33 @@ async fn sample(rig: &Rig, group: i64) -> Vec<u8> {
     body[200..216].to_vec()
 }
 
-/// The file with that extension that has these bytes, and where it has them.
-fn find(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> (PathBuf, usize) {
+/// The files with that extension that have these bytes, and where they have them. While a compaction is under way
+/// there may be two.
+fn find_all(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> Vec<(PathBuf, usize)> {
     let files = fs::read_dir(rig.node(region).data.join("state")).unwrap().map(|file| file.unwrap().path());
     let place = |file: &Path| fs::read(file).ok()?.windows(bytes.len()).position(|part| part == bytes);
-    let mut files = files.filter(|file| file.extension() == Some(extension.as_ref()));
-    files.find_map(|file| place(&file).map(|at| (file, at))).unwrap()
+    let files = files.filter(|file| file.extension() == Some(extension.as_ref()));
+    let found = Vec::from_iter(files.filter_map(|file| place(&file).map(|at| (file, at))));
+    assert!(!found.is_empty(), "no {extension} file in {region} has the bytes");
+    found
+}
+
+fn find(rig: &Rig, region: Region, extension: &str, bytes: &[u8]) -> (PathBuf, usize) {
+    find_all(rig, region, extension, bytes).remove(0)
+}
+
+/// Writes one byte at each of these places whose file is still there.
+fn overwrite(places: &[(PathBuf, usize)], byte: u8) {
+    use std::os::unix::fs::FileExt;
+    for (file, at) in places {
+        if let Ok(file) = fs::File::options().write(true).open(file) {
+            file.write_all_at(&[byte], *at as u64).unwrap();
+        }
+    }
 }
 
 fn flip_in_blob(rig: &Rig, region: Region, bytes: &[u8]) {
-    use std::os::unix::fs::FileExt;
-    let (file, at) = find(rig, region, "blob", bytes);
-    fs::File::options().write(true).open(file).unwrap().write_all_at(&[bytes[0] ^ 1], at as u64).unwrap();
+    overwrite(&find_all(rig, region, "blob", bytes), bytes[0] ^ 1);
 }
 
 async fn repaired(rig: &Rig, region: Region) -> u64 {
@@ -173,8 +188,8 @@ async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
     let rig = with_idle_groups(1, 5000, |_| {}).await;
     let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);
     keep_one_copy(&rig, &bytes).await;
-    let (file, at) = find(&rig, UsEast, "blob", &bytes);
-    flip_in_blob(&rig, UsEast, &bytes);
+    let places = find_all(&rig, UsEast, "blob", &bytes);
+    overwrite(&places, bytes[0] ^ 1);
     rig.mend().await;
     eventually("the last copy is marked", async || {
         assert_eq!(read_part(&rig, UsEast, 1).await, None);
@@ -182,8 +197,7 @@ async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
     })
     .await;
 
-    let file = fs::File::options().write(true).open(file).unwrap();
-    std::os::unix::fs::FileExt::write_all_at(&file, &bytes, at as u64).unwrap();
+    overwrite(&places, bytes[0]);
     eventually("it is served", async || read_part(&rig, UsEast, 1).await == entity).await;
     eventually("the others are repaired from it", async || rig.verifies()).await;
 }

@@ -33,9 +33,11 @@ fn long_keys_fill_no_index_beyond_the_size_of_a_table_and_are_not_pinned_in_memo
     let indexes =
         db.property_int_value_cf(db.cf_handle("rows").unwrap(), "rocksdb.estimate-table-readers-mem");
     let tables = db.live_files().unwrap().into_iter().filter(|table| table.column_family_name == "rows");
-    let sizes = Vec::from_iter(tables.map(|table| table.size));
+    let tables = Vec::from_iter(tables);
+    // How large a table of level 0 gets depends on how far compaction has fallen behind.
+    let sizes = Vec::from_iter(tables.iter().filter(|table| table.level > 0).map(|table| table.size));
     drop(db);
-    let usual_index = indexes.unwrap().unwrap() / sizes.len() as u64;
+    let usual_index = indexes.unwrap().unwrap() / tables.len() as u64;
     let cached = Fixture::open_with(dir, &SMALL_CACHE).store.sizes().cache;
     assert!(
         usual_index < 2 << 20 && sizes.iter().all(|&size| size < 8 << 20) && cached < 8 << 20,

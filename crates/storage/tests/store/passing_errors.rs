@@ -74,13 +74,12 @@ fn a_block_that_the_disk_fails_to_read_is_kept_until_its_groups_have_been_repair
 fn a_disk_that_fails_all_reads_for_a_while_keeps_its_store() {
     let pair = Pair::with_messages(8, SMALL).restart();
     let failures = Arc::new(AtomicU32::new(0));
-    let (counted, promises) = (failures.clone(), tables_of(pair.own.path(), "groups"));
+    let counted = failures.clone();
     let fault = Fault::new(pair.own.path(), move |path, call| {
         let fails = matches!(call, Call::Read(_)) && path.extension().is_some_and(|it| it == "sst");
-        counted.fetch_add(
-            (fails && promises.iter().any(|it| it.file_name() == path.file_name())).into(),
-            SeqCst,
-        );
+        let has_promises =
+            || fs::read(path).is_ok_and(|bytes| bytes.windows(10).any(|it| it == b"namegroups"));
+        counted.fetch_add((fails && has_promises()).into(), SeqCst);
         fails
     });
     pair.own.store.scrub_every(OFTEN);
