@@ -187,7 +187,12 @@ impl Healing<'_> {
     /// Only an operator can end a dispute that has no majority, or one that has left no copy to repair from.
     fn choose_copies(&mut self) {
         for group in self.groups.clone() {
-            let holders = RegionId::ALL.map(|region| self.world.node_for(self.world.shard_of(group), region));
+            // Until a move has fenced the old node, it is that node's copy which an operator sees and can choose.
+            let mapped = RegionId::ALL.map(|region| self.world.node_for(self.world.shard_of(group), region));
+            let keepers = keepers(self.world, group, RegionSet::ALL);
+            let old =
+                |new: Node| keepers.iter().copied().find(|&old| old != new && old.region() == new.region());
+            let holders = mapped.map(|new| old(new).unwrap_or(new));
             let stops: Vec<_> =
                 holders.iter().filter_map(|&node| self.world.host(node)?.stop(group)).collect();
             let copy = |node: Node| self.world.disk(node).groups.get(&group);
@@ -198,9 +203,8 @@ impl Healing<'_> {
             let is_readable = |node: Node| !self.world.disk(node).is_damaged(group);
             if is_lost(self.world, group, RegionSet::ALL) {
                 // A move waits for as long as the old node has a better copy than the new one can get, however useless.
-                let keepers = keepers(self.world, group, RegionSet::ALL).into_iter();
-                let last = keepers.filter(|node| !holders.contains(node)).find(|&old| {
-                    let new = holders[old.region().index()];
+                let last = holders.into_iter().find(|&old| {
+                    let new = mapped[old.region().index()];
                     is_readable(old)
                         && self.world.disk(old).applied(group) > self.world.disk(new).applied(group)
                 });
