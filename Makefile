@@ -27,7 +27,7 @@ lint: build
 
 test-rust: build
 	cargo test --release --locked --workspace --exclude quorate-sim
-	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills
+	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills counter_dir_is_full
 
 test-sim:
 	cargo test --release --locked -p quorate-sim

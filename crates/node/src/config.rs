@@ -381,6 +381,11 @@ mod tests {
         for (from, to, complaint) in [
             ("shards = 256", "shards = 0", "`shards`"),
             ("\"/dev/shm\"", "\"data/us-east-0/counter\"", "inside `data`"),
+            (
+                "# durable_counter_dir = \"/var/lib/quorate-counter",
+                "durable_counter_dir = \"data/us-east-0/x",
+                "inside `data`",
+            ),
             ("shards = 256", "shard = 256", "unknown field"),
             ("\nregion = \"us-east\"", "\nregion = \"mars\"", "mars is not one of"),
             ("\nregion = \"us-east\"", "\nregion = \"us-west\"", "puts this node in"),

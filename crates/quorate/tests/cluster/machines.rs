@@ -27,6 +27,8 @@ pub struct Machine {
     pub seeds: Vec<String>,
     /// The `regions` of its configuration.
     pub regions: [Region; 5],
+    /// The `shards` and the `partitions` of its configuration.
+    pub shape: (usize, usize),
     /// Further lines for the top of its configuration.
     pub settings: String,
     process: Option<Child>,
@@ -49,6 +51,7 @@ impl Machine {
         let (founders, seeds, settings) = Default::default();
         Machine {
             regions: Region::ALL,
+            shape: (SHARDS, 3),
             name: name.into(),
             host: new_host(),
             founders,
@@ -75,15 +78,21 @@ impl Machine {
         self.dir.path().join("data")
     }
 
+    /// The folder of its freshness counter.
+    pub fn memory(&self) -> PathBuf {
+        self.dir.path().join("memory")
+    }
+
     fn write_config(&self) -> PathBuf {
         let region = |name: &str| name.rsplit_once('-').unwrap().0.to_lowercase();
         let founder = |(name, address): &(String, String)| {
             format!("{{ name = {name:?}, region = {:?}, address = {address:?} }}", region(name))
         };
+        let (shards, partitions) = self.shape;
         let text = format!(
             "name = {:?}\nregion = {:?}\ndata = 'data'\ncounter_dir = 'memory'\nworkers = 2\ncache_mib = 16\n\
              client_listen = {:?}\npeer_listen = {:?}\n{}\n\
-             [cluster]\nid = {CLUSTER:?}\nshards = {SHARDS}\npartitions = 3\nregions = {:?}\nseeds = {:?}\nfounders = [{}]\n",
+             [cluster]\nid = {CLUSTER:?}\nshards = {shards}\npartitions = {partitions}\nregions = {:?}\nseeds = {:?}\nfounders = [{}]\n",
             self.name,
             region(&self.name),
             self.endpoint(),

@@ -27,4 +27,5 @@ mod restoring;
 mod retiring;
 mod rig;
 mod salvage;
+mod slips;
 mod workers;

@@ -1,0 +1,94 @@
+//! The rows of `docs/mistakes.md` that no other test shows.
+
+use std::fs;
+
+use crate::machines::{Machine, SHARDS, all_become_ready, cluster, newcomer};
+use crate::recovery::run;
+use crate::rig::eventually;
+
+async fn is_refused(node: &mut Machine, words: &str) {
+    let before = node.log().len();
+    node.start();
+    eventually(&format!("its log says {words:?}"), async || node.log()[before..].contains(words)).await;
+    node.kill().await;
+}
+
+/// With two regions off, the node comes back only if the refusals have left its counter alone (bug 260).
+#[tokio::test]
+async fn a_start_with_another_folder_or_shape_is_refused_and_changes_nothing() {
+    let mut nodes = cluster().await;
+    let mut second = newcomer("us-east-2", &nodes);
+    std::os::unix::fs::symlink(nodes[0].data(), second.data()).unwrap();
+    is_refused(&mut second, "another process is using").await;
+
+    for index in [0, 3, 4] {
+        nodes[index].kill().await;
+    }
+    is_refused(&mut second, "belongs to node us-east-1").await;
+    let right = nodes[0].shape;
+    for wrong in [(SHARDS, 4), (2 * SHARDS, right.1)] {
+        nodes[0].shape = wrong;
+        is_refused(&mut nodes[0], "the number cannot change").await;
+    }
+    nodes[0].shape = right;
+    nodes[0].start();
+    assert_eq!(nodes[0].count(1).await, 1);
+}
+
+#[tokio::test]
+async fn a_damaged_store_that_is_restored_without_need_or_deleted_early_does_no_harm() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    fs::write(nodes[0].data().join("state/DAMAGED"), "a bad bit").unwrap();
+    assert_eq!(nodes[1].count(1).await, 1);
+    assert_eq!(nodes[1].client().mark(1, 2).await.unwrap(), 2);
+    for node in &mut nodes[3..] {
+        node.kill().await;
+    }
+    let (waits, kept) = ("2 answer, 2 in good standing", nodes[0].data().join("damaged"));
+    nodes[0].start();
+    nodes[0].complains(waits).await;
+    nodes[0].kill().await;
+    nodes[0].restore_store(&kept).await.unwrap();
+    nodes[0].start();
+    nodes[0].complains(waits).await;
+
+    fs::remove_dir_all(kept).unwrap();
+    nodes[3..].iter_mut().for_each(Machine::start);
+    all_become_ready(&nodes).await;
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
+#[tokio::test]
+async fn a_spare_that_is_switched_off_stays_a_member_until_it_is_retired() {
+    let nodes = cluster().await;
+    let mut spare = newcomer("us-east-2", &nodes);
+    spare.start();
+    spare.becomes_ready().await;
+    spare.kill().await;
+    let is_listed = async || nodes[0].order("status").await.unwrap_or_else(|said| said).contains("us-east-2");
+    eventually("it is listed", is_listed).await;
+    assert!(nodes[0].order("cluster replace us-east-2").await.unwrap().contains("retired"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "mounts a file system: run it under `unshare --map-root-user --mount`"]
+async fn a_node_waits_while_its_counter_dir_is_full() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let (memory, ballast) = (nodes[0].memory(), nodes[0].memory().join("ballast"));
+    run("mount", "-t tmpfs -o size=64k tmpfs", &[&memory]);
+    let fill = || fs::write(&ballast, [1; 128 << 10]).unwrap_err();
+    fill();
+    nodes[0].start();
+    nodes[0].complains("us-east-1.counter").await;
+    fs::remove_file(&ballast).unwrap();
+    nodes[0].becomes_ready().await;
+
+    fill();
+    for node in &mut nodes[3..] {
+        node.kill().await;
+    }
+    eventually("a write succeeds", async || nodes[0].client().mark(1, 2).await.is_ok()).await;
+    run("umount", "--lazy", &[&memory]);
+}
