@@ -296,6 +296,7 @@ impl Node {
             }
         };
         let _ = timeout(MAX_DRAIN, drained).await;
+        let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
         // The log then says what the last entries did, so the next start notices if they do anything else.
         let _ = timeout(FAREWELL, self.workers.advance_counter()).await;
     }

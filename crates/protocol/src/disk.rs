@@ -193,6 +193,20 @@ pub struct Salvage {
     pub name: u64,
 }
 
+/// What a replica has left with its peers at an orderly stop. A disk that has it has all the replica's votes, for as long
+/// as those peers still hold it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Farewell {
+    /// A random number that names this stop.
+    pub token: u64,
+    /// The incarnation that has stopped.
+    pub holder: Holder,
+    /// The regions whose replicas were given the token.
+    pub witnesses: RegionSet,
+    /// Whether the disk is known to be the latest anyway, by the freshness counter or on an operator's word.
+    pub is_fresh: bool,
+}
+
 /// How far a replica has followed one peer's stream. It knows of every slot in which that peer voted up to
 /// here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -229,6 +243,8 @@ pub struct ReplicaRecord {
     pub salvage: Option<Salvage>,
     /// The names of the salvages that have set out to copy from this disk since then.
     pub enlisted: Vec<u64>,
+    /// The replica's last orderly stop, if it has not been in good standing since.
+    pub farewell: Option<Farewell>,
     /// How far each peer's stream has been followed. A cursor never passes a slot that has not been applied
     /// here.
     pub cursors: [Option<Cursor>; REGIONS],
@@ -254,6 +270,7 @@ impl ReplicaRecord {
             served: [None; REGIONS],
             salvage: None,
             enlisted: Vec::new(),
+            farewell: None,
             cursors: [None; REGIONS],
         }
     }

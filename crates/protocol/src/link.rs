@@ -22,6 +22,8 @@ const TOLERATED_ONE_IN: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Link {
+    /// Whether the peer's last ping said that it is stopping.
+    pub has_resigned: bool,
     /// When the session began, if there is one.
     pub since: Option<Instant>,
     pub lease: Lease,
@@ -263,6 +265,7 @@ impl Env {
     pub fn on_ping(&mut self, peer: NodeId, ping: Ping) {
         let grant = if !ping.resigned && self.may_grant(peer) { self.settings.lease } else { Duration::ZERO };
         let Some(link) = self.links.all.get_mut(peer) else { return };
+        link.has_resigned = ping.resigned;
         if ping.resigned {
             link.lease.peer_resigned();
         } else if !grant.is_zero() {

@@ -85,6 +85,10 @@ pub enum ShardMessage {
     /// Asks to be told once the table in the sender's last claim is on the listener's disk. `salvage`
     /// names the salvage that the sender is about to make from that disk, if it is one.
     Record { token: u64, salvage: Option<u64> },
+    /// The sender has cast its last vote under that incarnation, and leaves a token of that with the listener.
+    Farewell { token: u64, holder: Holder },
+    /// Asks the listener to forget the sender's farewell. It is answered like `Record`.
+    TakeBack { token: u64 },
     /// Answers `Record`, and reports the grants that may have been sent before that table was.
     Recorded { token: u64, grants: Grants },
     /// Asks for a page of a summary or an inventory.
@@ -114,9 +118,20 @@ pub struct Claim {
     pub salvage: Option<Salvage>,
     /// As in [`ReplicaRecord::enlisted`](crate::ReplicaRecord::enlisted).
     pub enlisted: Vec<u64>,
+    /// The farewell that the sender holds of each region's replica.
+    pub witnessed: [Option<Witnessed>; REGIONS],
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,
+}
+
+/// A peer's farewell, as a replica in good standing holds it. It is only in memory, so no old disk can bring one back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// As in [`Farewell::token`](crate::Farewell::token).
+    pub token: u64,
+    /// The first later holder of that replica that the witness has heard of.
+    pub successor: Option<Holder>,
 }
 
 /// Asks for one page of a list of groups.

@@ -87,6 +87,10 @@ rules! {
     SalvageUsesEveryCopy,
     /// A node that a recovering peer takes for the holder of a replica answers for it, whatever the shard map says.
     NamedNodeAnswers,
+    /// A node that has bidden farewell takes that back before it votes again, even if its disk is fresh.
+    FarewellIsTakenBack,
+    /// A farewell proves a disk only to the first incarnation that follows it.
+    FarewellCountsOnce,
     /// An incarnation has a random part.
     IncarnationNonce,
     /// Recovery copies only once its incarnation is recorded everywhere that it copies from.

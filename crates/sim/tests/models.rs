@@ -27,6 +27,14 @@ fn the_model_of_creation_catches_each_planted_bug() {
 }
 
 #[test]
+fn the_model_of_farewells_fails_without_either_rule() {
+    for rule in [Rule::FarewellIsTakenBack, Rule::FarewellCountsOnce] {
+        let verdict = Check::Farewells { starts: 2, stops: 1, draws: 2 }.run(Some(rule), 2);
+        assert!(verdict.counterexample.is_some(), "the model passes without {rule:?}");
+    }
+}
+
+#[test]
 fn each_model_fails_without_any_one_of_its_rules() {
     use Rule::*;
     let agreement = [LeadOnlyAfterPrepare];

@@ -50,6 +50,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         LostDiskEndsEnlistment => {
             ("recovery/a_survivor_that_meets_a_lost_disk_first_stays_out", Some("agreement"))
         }
+        FarewellIsTakenBack => ("recovery/a_restart_takes_its_farewell_back", LOST),
+        FarewellCountsOnce => ("recovery/a_farewell_proves_a_disk_only_once", LOST),
         SalvageUsesEveryCopy => ("recovery/a_salvage_uses_the_copy_of_a_superseded_node", LOST),
         ProofOutlastsAStart => ("recovery/a_second_start_does_not_erase_the_proof", LOST),
         // Without it the shard stops, which breaks no promise that a script checks.

@@ -173,6 +173,15 @@ impl Workers {
         self.on_all(|driver| driver.act(|host, now| host.resign(now))).await;
     }
 
+    /// The last step of a graceful stop: see [`Host::bid_farewell`](quorate_protocol::Host::bid_farewell). It ends
+    /// when the peers have heard it.
+    pub async fn bid_farewell(&self) {
+        self.on_all(|driver| driver.act(|host, now| host.bid_farewell(now))).await;
+        while self.on_all(|driver| driver.look(|host, _| host.is_farewell_heard())).await.contains(&false) {
+            tokio::time::sleep(2 * TICK).await;
+        }
+    }
+
     /// Whether [`Workers::resign`] has been called.
     pub fn is_stopping(&self) -> bool {
         self.shared.is_stopping.load(Relaxed)

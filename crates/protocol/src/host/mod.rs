@@ -104,6 +104,9 @@ impl Host {
                 record.status = ReplicaStatus::Recovering { blank: false };
             }
             record.has_lost_writes |= has_lost_writes;
+            // A store without a life has been put together by hand, and may lack votes.
+            record.farewell.take_if(|_| saved.stamp.life == 0);
+            record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh &= is_fresh);
             host.replicas.get_or_insert_with(shard, || Replica::new(&mut host.env, shard, record));
             host.unfinished.insert(shard);
         }

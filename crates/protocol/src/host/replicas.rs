@@ -120,6 +120,21 @@ impl Host {
         is_quiet
     }
 
+    /// The last step of an orderly stop, after [`Host::resign`]. In shards that lack a region, the replica votes no more,
+    /// and leaves a token with its peers that lets it come back from a reboot without that region.
+    pub fn bid_farewell(&mut self, now: Instant) {
+        self.begin(now);
+        for shard in Vec::from_iter(self.replicas.values().map(|replica| replica.shard)) {
+            self.with_replica(shard, Replica::bid_farewell);
+        }
+        self.finish();
+    }
+
+    /// Whether every peer that was given a token has said that it holds it.
+    pub fn is_farewell_heard(&self) -> bool {
+        self.replicas.values().all(|replica| replica.is_farewell_heard(self.env.me))
+    }
+
     /// Whether peers have shown that this node has held a replica with another disk since this disk was
     /// written.
     pub fn has_been_doubled(&self) -> bool {

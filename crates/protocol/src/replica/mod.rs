@@ -1,5 +1,6 @@
 //! One node's replica of one shard: its status, and which nodes count as its four peers.
 
+mod farewell;
 mod handover;
 mod mandate;
 mod marks;
@@ -23,9 +24,10 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Cursor, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items, LONGEST_LEASE, Lane,
-    ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord,
+    Claim, Cursor, Farewell, Grants, GroupId, Handover, Holder, Incarnation, Instant, Items, LONGEST_LEASE,
+    Lane, ListGroups, MAJORITY, Message, NodeId, Notice, REGIONS, Record, RegionId, RegionSet, ReplicaRecord,
     ReplicaReport, ReplicaState, ReplicaStatus, Salvage, Scope, Seq, Shard, ShardMessage, Stored, Table,
+    Witnessed,
 };
 
 #[derive(Clone, Debug)]
@@ -47,6 +49,10 @@ pub(crate) struct Replica {
     enlisted: Vec<u64>,
     /// The lives that the peers had when this process last enlisted.
     enlisted_among: Vec<u64>,
+    /// As in [`ReplicaRecord::farewell`].
+    farewell: Option<Farewell>,
+    /// As in [`Claim::witnessed`].
+    witnessed: [Option<Witnessed>; REGIONS],
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
     is_obsolete: bool,
     /// As in [`ReplicaRecord::has_been_doubled`]. No rule of the protocol depends on it.
@@ -95,6 +101,8 @@ impl Replica {
             salvage: record.salvage,
             enlisted: record.enlisted,
             enlisted_among: Vec::new(),
+            farewell: record.farewell,
+            witnessed: [None; REGIONS],
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,
             life: env.random.draw(),
@@ -220,14 +228,23 @@ impl Replica {
             ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
             ShardMessage::Record { token, salvage } => {
                 salvage.into_iter().for_each(|name| self.enlist(env, name));
-                let grants = self.grants(env, env.now);
-                let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
-                env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
+                self.confirm_record(env, peer, token);
+            }
+            ShardMessage::Farewell { token, holder } => self.witness(env, peer, token, holder),
+            ShardMessage::TakeBack { token } => {
+                self.forget_farewell(env, peer);
+                self.confirm_record(env, peer, token);
             }
             ShardMessage::Recorded { token, grants } => self.on_recorded(env, peer, token, grants),
             ShardMessage::ListGroups(request) => self.on_list_groups(env, peer, request),
             ShardMessage::Listing { token, items, next } => self.on_listing(env, token, items, next),
         }
+    }
+
+    fn confirm_record(&self, env: &mut Env, peer: NodeId, token: u64) {
+        let grants = self.grants(env, env.now);
+        let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
+        env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
     }
 
     fn on_claim(&mut self, env: &mut Env, peer: NodeId, claim: Claim) {
@@ -298,6 +315,9 @@ impl Replica {
             self.former_grants.extend(self.holder(region).map(|node| (node, self.usable_until(env, node))));
             self.table[region.index()] = table[region.index()];
             self.replaced = self.replaced.with(region);
+            if let Some(witnessed) = &mut self.witnessed[region.index()] {
+                witnessed.successor = witnessed.successor.or(table[region.index()]);
+            }
         }
         let is_settled = self.is_good() || self.recovery.as_ref().is_some_and(Recovery::is_ending);
         if is_settled && newer.contains(env.me.region) && !Rule::StopWhenSuperseded.is_off() {
@@ -331,6 +351,8 @@ impl Replica {
             self.drop_goals(env);
         }
         self.status = status;
+        self.witnessed = [None; REGIONS];
+        self.farewell.take_if(|_| status != ReplicaStatus::Recovering { blank: false });
         self.has_lost_writes &= status != ReplicaStatus::Good;
         self.replace_handover(handover);
         self.replaced = self.replaced.with(env.me.region);
@@ -378,6 +400,7 @@ impl Replica {
             served,
             salvage,
             enlisted: self.enlisted.clone(),
+            witnessed: self.witnessed,
             life,
         }))
     }
@@ -402,10 +425,17 @@ impl Replica {
             record.served[holder.node.region.index()] = Some(holder);
             return Record::Replica(self.shard, record.into());
         }
-        let &Replica { status, handover, has_lost_writes, has_been_doubled, .. } = self;
+        let &Replica { status, handover, has_lost_writes, has_been_doubled, farewell, .. } = self;
         let displaced = self.displaced.clone();
-        let record =
-            ReplicaRecord { status, handover, displaced, has_lost_writes, has_been_doubled, ..record };
+        let record = ReplicaRecord {
+            status,
+            handover,
+            displaced,
+            has_lost_writes,
+            has_been_doubled,
+            farewell,
+            ..record
+        };
         Record::Replica(self.shard, record.into())
     }
 

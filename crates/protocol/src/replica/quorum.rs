@@ -126,6 +126,8 @@ impl Replica {
             });
             good.truncate(MAJORITY);
             Ok(good)
+        } else if let Some(witnesses) = self.choose_witnesses(env) {
+            Ok(witnesses)
         } else if Rule::ThreeGoodOrAllFour.is_off() && all.len() >= MAJORITY - 1 {
             Ok(all)
         } else if is_rebuild {

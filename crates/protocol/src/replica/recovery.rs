@@ -40,6 +40,8 @@ pub(super) struct Recovery {
     has_surveyed: bool,
     /// How often each region's replica has held an attempt up. Those that have done so least are chosen first.
     pub stalls: [u8; REGIONS],
+    /// Whether this attempt relies on the witnesses of a farewell.
+    has_witnesses: bool,
     /// A random number that names this attempt.
     token: u64,
     /// The peers that this attempt relies on.
@@ -58,12 +60,16 @@ enum Step {
     /// then does so a second time, from all the peers that it would count, if any of them has damage.
     Warming,
     Recording,
+    /// Waits for the witnesses of its farewell to forget it.
+    TakingBack,
     /// Copies from every counted peer, while the grants of and to the old incarnation run out.
     Copying {
         until: Instant,
     },
     /// Waits for the disk to say that it is in good standing.
     Ending,
+    /// The replica has bidden farewell, and this process takes no further step.
+    Stopped,
 }
 
 impl Recovery {
@@ -76,12 +82,17 @@ impl Recovery {
             warm: false,
             has_surveyed: false,
             stalls: [0; REGIONS],
+            has_witnesses: false,
             token: env.random.draw(),
             counted: Vec::new(),
             drawn: None,
             step: Step::Gathering,
             inventories: Vec::new(),
         }
+    }
+
+    pub fn stopped(env: &mut Env) -> Recovery {
+        Recovery { step: Step::Stopped, ..Recovery::new(env, Mandate::Resume) }
     }
 
     pub fn is_ending(&self) -> bool {
@@ -170,7 +181,11 @@ impl Replica {
         let is_own = self.status == ReplicaStatus::Recovering { blank: false }
             && self.holder(env.me.region) == Some(env.me)
             && !self.has_lost_writes;
-        if is_own {
+        let holder = self.table[env.me.region.index()];
+        if let Some((farewell, holder)) = self.farewell.as_mut().zip(holder).filter(|_| is_own) {
+            // The witnesses must still forget the token, or they would bear out a copy of this disk later.
+            (farewell.holder, farewell.is_fresh) = (holder, true);
+        } else if is_own {
             self.drop_goals(env);
             let mut recovery = Recovery::new(env, Mandate::Resume);
             recovery.drawn = self.table[env.me.region.index()];
@@ -230,6 +245,16 @@ impl Replica {
         let copied = recovery.inventories.iter().all(Pull::is_done) && !self.has_stale_groups(env);
         match recovery.step {
             Step::Gathering if env.writer.synced() < recovery.begins_after => {}
+            Step::Gathering if let Some(witnesses) = self.choose_to_take_back_from(env) => {
+                for peer in &witnesses {
+                    self.tell(env, peer.node, ShardMessage::TakeBack { token: recovery.token });
+                }
+                (recovery.counted, recovery.drawn) = (witnesses, self.table[env.me.region.index()]);
+                recovery.step = Step::TakingBack;
+            }
+            Step::TakingBack if recovery.counted.iter().all(|peer| peer.recorded.is_some()) => {
+                recovery.step = Step::Ending
+            }
             Step::Gathering if !recovery.warm => self.begin_warming(env, recovery),
             Step::Gathering if self.needs_survey(env, recovery) => self.begin_survey(env, recovery),
             Step::Gathering => self.begin_recording(env, recovery),
@@ -312,6 +337,7 @@ impl Replica {
         recovery.drawn = Some(Holder { incarnation: Incarnation { counter, nonce }, node: env.me });
         table[env.me.region.index()] = recovery.drawn;
         self.merge(env, table);
+        recovery.has_witnesses = counted.len() < MAJORITY && !Rule::ThreeGoodOrAllFour.is_off();
         recovery.salvage = self.salvage_to_make(env, recovery, &counted);
         if let Some(name) = recovery.salvage {
             self.enlist(env, name);
@@ -361,6 +387,8 @@ impl Replica {
                 })
         };
         recovery.drawn.is_none_or(|drawn| self.table[env.me.region.index()] == Some(drawn))
+            && (!recovery.has_witnesses
+                || recovery.counted.iter().all(|peer| self.bears_out(peer.node, env.me, recovery.drawn)))
             && recovery.salvage.is_none_or(|name| recovery.accepted.iter().any(|it| it.name == name))
             && (Rule::PeerKeepsItsLife.is_off() || recovery.counted.iter().all(is_unchanged))
     }
@@ -432,6 +460,8 @@ impl Replica {
                 .as_ref()
                 .map_or("its disk".into(), Obstacle::to_string),
             Step::Warming => "a first copy from the nearest peer".into(),
+            Step::TakingBack => "its peers to hear that it is back".into(),
+            Step::Stopped => "its node to start again".into(),
             Step::Recording => "its peers to record its new incarnation".into(),
             Step::Copying { .. } if !self.counts_only_holders(recovery) => {
                 "the holder of another replica, or the node that is to take that replica from it".into()

@@ -252,15 +252,36 @@ async fn a_rollback_with_a_reboot_is_noticed(mut nodes: Vec<Machine>) -> bool {
     ends_up_saying(&nodes[0], LOST).await
 }
 
-/// Returns whether these nodes serve again after an orderly reboot, while the last ones are off.
+/// Returns whether the first nodes serve again after a reboot, while the last ones are off.
 async fn a_reboot_needs_no_operator(mut nodes: Vec<Machine>, rebooted: usize, off: usize) -> bool {
     kill(&mut nodes[5 - off..]).await;
     mark(&nodes[2], 2).await;
-    for node in &mut nodes[..rebooted] {
-        node.shut_down().await;
-    }
+    power_off(&mut nodes[..rebooted]).await;
     start(&mut nodes[..rebooted]);
     !ends_up_saying(&nodes[0], &format!("{} answer, 2 in good standing", 4 - off)).await
+}
+
+/// Bugs 130 and 261. A snapshot from the moment of the stop has the mark of an orderly stop too.
+#[tokio::test]
+async fn orderly_reboots_beside_dark_regions_need_no_operator_and_let_no_snapshot_in() {
+    let mut nodes = cluster().await;
+    nodes[4].kill().await;
+    for node in &mut nodes[..2] {
+        node.shut_down().await;
+    }
+    start(&mut nodes[..2]);
+    all_become_ready(&nodes[..4]).await;
+
+    nodes[3].kill().await;
+    nodes[0].shut_down().await;
+    let snapshot = nodes[0].duplicate();
+    nodes[0].start();
+    mark(&nodes[0], 2).await;
+
+    nodes[0].power_off().await;
+    nodes[0].put_back(&snapshot).await;
+    nodes[0].start();
+    assert!(ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await);
 }
 
 async fn cluster_with_durable_counters() -> Vec<Machine> {
@@ -284,13 +305,13 @@ async fn with_durable_counters_a_rollback_with_a_reboot_is_noticed() {
 
 #[tokio::test]
 #[should_panic(expected = "known issue 130:")]
-async fn known_issue_130_two_reboots_beside_a_dark_region_need_no_operator() {
+async fn known_issue_130_two_power_cuts_beside_a_dark_region_need_no_operator() {
     assert!(a_reboot_needs_no_operator(cluster().await, 2, 1).await, "known issue 130: four regions wait");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue 261:")]
-async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
+async fn known_issue_261_a_power_cut_beside_two_dark_regions_needs_no_operator() {
     assert!(a_reboot_needs_no_operator(cluster().await, 1, 2).await, "known issue 261: three regions wait");
 }
 
@@ -299,6 +320,18 @@ async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
 async fn known_issue_262_three_rollbacks_with_a_reboot_are_noticed() {
     let is_noticed = a_rollback_with_a_reboot_is_noticed(cluster().await).await;
     assert!(is_noticed, "known issue 262: the nodes recover without the write");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 460:")]
+async fn known_issue_460_a_restart_needs_no_witness_of_its_stop() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes[3..]).await;
+    nodes[0].stop().await;
+    kill(&mut nodes[1..3]).await;
+    start(&mut nodes[3..]);
+    nodes[0].start();
+    assert!(!ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await, "known issue 460: it waits");
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

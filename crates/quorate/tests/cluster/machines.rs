@@ -159,10 +159,15 @@ impl Machine {
         fs::remove_dir_all(self.dir.path().join("memory")).unwrap();
     }
 
-    /// Stops the node in an orderly way, and switches the machine off.
-    pub async fn shut_down(&mut self) {
+    /// Stops the node in an orderly way.
+    pub async fn stop(&mut self) {
         self.signal(Signal::SIGTERM);
         self.process.take().unwrap().wait().await.unwrap();
+    }
+
+    /// The same, and switches the machine off.
+    pub async fn shut_down(&mut self) {
+        self.stop().await;
         self.power_off().await;
     }
 

@@ -2,6 +2,7 @@
 
 mod agreement;
 mod creation;
+mod farewell;
 mod lease;
 mod recovery;
 
@@ -14,6 +15,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use self::agreement::Agreement;
 use self::creation::Creation;
 pub use self::creation::CreationBug;
+use self::farewell::Farewells;
 use self::lease::Leases;
 use self::recovery::{Mishap, Recovery};
 
@@ -24,6 +26,8 @@ pub enum Check {
     Agreement { slots: usize, ballots: u8 },
     /// Creating a cluster never lets a node vote twice. `bug` plants a known fault.
     Creation { founders: usize, attempts: usize, mishaps: u8, bug: Option<CreationBug> },
+    /// No disk that lacks a vote comes back on the word of a farewell's witnesses.
+    Farewells { starts: u8, stops: u8, draws: u8 },
     /// A read under a lease is never stale.
     Leases { is_lease_region: [bool; 2], faults: u8 },
     /// Recovery keeps majorities intersecting, through these mishaps.
@@ -46,6 +50,7 @@ impl Check {
         &[
             Check::Agreement { slots: 1, ballots: 3 },
             Check::Creation { founders: 3, attempts: 2, mishaps: 2, bug: None },
+            Check::Farewells { starts: 2, stops: 1, draws: 1 },
             Check::Leases { is_lease_region: [true, false], faults: 1 },
             Check::Recovery { mishaps: &[(Replace, 0)], draws: 1 },
             Check::Recovery { mishaps: &[(Wipe, 0), (Wipe, 1)], draws: 2 },
@@ -62,6 +67,7 @@ impl Check {
             Check::Creation { founders: 3, attempts: 2, mishaps: 3, bug: None },
             Check::Creation { founders: 3, attempts: 3, mishaps: 1, bug: None },
             Check::Creation { founders: 5, attempts: 2, mishaps: 1, bug: None },
+            Check::Farewells { starts: 2, stops: 1, draws: 2 },
             Check::Leases { is_lease_region: [true, false], faults: 3 },
             Check::Leases { is_lease_region: [true, true], faults: 2 },
             Check::Leases { is_lease_region: [false, true], faults: 2 },
@@ -82,6 +88,9 @@ impl Check {
             Check::Agreement { slots, ballots } => explore(Agreement { without, slots, ballots }, threads),
             Check::Creation { founders, attempts, mishaps, bug } => {
                 explore(Creation { bug, founders, attempts, mishaps }, threads)
+            }
+            Check::Farewells { starts, stops, draws } => {
+                explore(Farewells { without, starts, stops, draws }, threads)
             }
             Check::Leases { is_lease_region, faults } => {
                 explore(Leases { without, is_lease_region, faults }, threads)

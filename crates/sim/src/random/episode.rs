@@ -91,7 +91,7 @@ impl Episode {
                 vec![(start, Trim(all, random.usize(..3))), (end, Trim(all, 0)), (end, Expire(victims))]
             }
             Kind::Restart => between(Crash(running), Start(running)),
-            Kind::Stop => vec![(start, Resign(one)), (end, Crash(one)), (end + end / 4, Start(one))],
+            Kind::Stop => stop(random, node, some, start, end),
             Kind::Reboot => {
                 let mut faults = between(PowerOff(running), Start(running));
                 faults.extend(
@@ -112,6 +112,30 @@ impl Episode {
             }
         }
     }
+}
+
+/// An orderly stop, often while other regions are away. The node comes back on its own disk, and may then be given a copy
+/// from the moment of the stop.
+fn stop(random: &mut Rng, node: Node, away: Nodes, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
+    use Fault::*;
+    let (one, back) = (Nodes::from(node), end + end / 4);
+    let mut faults = vec![(start, Resign(one)), (end, Crash(one)), (back, Start(one))];
+    if random.percent(70) {
+        faults.extend([((start + end) / 2, BidFarewell(one)), (end, Backup(one))]);
+        faults.extend(random.bool().then_some((end, PowerOff(one))));
+        if random.bool() {
+            faults.extend([
+                (0, Isolate(away)),
+                (0, Reset(away, !away)),
+                (random.span(end, 4 * end), Join(away, !away)),
+            ]);
+        }
+        if random.bool() {
+            let again = back + random.span(MILLIS, 2 * SECOND);
+            faults.extend([(again, PowerOff(one)), (again, Restore(node)), (again, Start(one))]);
+        }
+    }
+    faults
 }
 
 fn bare_majority(random: &mut Rng) -> Vec<Fault> {

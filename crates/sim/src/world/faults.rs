@@ -1,6 +1,6 @@
 //! What can go wrong, and be put right. Each variant is also a command of the scripts.
 
-use quorate_protocol::{Entry, GroupMessage, Handover, Mandate, Message, NodeId, Shard, Slot};
+use quorate_protocol::{Entry, GroupMessage, Handover, Host, Mandate, Message, NodeId, Shard, Slot};
 
 use super::machine::Machine;
 use super::time::Clock;
@@ -48,6 +48,8 @@ pub enum Fault {
     Crash(Nodes),
     /// Gives up leases, as a process does that is asked to stop.
     Resign(Nodes),
+    /// Takes the last step of an orderly stop too.
+    BidFarewell(Nodes),
     /// Cuts the power, which loses the freshness counters too.
     PowerOff(Nodes),
     Start(Nodes),
@@ -181,6 +183,10 @@ impl World {
             Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
             Fault::Crash(nodes) => nodes.iter().for_each(|node| self.crash(node)),
             Fault::Resign(nodes) => (nodes & self.awake()).iter().for_each(|node| self.resign(node)),
+            Fault::BidFarewell(nodes) => {
+                self.cause(Fault::Resign(nodes));
+                (nodes & self.awake()).iter().for_each(|node| self.call(node, Host::bid_farewell));
+            }
             Fault::PowerOff(nodes) => nodes.iter().for_each(|node| self.power_off(node)),
             Fault::Start(nodes) => nodes.iter().for_each(|node| self.start(node)),
             Fault::Backup(nodes) => nodes.iter().for_each(|node| self.back_up(node)),
