@@ -18,14 +18,24 @@ func TestEveryAuditedFaultStillHasItsTests(t *testing.T) {
 	checkNamesIn(t, "../docs/testing.md", "| Fault | What happened | Tests |\n|---|---|---|\n")
 }
 
-// checkNamesIn fails unless each row of the table with that head names tests, and all of them exist.
+func TestEveryMistakeNamesItsTests(t *testing.T) {
+	checkNamesIn(t, "../docs/mistakes.md", "| What you do | Shown by |\n|---|---|---|---|\n")
+}
+
+// checkNamesIn fails unless the last cell in each row of the tables with that head names tests, and all of them exist.
 func checkNamesIn(t *testing.T, document, head string) {
 	text, err := os.ReadFile(document)
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, table, _ := strings.Cut(string(text), head)
-	table, _, _ = strings.Cut(table, "\n\n")
+	var rows []string
+	for _, rest := range strings.Split(string(text), head)[1:] {
+		table, _, _ := strings.Cut(rest, "\n\n")
+		rows = append(rows, strings.Split(strings.TrimSpace(table), "\n")...)
+	}
+	if len(rows) == 0 {
+		t.Fatalf("%s has no such table", document)
+	}
 
 	exists := map[string]bool{}
 	rustTest := regexp.MustCompile(`#\[(?:tokio::)?test.*\s+(?:#\[.*\s+)*(?:async )?fn (\w+)`)
@@ -46,8 +56,9 @@ func checkNamesIn(t *testing.T, document, head string) {
 		t.Fatal(err)
 	}
 
-	for row := range strings.SplitSeq(table, "\n") {
-		names := regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(row, -1)
+	for _, row := range rows {
+		lastCell := row[strings.LastIndex(row, " | ")+1:]
+		names := regexp.MustCompile("`(\\w+)`").FindAllStringSubmatch(lastCell, -1)
 		if len(names) == 0 {
 			t.Errorf("this row names no test: %q", row)
 		}
