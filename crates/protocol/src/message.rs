@@ -83,8 +83,8 @@ pub enum ShardMessage {
     /// of all that follows.
     Claim(Box<Claim>),
     /// Asks to be told once the table in the sender's last claim is on the listener's disk. `salvage`
-    /// names the salvage that the sender is about to make from that disk, if it is one.
-    Record { token: u64, salvage: Option<u64> },
+    /// is the salvage that the sender is about to make from that disk, if it is one.
+    Record { token: u64, salvage: Option<Box<Consent>> },
     /// The sender has cast its last vote under that incarnation, and leaves a token of that with the listener.
     Farewell { token: u64, holder: Holder },
     /// Asks the listener to forget the sender's farewell. It is answered like `Record`.
@@ -123,6 +123,15 @@ pub struct Claim {
     /// A random number that is drawn whenever the node starts or enters recovery. While it stays the same,
     /// the disk loses nothing.
     pub life: u64,
+}
+
+/// An operator's acceptance of one loss of a majority of a shard's disks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Consent {
+    /// As in [`Salvage::name`]. The consent covers no other disks.
+    pub name: u64,
+    /// The nodes that have been superseded and still have their votes, which must be copied from too.
+    pub leftovers: Vec<NodeId>,
 }
 
 /// A peer's farewell, as a replica in good standing holds it. It is only in memory, so no old disk can bring one back.

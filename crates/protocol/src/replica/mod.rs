@@ -227,7 +227,7 @@ impl Replica {
         match message {
             ShardMessage::Claim(claim) => self.on_claim(env, peer, *claim),
             ShardMessage::Record { token, salvage } => {
-                salvage.into_iter().for_each(|name| self.enlist(env, name));
+                salvage.into_iter().for_each(|consent| self.join_salvage(env, *consent));
                 self.confirm_record(env, peer, token);
             }
             ShardMessage::Farewell { token, holder } => self.witness(env, peer, token, holder),

@@ -7,11 +7,10 @@
 use std::fmt;
 
 use super::recovery::Recovery;
-use super::salvage::Consent;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::rules::Rule;
-use crate::{Claim, Handover, Instant, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus};
+use crate::{Claim, Consent, Handover, Instant, MAJORITY, NodeId, REGIONS, RegionId, ReplicaStatus};
 
 /// A peer that one attempt at recovery relies on.
 #[derive(Clone, Copy, Debug)]

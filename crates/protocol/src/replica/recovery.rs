@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use super::pull::Pull;
 use super::quorum::{Counted, Obstacle};
-use super::salvage::Consent;
 use super::{Mandate, Replica};
 use crate::context::Env;
 use crate::lease::with_margin;
@@ -17,7 +16,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
-    Claim, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, REGIONS, RegionId,
+    Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, REGIONS, RegionId,
     ReplicaStatus, Scope, Seq, ShardMessage,
 };
 
@@ -346,9 +345,10 @@ impl Replica {
         // The mandate is used up. Two nodes that each kept one against the other would fence each other for
         // ever.
         recovery.mandate = Mandate::Resume;
-        let &mut Recovery { token, salvage, .. } = recovery;
+        let (token, salvage) =
+            (recovery.token, recovery.salvage.and(recovery.accepted.clone()).map(Box::new));
         for peer in &recovery.counted {
-            self.tell(env, peer.node, ShardMessage::Record { token, salvage });
+            self.tell(env, peer.node, ShardMessage::Record { token, salvage: salvage.clone() });
         }
         if Rule::RecordBeforeCopy.is_off() {
             recovery.pull_inventories();

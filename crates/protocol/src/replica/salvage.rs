@@ -10,7 +10,7 @@ use super::quorum::{Counted, Obstacle};
 use super::recovery::Recovery;
 use crate::context::{Env, Random};
 use crate::rules::Rule;
-use crate::{Claim, NodeId, REGIONS, ReplicaStatus, Salvage};
+use crate::{Claim, Consent, NodeId, REGIONS, ReplicaStatus, Salvage};
 
 /// What an obsolete replica waits for.
 pub(super) const OBSOLETE: &str = "an empty disk: this one is from before a salvage, and may have writes that \
@@ -18,15 +18,6 @@ pub(super) const OBSOLETE: &str = "an empty disk: this one is from before a salv
 
 /// How many salvages that have not ended a disk remembers. Forgetting one can only make the disk obsolete.
 const MAX_ENLISTED: usize = 16;
-
-/// An operator's acceptance of one loss of a majority of a shard's disks.
-#[derive(Clone, Debug)]
-pub(super) struct Consent {
-    /// See [`Replica::name_salvage`].
-    pub name: u64,
-    /// The nodes that have been superseded and still have their votes, which must be copied from too.
-    pub leftovers: Vec<NodeId>,
-}
 
 impl Replica {
     /// A hash of the lives of the five replicas, and of the leftovers. A disk loses nothing within a life, so a
@@ -92,12 +83,19 @@ impl Replica {
         gives_up.then_some(name)
     }
 
-    /// Notes that a peer is about to copy from this disk for a salvage. This replica gives up any other salvage of
-    /// its own, which might bring in writes that the peer goes on without.
-    pub(super) fn enlist(&mut self, env: &mut Env, name: u64) {
+    /// Takes a peer's consent for this replica's own, which may have missed the operator's word. Any other salvage might
+    /// bring in writes that the peer goes on without.
+    /// Script: recovery/a_consent_that_reaches_one_replica_is_enough
+    pub(super) fn join_salvage(&mut self, env: &mut Env, consent: Consent) {
+        self.enlist(env, consent.name);
         if let Some(recovery) = &mut self.recovery {
-            recovery.accepted.take_if(|consent| consent.name != name);
+            recovery.accepted = Some(consent);
+            self.greet_predecessors(env);
         }
+    }
+
+    /// Notes that a salvage is about to copy from this disk.
+    pub(super) fn enlist(&mut self, env: &mut Env, name: u64) {
         if !self.enlisted.contains(&name) && !self.has_had(name) {
             self.enlisted.drain(..(self.enlisted.len() + 1).saturating_sub(MAX_ENLISTED));
             self.enlisted.push(name);
