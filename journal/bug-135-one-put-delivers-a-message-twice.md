@@ -19,6 +19,13 @@ The node itself sends such a commit again, under the id that it gave it, for up 
 that dropped it would lose an acknowledged write in that case. Java would stop at `CANCELLED` or `UNKNOWN`, but errors of writes must be
 retryable.
 
+An independent review found that the node gave up at once if admission control refused a second way to the log while the first was in doubt. It now
+goes on (`a_refusal_ends_a_commit_without_an_id_only_if_no_copy_may_apply`). It still answers before the ten seconds if the group is stopped, if
+the class `stalled` is full, if the commit has waited in its socket, or if one of several groups is refused after others were written.
+
+The copies keep [promise 15](../docs/guarantees.md#a-write-that-failed). Each must get its slot within 4.5 s and within the ten, and none is sent once
+the caller has left. The review found no late write over gRPC or HTTP, also with the node paused while its caller left.
+
 ## The test
 
 `a_commit_without_an_id_waits_for_its_outcome_and_is_then_not_told_to_come_again`. The open part has

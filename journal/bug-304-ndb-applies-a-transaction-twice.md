@@ -24,4 +24,4 @@ The check judges the code of every `Rollback` of a write.
 ## The cost
 
 A transaction whose `Rollback` is shed under overload is not run again by its client. So each worker serves 64 of them at a time without
-admission (`a_full_node_still_rolls_back`).
+admission (`a_full_node_still_rolls_back`), and [further ones wait](bug-402-rollback-fails-although-a-majority-can-tell.md).

@@ -89,7 +89,8 @@ func entityName(key *pb.Key) string {
 
 var (
 	errAborted   = status.Error(codes.Aborted, "conflict")
-	errCommitted = status.Error(codes.Unknown, "the transaction may have applied")
+	errCommitted = status.Error(codes.Unknown, "the transaction has committed")
+	errInDoubt   = status.Error(codes.Unknown, "the transaction may have applied")
 	errEnded     = status.Error(codes.InvalidArgument, "the transaction is unknown, or has ended")
 	errTwoGroups = status.Error(codes.Unimplemented, "a transaction has one group")
 )
@@ -113,7 +114,7 @@ func (r replica) Rollback(ctx context.Context, request *pb.RollbackRequest) (*pb
 	defer r.library.mutex.Unlock()
 	s := r.library.sessions[string(request.Transaction)]
 	if s == nil || s.result != nil {
-		return nil, errCommitted
+		return nil, errInDoubt
 	}
 	s.ended = true
 	return &pb.RollbackResponse{}, nil

@@ -37,6 +37,8 @@ const (
 	falseComfort   bug = "a commit is said to have done nothing"
 	appliedTwice   bug = "a commit that is sent again is applied again"
 	rashRollback   bug = "Rollback of a committed transaction gets UNAVAILABLE"
+	timidRollback  bug = "Rollback leaves a transaction in doubt that never commits"
+	falseRollback  bug = "Rollback says that a transaction has committed, which has not"
 	lyingRollback  bug = "Rollback always succeeds"
 	internalErrors bug = "a failure is INTERNAL"
 	flippedBits    bug = "a body is damaged"
@@ -317,6 +319,12 @@ func (s *standIn) Rollback(_ context.Context, request *pb.RollbackRequest) (*pb.
 		return nil, errUnavailable
 	}
 	if t.result != nil && s.bug != lyingRollback {
+		return nil, errCommitted
+	}
+	switch s.bug {
+	case timidRollback:
+		return nil, errInDoubt
+	case falseRollback:
 		return nil, errCommitted
 	}
 	t.finished = true

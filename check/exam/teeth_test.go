@@ -97,7 +97,7 @@ func examine(t *testing.T, b bug, kinds ...string) *exam.Exam {
 		store.calm.Store(true)
 		e.CalmSpell, e.Length = time.Second, 100*time.Millisecond
 	}
-	if b == stuck {
+	if b == stuck || b == timidRollback {
 		e.Patience = 100 * time.Millisecond
 	}
 	if err := e.Run(t.Context()); err != nil {
@@ -135,6 +135,8 @@ func TestEveryPlantedBugIsCaughtAndNamed(t *testing.T) {
 		falseComfort:   judge.AbortedIsFinal,
 		appliedTwice:   judge.AtMostOnce,
 		lyingRollback:  judge.HonestRollback,
+		timidRollback:  judge.HonestRollback,
+		falseRollback:  judge.HonestRollback,
 		rashRollback:   judge.RetryableErrors,
 		internalErrors: judge.RetryableErrors,
 		flippedBits:    judge.IntactData,

@@ -37,6 +37,7 @@ func (t *Totals) Add(ops []*history.Op) {
 		switch succeeded := op.Success() != nil; {
 		case op.Kind == history.Write:
 			t.addWrite(op)
+		case op.Answers[0].Rollback: // It is no read.
 		case op.Kind == history.Probe && (succeeded || !op.Answers[0].Code.Retryable()):
 			t.Probes++
 		case !succeeded:

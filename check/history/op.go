@@ -94,6 +94,11 @@ type Answer struct {
 // OfCommit reports whether an answer in a write's record is the reply to a commit.
 func (a Answer) OfCommit() bool { return !a.Rollback && !a.Read }
 
+// SaysCommitted reports whether it is the reply to a Rollback of a transaction that has committed.
+func (a Answer) SaysCommitted() bool {
+	return a.Rollback && a.Code == Unknown && strings.Contains(a.Message, "has committed")
+}
+
 var limitWords = regexp.MustCompile(`(?i)limit|budget|at most|more than|over \d|exceed|too (many|much|large|long|big)`)
 
 // NamesLimit reports whether a refusal says that some limit was met.

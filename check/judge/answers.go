@@ -19,7 +19,7 @@ func checkConsistentAnswers(op *history.Op) *Violation {
 		if answer.Code == history.Malformed {
 			return broken(IntactData, answer.Message, op)
 		}
-		if answer.Rollback && strings.Contains(answer.Message, "has committed") && slices.ContainsFunc(op.Answers, invitesSecondRun) {
+		if answer.SaysCommitted() && slices.ContainsFunc(op.Answers, invitesSecondRun) {
 			return broken(AbortedIsFinal, "Rollback was told that the transaction has committed, and another call that it never does.", op)
 		}
 		if answer.Code == history.OK && answer.OfCommit() && !maps.Equal(answer.Sums, success.Sums) {

@@ -26,7 +26,7 @@ const (
 	RetryableErrors  Promise = "failures are retryable errors"
 	AbortedIsFinal   Promise = "an aborted or refused transaction never commits"
 	AtMostOnce       Promise = "a commit applies once, however often it is sent"
-	HonestRollback   Promise = "Rollback succeeds only for a transaction that never commits"
+	HonestRollback   Promise = "Rollback succeeds exactly for a transaction that never commits, if a majority can tell"
 	IntactData       Promise = "what is read is what was written"
 	Progress         Promise = "a healthy majority makes progress"
 	ExactQueries     Promise = "a query or an aggregation returns exactly what matches"
@@ -84,7 +84,11 @@ func Group(ops []*history.Op, preloaded bool) *Violation {
 // Failed judges the last try of an operation that had to succeed, and did not.
 func Failed(op *history.Op) *Violation {
 	why := "This request failed again and again, in a region of a healthy majority."
-	return cmp.Or(checkConsistentAnswers(op), checkRetryable(op), broken(Progress, why, op))
+	promise := Progress
+	if op.Answers[0].Rollback {
+		promise = HonestRollback
+	}
+	return cmp.Or(checkConsistentAnswers(op), checkRetryable(op), broken(promise, why, op))
 }
 
 // Unchanged judges a later read of a group to which nothing more can commit.

@@ -102,6 +102,13 @@ func orderWrites(ops []*history.Op, witness *history.Op) (*serial, *Violation) {
 		}
 		return nil, broken(Durable, "This write was acknowledged, and is not in the group's log.", op, lastAudit)
 	}
+	for _, op := range ops {
+		saidCommitted := func(a history.Answer) bool { return a.SaysCommitted() && lastAudit != nil && a.At < lastAudit.Call }
+		// An irregular transaction may have committed to another group.
+		if op.Excuse == "" && run.position[op] == 0 && slices.ContainsFunc(op.Answers, saidCommitted) {
+			return nil, broken(HonestRollback, "Rollback was told that the transaction has committed, and it is not in the log.", op, lastAudit)
+		}
+	}
 	return run, nil
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"strings"
 	"time"
 
 	"quorate/check/history"
@@ -15,11 +16,30 @@ func Served(ops []*history.Op, calm history.Span, patience time.Duration) *Viola
 			if op.Call < calm.From || answer.At > calm.To {
 				continue
 			}
-			refused := answer.Code == history.Unavailable || answer.Code == history.ResourceExhausted
-			if refused || answer.Code == history.DeadlineExceeded && time.Duration(answer.At-op.Call) >= patience {
-				return broken(Isolation, "This ordinary request of another project failed while no fault was active.", op)
+			if !failed(answer) || outlastedItsClient(answer) && time.Duration(answer.At-op.Call) < patience {
+				continue
 			}
+			if answer.Rollback {
+				return broken(HonestRollback, "This Rollback failed while no fault was active.", op)
+			}
+			return broken(Isolation, "This ordinary request of another project failed while no fault was active.", op)
 		}
 	}
 	return nil
+}
+
+func failed(a history.Answer) bool {
+	if a.Rollback {
+		return a.Code != history.OK && !a.SaysCommitted()
+	}
+	return a.Code == history.Unavailable || a.Code == history.ResourceExhausted || a.Code == history.DeadlineExceeded
+}
+
+// outlastedItsClient reports whether a call failed at its client's deadline. The code alone does not show that: a
+// Rollback gets UNKNOWN for any reason, and a commit without an id gets DEADLINE_EXCEEDED whenever it is left in doubt.
+func outlastedItsClient(a history.Answer) bool {
+	if a.Code == history.Unknown || a.Code == history.DeadlineExceeded && strings.Contains(a.Message, "may still commit") {
+		return strings.Contains(a.Message, "deadline passed")
+	}
+	return a.Code == history.DeadlineExceeded
 }

@@ -28,3 +28,21 @@ func TestOnlyFailuresWithinACalmSpellBreakIsolation(t *testing.T) {
 		}
 	}
 }
+
+func TestARefusalInACalmSpellIsKnownByItsWords(t *testing.T) {
+	for _, c := range []struct {
+		answer history.Answer
+		broken bool
+	}{
+		{history.Answer{Rollback: true, Code: history.Unknown, Message: "a refused this call"}, true},
+		{history.Answer{Rollback: true, Code: history.Unknown, Message: "the transaction has committed"}, false},
+		{history.Answer{Rollback: true, Code: history.Unknown, Message: "the request's deadline passed"}, false},
+		{history.Answer{Code: history.DeadlineExceeded, Message: "a refused this call. The write may still commit"}, true},
+		{history.Answer{Code: history.DeadlineExceeded, Message: "the request's deadline passed. The write may still commit"}, false},
+	} {
+		op := &history.Op{Answers: []history.Answer{c.answer}}
+		if got := Served([]*history.Op{op}, history.Span{To: 20}, time.Second); (got != nil) != c.broken {
+			t.Errorf("%+v: the judge says %v", c, got)
+		}
+	}
+}

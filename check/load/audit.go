@@ -17,12 +17,17 @@ type Auditor struct {
 	Patience time.Duration
 }
 
-// Audit reads the group, commits to it once more, and reads it in every region.
+// Audit reads the group, rolls back what its clients have left unsettled, commits to it once more, and reads it in every region.
 // It returns the last try of an operation that would not succeed, or nil.
 func (au Auditor) Audit(group *Group) *history.Op {
 	a := au.action(group)
 	if read := au.read(a, pick(a.random, au.Regions)); read.Success() == nil {
 		return read
+	}
+	for _, left := range group.unsettled {
+		if failed := au.settle(a, left); failed != nil {
+			return failed
+		}
 	}
 	writer := pick(a.random, au.Regions)
 	write := au.persist(func() *history.Op {
@@ -41,6 +46,33 @@ func (au Auditor) Audit(group *Group) *history.Op {
 		}
 	}
 	return nil
+}
+
+// remembered is less than the time for which the store promises to know how a transaction has ended.
+const remembered = 20 * time.Minute
+
+// settle demands that a Rollback in a healthy region succeed, or say that the transaction has committed, whatever
+// has become of the node that began it. It returns the last try if it does neither, or nil.
+func (au Auditor) settle(a action, left unsettled) *history.Op {
+	if time.Since(left.left) > remembered {
+		return nil
+	}
+	node := au.Load.nodeIn(pick(a.random, au.Regions), a.random)
+	for deadline := time.Now().Add(au.Patience); ; time.Sleep(au.Patience / 50) {
+		op := a.rollBack(node, left.transaction, LongTimeout)
+		answer := op.Answers[0]
+		if left.write != nil {
+			left.write.Answers = append(left.write.Answers, answer)
+		} else {
+			a.group.Record(op)
+		}
+		if answer.Code == history.OK || answer.SaysCommitted() && left.write != nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return op
+		}
+	}
 }
 
 // Reread reads a group that was audited before, in one region, and returns the last try.

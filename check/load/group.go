@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"quorate/check/client"
 	"quorate/check/history"
@@ -65,6 +66,26 @@ type Group struct {
 	ops   []*history.Op
 	// lastAudit is the latest successful read of the whole group.
 	lastAudit *history.Op
+	// unsettled are the latest transactions whose clients never learnt how they ended.
+	unsettled []unsettled
+}
+
+// unsettled is a transaction that the audit will roll back.
+type unsettled struct {
+	transaction []byte
+	// write is its commit, or nil if it sent none.
+	write *history.Op
+	left  time.Time
+}
+
+// maxUnsettled is small, so that most writes in doubt keep their chance to come late.
+const maxUnsettled = 2
+
+func (g *Group) leaveUnsettled(transaction []byte, write *history.Op) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.unsettled = append(g.unsettled, unsettled{transaction, write, time.Now()})
+	g.unsettled = g.unsettled[max(0, len(g.unsettled)-maxUnsettled):]
 }
 
 func newGroup(run string, number int, class *class, regions []string) *Group {

@@ -12,7 +12,7 @@ import (
 // arriving at a stuck node; some outlast the store's own time-outs.
 const (
 	shortTimeout = 1500 * time.Millisecond
-	// LongTimeout is longer than any of the store's.
+	// LongTimeout is longer than any of the store's, except its wait for a commit without an id.
 	LongTimeout = 7 * time.Second
 )
 
@@ -81,9 +81,16 @@ func (a action) read() {
 	default:
 		view := a.view(a.node(a.group.class.strangers), client.ReadOnly)
 		if a.readInTransaction(view) {
-			view.Node.Rollback(a.group.Name, view.Transaction, shortTimeout)
+			a.group.Record(a.rollBack(view.Node, view.Transaction, shortTimeout))
 		}
 	}
+}
+
+// rollBack returns the record of a Rollback on its own.
+func (a action) rollBack(node *client.Node, transaction []byte, timeout time.Duration) *history.Op {
+	op := a.group.newRead(history.Probe, "rollback")
+	op.Answers = []history.Answer{node.Rollback(a.group.Name, transaction, timeout)}
+	return op
 }
 
 // readSomething makes one call: a query, or a lookup of at most so many items.
@@ -120,6 +127,9 @@ func (a action) readInTransaction(view *client.View) bool {
 			view.Node = a.load.nodeIn(view.Node.Region, a.random) // As a load balancer might.
 		}
 		answer = a.readSomething(view, 2)
+	}
+	if answer.Code != history.OK && view.Transaction != nil {
+		a.group.leaveUnsettled(view.Transaction, nil)
 	}
 	return a.finish(view, answer)
 }

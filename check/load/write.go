@@ -116,6 +116,9 @@ func (s sending) run() {
 			s.note(s.rollback())
 		}
 	}
+	if s.op.InDoubt() {
+		s.group.leaveUnsettled(s.transaction, s.op)
+	}
 }
 
 // race runs rival while the commit is in flight, or just before it is.

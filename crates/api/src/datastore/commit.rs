@@ -8,13 +8,14 @@ use futures_util::StreamExt;
 use quorate_admission::{Class, Priority, Request};
 use quorate_entity::pb::commit_request::{Mode, TransactionSelector};
 use quorate_entity::{Commit, Committed, Fingerprint, Mutation, Outcome, ReadSet, pb};
-use quorate_node::{Error, Router};
+use quorate_node::Error;
 use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_worker::{CommitRequest, in_own_task, uptime};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
-use super::{Call, MAX_INLINE_WEIGHT, errors, in_slices};
+use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
+use crate::auth::Pass;
 use crate::message::Message;
 use crate::transaction::{Handle, Open, TxnStatus, unguessable};
 
@@ -29,7 +30,8 @@ const MAX_REPLY_BYTES: usize = 4 << 20;
 const REPLY_TIME_BYTES: usize = 14;
 /// For so long the node tries to learn the outcome of a commit without an id, since its client cannot ask again.
 const PATIENCE_WITHOUT_ID: Duration = Duration::from_secs(10);
-/// The router has not run out of time if it fails sooner than this. It has had no room to wait.
+/// The router has not run out of time if it fails sooner than this. Unless it was refused, the group is stopped, or
+/// so many calls wait for a majority that more would keep snapshot reads out.
 const WHOLE_ATTEMPT: Duration = Duration::from_secs(4);
 
 /// Where a commit comes from.
@@ -141,6 +143,7 @@ impl Call<'_> {
         source: Source,
     ) -> Result<Outcome, Error> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
+        let pass = self.pass.filter(|_| source == Source::SingleCall).cloned();
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
@@ -153,7 +156,10 @@ impl Call<'_> {
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
             match source {
-                Source::SingleCall => commit_patiently(&router, request, deadline).await,
+                Source::SingleCall => {
+                    let send = |deadline| router.commit(request.clone(), deadline);
+                    commit_patiently(send, pass.as_ref(), deadline).await
+                }
                 _ => router.commit(request, deadline).await,
             }
         };
@@ -342,27 +348,46 @@ impl Failure {
     }
 }
 
-/// Sends a commit again while its outcome is in doubt. All copies have one id, so they apply once.
-async fn commit_patiently(
-    router: &Router,
-    request: CommitRequest,
+/// Sends a commit again while its outcome is in doubt. All copies have one id, so they apply once. Each is a write of
+/// its own for promises 14 and 15: it needs a good token, and must get its slot by the deadline that `send` is given.
+async fn commit_patiently<F: Future<Output = Result<Outcome, Error>>>(
+    send: impl Fn(Instant) -> F,
+    pass: Option<&Pass>,
     deadline: Instant,
 ) -> Result<Outcome, Error> {
     let (deadline, mut doubt) = (deadline.min(Instant::now() + PATIENCE_WITHOUT_ID), None);
     loop {
         let began = Instant::now();
-        let error = match router.commit(request.clone(), deadline).await {
+        let error = match send(deadline).await {
             Ok(outcome) => return Ok(outcome),
             Err(error) => error,
         };
-        let goes_on = error.may_take_effect() && began.elapsed() >= WHOLE_ATTEMPT;
+        let was_refused = matches!(error, Error::Overloaded { .. });
         // The first error is the one that counts: a later copy that did nothing does not take the first one back.
         let first = doubt.take().unwrap_or(error);
-        if !goes_on {
+        if !first.may_take_effect() || !(was_refused || began.elapsed() >= WHOLE_ATTEMPT) {
+            return Err(first);
+        }
+        if was_refused {
+            tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+        }
+        if !Box::pin(may_send_again(pass, deadline)).await {
             return Err(first);
         }
         doubt = Some(first);
     }
+}
+
+/// Whether the caller's token is still good, and time is left. A node that cannot tell waits until it can.
+async fn may_send_again(pass: Option<&Pass>, deadline: Instant) -> bool {
+    while Instant::now() < deadline {
+        let Some(pass) = pass else { return true };
+        match pass.confirm(deadline).await {
+            Err(doubt) if doubt.code() == Code::Unavailable => tokio::time::sleep(PAUSE_AFTER_REFUSAL).await,
+            confirmed => return confirmed.is_ok(),
+        }
+    }
+    false
 }
 
 /// Also returns, for each mutation, the key that it was given if its own was incomplete.
@@ -377,4 +402,29 @@ fn sort(mutations: Vec<Mutation>) -> (Destination, Vec<Option<pb::Key>>) {
         groups.entry(mutation.group).or_default().extend([(place, mutation)]);
     }
     (Destination::Several(groups), allocated)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::future::ready;
+
+    use quorate_admission::{Limit, Rejected};
+
+    use super::*;
+
+    /// What comes of a commit without an id that is refused so many times, each with or without an effect.
+    async fn after_refusals(sent: &[bool]) -> Result<Outcome, Error> {
+        let rejected = Rejected::new(Class::Commit, Limit::Queue);
+        let refusals = sent.iter().map(|&sent| Error::Overloaded { node: "a".into(), rejected, sent });
+        let refusals = RefCell::new(refusals);
+        let send = |_| ready(refusals.borrow_mut().next().map_or(Ok(Outcome::Cancelled), Err));
+        commit_patiently(send, None, Instant::now() + PATIENCE_WITHOUT_ID).await
+    }
+
+    #[tokio::test]
+    async fn a_refusal_ends_a_commit_without_an_id_only_if_no_copy_may_apply() {
+        assert!(after_refusals(&[false]).await.is_err_and(|error| !error.may_take_effect()));
+        assert_eq!(after_refusals(&[true, false]).await.unwrap(), Outcome::Cancelled);
+    }
 }

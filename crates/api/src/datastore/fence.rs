@@ -21,7 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::lifecycle::MAY_STILL_COMMIT;
-use super::{Call, errors};
+use super::{Call, PAUSE_AFTER_REFUSAL, errors};
 use crate::transaction::{Handle, Referral, TxnStatus};
 
 /// How many hidden groups hold the fences of one project at one home. Homes share none, so each is led from nearby.
@@ -33,6 +33,9 @@ const MAX_SKEW: u64 = 60_000_000;
 
 /// A referral can outlive the call that has sent it. The router gives up before this time is over.
 const REFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// For so long a cancellation is sent again while admission control refuses it.
+const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(4);
 
 impl Call<'_> {
     /// The hidden group that holds a transaction's fence. Projects share none, and no key hashes to one.
@@ -118,8 +121,17 @@ impl Call<'_> {
             return Err(unknown(Error::Unavailable { why, sent: true }));
         }
         let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
-        let request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
-        self.router.commit(request, self.deadline).await.map_err(unknown)
+        let mut request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
+        let give_up = self.deadline.min(Instant::now() + MAX_WAIT_FOR_ROOM);
+        loop {
+            match self.router.commit(request.clone(), self.deadline).await {
+                // Shedding this would leave a client in doubt, although a majority can tell.
+                Err(Error::Overloaded { .. }) if Instant::now() + PAUSE_AFTER_REFUSAL < give_up => {}
+                answer => return answer.map_err(unknown),
+            }
+            tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
+            request.is_prepaid = true;
+        }
     }
 
     /// Records what the log that decides the transaction has said.

@@ -100,6 +100,13 @@ impl Call<'_> {
         let answer = self.router.ask_about_transaction(home, question, deadline).await?;
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),
+            // No client goes on after a `Rollback` has failed, and the logs can answer it without the home.
+            Answer::Refusal(code, _)
+                if method == Method::Rollback
+                    && matches!(Code::from(code), Code::Unavailable | Code::DeadlineExceeded) =>
+            {
+                return None;
+            }
             Answer::Refusal(code, message)
                 if code == Code::DeadlineExceeded as i32 && deadline < self.deadline =>
             {

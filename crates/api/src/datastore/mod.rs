@@ -27,7 +27,7 @@ use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
 use quorate_protocol::Tenant;
 use quorate_worker::{PerWorker, Permit, in_own_task, uptime};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tonic::Status;
 
 use crate::auth::{Access, Keeper, Pass};
@@ -51,6 +51,10 @@ const LARGE_CALL_BYTES: usize = 256 << 10;
 /// client from running the transaction again, and most of them only free memory.
 const RESERVED_ROLLBACKS: usize = 64;
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
+/// A further one that admission refuses waits so long for one of those places. Java's client waits for 20 s.
+const MAX_WAIT_TO_ROLL_BACK: Duration = Duration::from_secs(10);
+/// A request to a log that leaves its client in doubt is sent again after this pause, if it has found no room.
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A call that has many groups starts this many, and then lets other calls have the thread.
 const GROUPS_PER_SLICE: usize = 8;
 
@@ -156,17 +160,27 @@ impl Datastore {
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
-            let permit = match reserved {
-                Some(_) => None,
-                None => {
-                    let admitted = admission.admit(request.by(deadline - DELIVERY)).await;
-                    Some(admitted.map_err(|why| refusal(&self.router, why))?)
-                }
+            let (_reserved, permit) = match reserved {
+                Some(_) => (reserved, None),
+                None => match admission.admit(request.by(deadline - DELIVERY)).await {
+                    Ok(permit) => (None, Some(permit)),
+                    Err(why) if is_rollback => {
+                        let place = Box::pin(self.await_place_for_rollback(deadline - DELIVERY)).await;
+                        (Some(place.ok_or_else(|| refusal(&self.router, why))?), None)
+                    }
+                    Err(why) => return Err(refusal(&self.router, why)),
+                },
             };
             self.node.check_open().map_err(failed_harmlessly)?;
             Box::pin(self.serve(Incoming { method, library, bytes, tenant, deadline }, pass, permit)).await
         };
         watch.stop(answer.await)
+    }
+
+    /// What waits here is small, and is charged to its connection.
+    async fn await_place_for_rollback(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
+        let deadline = deadline.min(Instant::now() + MAX_WAIT_TO_ROLL_BACK);
+        tokio::time::timeout_at(deadline.into(), self.places_for_rollbacks.acquire()).await.ok()?.ok()
     }
 
     /// Decodes an admitted call, and has it answered on the right worker.

@@ -427,3 +427,21 @@ async fn an_heir_answers_for_the_tokens_of_a_retired_node_so_that_a_salvage_can_
     }
     until(|| try_post(secure, 0, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
 }
+
+/// A node sends a commit without an id again for ten seconds, while its outcome is in doubt.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_commit_in_doubt_is_not_sent_again_after_its_token_is_revoked() {
+    let secure = &Secure::start().await;
+    let (leaked, admin) = (&secure.token(ADMIN), &secure.token(ADMIN));
+    let thief = secure.client(0, "mail", Some(leaked));
+    thief.commit(None, &[add("a", 1)]).await.unwrap();
+    inject(secure, Fault::Dark { region: secure.running.nodes[0].region }).await;
+    let commit = tokio::spawn(async move {
+        let began = Instant::now();
+        (code(thief.commit(None, &[add("a", 1)]).await), began.elapsed())
+    });
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    assert_eq!(post(secure, 0, admin, REVOKE, &id_of(leaked)), 200);
+    let (code, took) = commit.await.unwrap();
+    assert!(code != Code::Ok && took < Duration::from_secs(10), "it got {code:?} after {took:?}");
+}

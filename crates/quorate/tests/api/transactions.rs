@@ -8,6 +8,8 @@ use tonic::Code;
 
 use crate::calls::{Client, add, code};
 use crate::over_http::{field, post, post_part};
+use crate::revocation::inject;
+use crate::security::Secure;
 use crate::{BINARY, Running};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -292,5 +294,47 @@ async fn a_full_node_still_rolls_back() {
         .unwrap();
     for transaction in &transactions {
         client.rollback(transaction).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_succeeds_although_its_home_refuses_it() {
+    let secure = &Secure::start().await;
+    let (token, nodes) = (secure.token("--access write --project mail"), &secure.running.nodes);
+    let [home, other] = [0, 1].map(|node| secure.client(node, "mail", Some(&token)));
+    let transaction = &home.begin().await.unwrap();
+    // The home still hears the other node. But it has no majority, so it soon cannot judge a token.
+    for node in &nodes[2..] {
+        inject(secure, Fault::Cut { a: nodes[0].region, b: node.region, one_way: false }).await;
+    }
+    let refuses = async {
+        while home.begin().await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), refuses).await.unwrap();
+    other.rollback(transaction).await.unwrap();
+}
+
+/// The transactions of a node that is lost all come to the others at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn rollbacks_wait_for_room_instead_of_leaving_their_clients_in_doubt() {
+    let running = Running::start(|options| {
+        (options.partitions, options.settings) = (Some(1), vec!["max_requests=16".into()]);
+    })
+    .await;
+    let (home, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
+    let mut transactions = Vec::new();
+    for _ in 0..150 {
+        transactions.push(home.begin().await.unwrap());
+    }
+    running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
+    let rollbacks = transactions.into_iter().map(|transaction| {
+        let other = other.clone();
+        async move { other.rollback(&transaction).await }
+    });
+    for failure in JoinSet::from_iter(rollbacks).join_all().await.into_iter().filter_map(Result::err) {
+        // On a starved machine a majority may not answer in time.
+        assert!(!failure.message().contains("refused this call"), "{failure}");
     }
 }
