@@ -265,12 +265,14 @@ func longReads(t *Trial) {
 	}
 	old := edition(1)
 	t.need(t.store(fmt.Sprintf("writes %d entities", len(old)), old))
+	current := old
 	var ops []*history.Op
 	var found []*pb.EntityResult
 	query, keys := t.query(documentKind), keysOf(old)
 	for query != nil && len(keys) > 0 {
 		if len(ops) == 1 {
-			t.write(history.Expensive, "rewrites them all", each(edition(2), upsert)...)
+			current = edition(2)
+			t.write(history.Expensive, "rewrites them all", each(current, upsert)...)
 			c.node = pick(t, c.node, t.anyNode())
 		}
 		if isQuery {
@@ -289,7 +291,7 @@ func longReads(t *Trial) {
 	case last.Answers[0].Code == history.Aborted && t.calm():
 		t.object(judge.Progress, "A long read was aborted by a write, although no fault was active.", ops...)
 	}
-	t.discard(old)
+	t.discard(current)
 }
 
 // wideLookups sends small requests for large entities of many groups, from many callers at once.
