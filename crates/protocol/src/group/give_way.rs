@@ -59,7 +59,12 @@ impl Group {
         }
         let (helpers, heard) = (cx.reachable().count() + sources.count(), self.learner.heard);
         let patience = GIVE_WAY_AFTER + STAGGER * cx.region().index() as u32;
-        if self.learner.wanted.take_if(|wanted| wanted.last.since(wanted.first) >= patience).is_some() {
+        // A repair whose sources are all too far behind must not keep this copy from the head either. An operator can choose
+        // only a copy that is there. Script: damage/a_repair_in_vain_does_not_hold_entries_back_for_ever
+        let is_in_vain = self.catch_up.is_repair_in_vain() && heard > self.applied();
+        if is_in_vain
+            || self.learner.wanted.take_if(|wanted| wanted.last.since(wanted.first) >= patience).is_some()
+        {
             self.given_way = Some(GivenWay { helpers, heard: (heard, cx.now()) });
         }
         if let Some(given_way) = self.given_way.as_mut().filter(|it| it.heard.0 < heard) {
