@@ -9,4 +9,4 @@ and pages that come over a second apart count against the source too. Each new s
 
 **Which test shows it.** The script `catch_up/a_transfer_leaves_a_source_that_has_become_slow`.
 
-**What the fix cost.** The new source begins with the first page. A group that needs this replica's vote still waits for the copy, at the speed of a healthy link, once the replica holds 16 MiB of its newer entries.
+**What the fix cost.** The new source begins with the first page. A group that needs this replica's vote still waits for the copy, at the speed of a healthy link, once the replica holds 16 MiB of its newer entries ([bug 483](bug-483-a-group-waits-for-a-long-copy.md)).

@@ -1,0 +1,26 @@
+//! What a group can do while one of the three replicas that are left is still copying it.
+
+use quorate_sim::script::Script;
+
+/// Promise 12 allows 20 s. The copy takes a round trip for each of its 1,000 pages.
+#[test]
+#[should_panic(expected = "known issue 483:")]
+fn known_issue_483_a_group_is_written_while_a_needed_replica_copies_it() {
+    let script = "cluster readers=none held_bytes=0
+write a x=1
+isolate e
+load writers=a rounds=2000 every=10
+trim all 0
+reset e all
+join all all
+run 1000
+crash bc
+send a x=2
+run 20000
+write a x=3
+---
+";
+    let played = Script::play(script).unwrap();
+    let last = played.lines().find(|line| line.starts_with("a writes x=3")).unwrap();
+    assert!(last.contains("slot"), "known issue 483: {last}");
+}
