@@ -2,6 +2,9 @@
 //!
 //! A call's deadline is relative, and its cancellation lies behind it. So a commit that a paused or busy node reads
 //! late would look new, and could undo what its client has written elsewhere since it gave up.
+//!
+//! Once the socket is full, further requests wait in their sender's buffer, and are just as old. Over HTTP/2 the answer
+//! to a ping shows where those end. Over HTTP/1.1 they can only be the rest of one request, whose head has told its age.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -10,21 +13,30 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use quorate_node::WRITE_LIFE;
 use quorate_protocol::Instant;
 use quorate_worker::attention::{BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
 use quorate_worker::uptime;
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 
 /// A socket that has not been empty for this long is asked how much it holds.
 const MEASURE_AFTER: Duration = Duration::from_millis(350);
 /// TLS may hold up to a record that has left the socket, and that no round has looked at yet.
 const BUFFERED_ABOVE: u64 = 32 << 10;
+/// A socket that holds less has not made its sender wait.
+const MAY_BE_FULL: u64 = 16 << 10;
+/// After this long, an empty socket stands in for the answer to a ping.
+const PONG_WITHIN: Duration = Duration::from_secs(5);
 
 /// What one connection knows of the age of the bytes that it has not read.
 #[derive(Clone, Default)]
-pub struct Arrivals(Arc<Mutex<State>>);
+pub struct Arrivals {
+    state: Arc<Mutex<State>>,
+    far_behind: Arc<Notify>,
+}
 
 #[derive(Default)]
 struct State {
@@ -36,36 +48,45 @@ struct State {
     is_behind: bool,
     /// Once so many more bytes have been read, the rest arrived after that time. A busy socket is never empty.
     mark: Option<(u64, Instant)>,
+    can_ping: bool,
+    /// When the socket was found to have held up its sender. Until a later ping is answered, nothing counts as new.
+    dammed_at: Option<Instant>,
 }
 
 impl Arrivals {
     /// For a connection that has waited to be accepted `since` then.
     pub fn new(socket: &TcpStream, since: Instant) -> Arrivals {
         let is_behind = ioctl_fionread(socket) != Ok(0);
-        Arrivals(Arc::new(Mutex::new(State {
-            unread_since: is_behind.then_some(since),
-            is_behind,
-            ..State::default()
-        })))
+        let state = State { unread_since: is_behind.then_some(since), is_behind, ..State::default() };
+        Arrivals { state: Arc::new(Mutex::new(state)), far_behind: Arc::default() }
     }
 
     /// Call it when the connection's task has been woken, before it waits for its turn.
     pub fn begin_round(&self) {
-        let state = &mut *self.0.lock();
-        state.unread_since = state.unread_since.filter(|_| state.is_behind);
+        let state = &mut *self.state.lock();
+        state.dammed_at = state.dammed_at.filter(|&at| state.is_behind || uptime().since(at) < PONG_WITHIN);
+        state.unread_since = state.unread_since.filter(|_| state.is_behind || state.dammed_at.is_some());
         state.round_since = *state.unread_since.get_or_insert_with(attentive_until);
+        if state.dammed_at.is_some() && uptime().since(state.round_since) >= WRITE_LIFE {
+            self.far_behind.notify_waiters();
+        }
+    }
+
+    /// Ends when a cancellation may have waited for [`WRITE_LIFE`], behind more than can be read in a moment.
+    pub async fn far_behind(&self) {
+        self.far_behind.notified().await
     }
 
     /// How long ago a request that is read in this round may have arrived, unless that is too short to matter.
     pub fn waited(&self) -> Option<Duration> {
-        Some(uptime().since(self.0.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
+        Some(uptime().since(self.state.lock().round_since)).filter(|&waited| waited >= UNNOTICED)
     }
 
     /// Gives a worker that was held up a moment to notice what has arrived, and then returns [`Arrivals::waited`]. It does
     /// not wait for a backlog in the socket, which may never end.
     pub async fn catch_up(&self) -> Option<Duration> {
         for _ in 0..MAX_BEATS_TO_CATCH_UP {
-            if self.waited().is_none() || self.0.lock().is_behind {
+            if self.waited().is_none() || self.state.lock().is_behind {
                 break;
             }
             tokio::time::sleep(BEAT_EVERY).await;
@@ -73,23 +94,47 @@ impl Arrivals {
         self.waited()
     }
 
+    /// The connection will send a ping whenever [`Arrivals::needs_ping`] says so.
+    pub fn offer_pings(&self) {
+        self.state.lock().can_ping = true;
+    }
+
+    pub fn needs_ping(&self) -> bool {
+        self.state.lock().dammed_at.is_some()
+    }
+
+    /// The client has answered the ping that was `sent` then, so it wrote all that follows later.
+    pub fn note_pong(&self, sent: Instant) {
+        let state = &mut *self.state.lock();
+        if state.dammed_at.take_if(|&mut at| at <= sent).is_some() {
+            state.unread_since = Some(sent);
+        }
+    }
+
     fn note_read(&self, socket: &TcpStream, bytes: usize) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         state.is_behind = true;
         match &mut state.mark {
             Some((left, _)) if *left > bytes as u64 => *left -= bytes as u64,
             Some((_, at)) => (state.unread_since, state.mark) = (Some(*at), None),
+            None if state.dammed_at.is_some() => {}
             None => {
                 let now = uptime();
-                if now.since(state.round_since) >= MEASURE_AFTER {
-                    state.mark = ioctl_fionread(socket).ok().map(|left| (left + BUFFERED_ABOVE, now));
+                let waited = now.since(state.unread_since.unwrap_or(state.round_since));
+                if waited >= MEASURE_AFTER
+                    && let Ok(left) = ioctl_fionread(socket)
+                {
+                    match state.can_ping && waited >= UNNOTICED && left + bytes as u64 >= MAY_BE_FULL {
+                        true => state.dammed_at = Some(now),
+                        false => state.mark = Some((left + BUFFERED_ABOVE, now)),
+                    }
                 }
             }
         }
     }
 
     fn note_empty(&self) {
-        let state = &mut *self.0.lock();
+        let state = &mut *self.state.lock();
         (state.is_behind, state.mark) = (false, None);
     }
 }

@@ -79,13 +79,21 @@ impl Dispatcher {
         if self.is_encrypted.get() { &self.services.guard } else { self.services.guard.in_the_clear() }
     }
 
-    /// Answers one gRPC call, with a message that is ready to be sent.
-    pub async fn over_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
+    /// Answers one gRPC call, with a message that is ready to be sent. Its head may have `waited` so long to be read.
+    pub async fn over_grpc(
+        &self,
+        request: Request<impl Source>,
+        waited: Option<Duration>,
+    ) -> Result<Bytes, Status> {
         let failure = failure_of(request.uri().path());
-        self.answer_grpc(request).await.map_err(failure)
+        self.answer_grpc(request, waited).await.map_err(failure)
     }
 
-    async fn answer_grpc(&self, request: Request<impl Source>) -> Result<Bytes, Status> {
+    async fn answer_grpc(
+        &self,
+        request: Request<impl Source>,
+        waited: Option<Duration>,
+    ) -> Result<Bytes, Status> {
         let (head, incoming) = request.into_parts();
         if head.uri.path() == health::PATH {
             // Decoded headers can take over 100 KiB, which nobody is charged for. So no call waits with them.
@@ -122,7 +130,7 @@ impl Dispatcher {
         let request = grpc::unframe(
             body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?,
         )?;
-        deliver(method, self.call(method, library, request, pass, deadline).await?, charge)
+        deliver(method, self.call(method, library, request, pass, deadline, waited).await?, charge)
     }
 
     async fn call(
@@ -132,12 +140,20 @@ impl Dispatcher {
         request: Bytes,
         pass: Option<Pass>,
         deadline: Instant,
+        waited: Option<Duration>,
     ) -> Result<Message, Status> {
         self.credit.note_call();
-        let deadline = if method.writes() { self.deadline_of_write(deadline).await? } else { deadline };
+        let deadline =
+            if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
-        let answer =
-            self.services.datastore.call(method, library, request, pass.as_ref(), priority, deadline).await;
+        let answer = tokio::select! {
+            biased;
+            // It would otherwise be sent, or sent again, although its client may have cancelled it long ago.
+            () = self.arrivals.far_behind(), if method.writes() => Err(Status::deadline_exceeded(
+                "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
+            )),
+            answer = self.services.datastore.call(method, library, request, pass.as_ref(), priority, deadline) => answer,
+        };
         match answer.as_ref().map_err(Status::code) {
             Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
             Ok(_) => self.credit.note_success(),
@@ -150,14 +166,15 @@ impl Dispatcher {
     }
 
     /// A write that may have waited in its socket has used up that much of its time. And until the connection has been
-    /// read up to the present, its client may have cancelled it at any moment of the wait.
-    async fn deadline_of_write(&self, deadline: Instant) -> Result<Instant, Status> {
+    /// read up to the present, its client may have cancelled it at any moment of the wait. What its `head` has
+    /// waited counts too, since the connection may have caught up while its token was checked or its body arrived.
+    async fn deadline_of_write(&self, deadline: Instant, head: Option<Duration>) -> Result<Instant, Status> {
         let too_late = || {
             let why =
                 "this node was paused or busy, and cannot tell for how long the commit has waited for it";
             failed_harmlessly(Error::Unavailable { why: why.into(), sent: false })
         };
-        let Some(waited) = self.arrivals.waited() else { return Ok(deadline) };
+        let Some(waited) = self.arrivals.waited().max(head) else { return Ok(deadline) };
         if waited >= WRITE_LIFE || Instant::now() + waited >= deadline {
             return Err(too_late());
         }
@@ -186,7 +203,7 @@ impl Dispatcher {
     }
 
     async fn over_rest(&self, request: Request<Incoming>) -> Result<Bytes, Status> {
-        let mut charge = self.connection.clone().admit_call()?;
+        let (mut charge, waited) = (self.connection.clone().admit_call()?, self.arrivals.waited());
         let (head, incoming) = request.into_parts();
         let pass = self.guard().for_rest(&head).await?;
         let (project, method) = rest::parse(&head)?;
@@ -197,7 +214,7 @@ impl Dispatcher {
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
-        deliver(method, self.call(method, library, request.into(), pass, deadline).await?, charge)
+        deliver(method, self.call(method, library, request.into(), pass, deadline, waited).await?, charge)
     }
 
     async fn route(&self, request: Request<Incoming>) -> Result<Response<Body>, Status> {

@@ -5,18 +5,22 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use h2::server::SendResponse;
-use h2::{Reason, RecvStream};
+use h2::{Ping, PingPong, Reason, RecvStream};
 use http::Request;
 use http_body::{Body, Frame, SizeHint};
+use quorate_protocol::Instant;
+use quorate_worker::uptime;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::yield_now;
 use tokio::time::timeout;
 
+use super::arrivals::Arrivals;
 use super::backpressure::{Backpressure, Ration};
 use super::dispatch::Dispatcher;
 use super::gather::Gather;
@@ -38,6 +42,7 @@ pub async fn converse(
     socket: impl AsyncRead + AsyncWrite + Unpin,
     dispatcher: &Dispatcher,
 ) -> Result<(), h2::Error> {
+    dispatcher.arrivals.offer_pings();
     let ration = Ration::default();
     let socket = Gather::new(Backpressure::new(socket, &ration));
     let handshake = h2::server::Builder::new()
@@ -48,6 +53,7 @@ pub async fn converse(
         .handshake(&socket);
     let Ok(connection) = timeout(HANDSHAKE, handshake).await else { return Ok(()) };
     let (mut connection, mut calls) = (connection?, FuturesUnordered::new());
+    let mut pings = Pings { line: connection.ping_pong().expect("it is taken once"), sent: None };
     let ended = poll_fn(|cx| {
         ration.fit(dispatcher.credit.is_good(), dispatcher.credit.last_round());
         ration.begin(dispatcher.credit.is_good());
@@ -57,8 +63,9 @@ pub async fn converse(
             let Some((request, respond)) = accepted.filter(|_| !dispatcher.connection.is_hopeless()) else {
                 return Poll::Ready(Ok(()));
             };
-            calls.push(call(dispatcher, request, respond));
+            calls.push(call(dispatcher, request, respond, dispatcher.arrivals.waited()));
         }
+        pings.poll(cx, &dispatcher.arrivals);
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
             return Poll::Ready(Ok(()));
         }
@@ -87,6 +94,25 @@ pub async fn converse(
     ended
 }
 
+/// Finds the end of the requests that a full socket has held up at their client.
+struct Pings {
+    line: PingPong,
+    /// When the ping was sent that has not been answered yet.
+    sent: Option<Instant>,
+}
+
+impl Pings {
+    fn poll(&mut self, cx: &mut Context<'_>, arrivals: &Arrivals) {
+        if let Some(sent) = self.sent.take_if(|_| matches!(self.line.poll_pong(cx), Poll::Ready(Ok(_)))) {
+            arrivals.note_pong(sent);
+        }
+        if self.sent.is_none() && arrivals.needs_ping() {
+            let now = uptime();
+            self.sent = self.line.send_ping(Ping::opaque()).is_ok().then_some(now);
+        }
+    }
+}
+
 /// Ends the calls of a closed connection, a few in each round.
 async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
     while calls.len() > CALLS_ENDED_IN_A_ROUND {
@@ -97,7 +123,12 @@ async fn wind_up(mut calls: FuturesUnordered<impl Future<Output = ()>>) {
     }
 }
 
-async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
+async fn call(
+    dispatcher: &Dispatcher,
+    request: Request<RecvStream>,
+    mut respond: SendResponse<Bytes>,
+    waited: Option<Duration>,
+) {
     // Answering fails only if the client has given up on the call.
     if grpc::is_grpc(request.headers()) {
         let answer = tokio::select! {
@@ -105,7 +136,7 @@ async fn call(dispatcher: &Dispatcher, request: Request<RecvStream>, mut respond
             // A call stops when its client cancels it, as it does when the connection ends. If it was read together
             // with its cancellation, it must not begin.
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
-            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None })) => answer,
+            answer = dispatcher.over_grpc(request.map(|stream| Incoming { stream, promised: None }), waited) => answer,
         };
         _ = grpc::respond(answer.inspect_err(|_| dispatcher.connection.failed()), respond);
     } else {

@@ -29,6 +29,16 @@ async fn delete_draft(rig: &Rig, region: Region) {
     insist(&rig.client(region), pb::Mutation { operation, ..Default::default() }).await;
 }
 
+async fn pause(rig: &Rig, region: Region) {
+    rig.inject(Fault::Pause { node: rig.name(region) }).await;
+    // The signal takes a moment to stop every thread.
+    eventually("the node is silent", async || {
+        let answer = quorate_lab::get(&rig.node(region).endpoint, "/livez");
+        timeout(Duration::from_millis(500), answer).await.is_err()
+    })
+    .await;
+}
+
 async fn assert_draft_is_gone(client: &Client) {
     let current = ConsistencyType::ReadConsistency(ReadConsistency::Strong.into());
     eventually("the draft is read", async || {
@@ -54,7 +64,7 @@ async fn a_commit_that_waited_in_a_dark_link_does_not_undo_a_later_write() {
 }
 
 /// The client never tells the node that it has given up. One commit waits on a connection that the node has had for a
-/// while, and the other on one that it has not accepted yet.
+/// while, and another on one that it has not accepted yet. The body of a third ends only when the node is awake again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_waited_at_a_paused_node_does_not_undo_a_later_write() {
     let rig = Rig::start().await;
@@ -71,16 +81,13 @@ async fn a_commit_that_waited_at_a_paused_node_does_not_undo_a_later_write() {
     old.write_all(format!("GET /livez HTTP/1.1\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await.unwrap();
     old.read_u8().await.unwrap();
 
-    rig.inject(Fault::Pause { node: node.clone() }).await;
-    // The signal takes a moment to stop every thread.
-    eventually("the node is silent", async || {
-        timeout(Duration::from_millis(500), quorate_lab::get(endpoint, "/livez")).await.is_err()
-    })
-    .await;
+    pause(&rig, UsEast).await;
     let mut sockets = [old, TcpStream::connect(endpoint).await.unwrap()];
     for socket in &mut sockets {
         socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
     }
+    let mut slow = TcpStream::connect(endpoint).await.unwrap();
+    slow.write_all(head.as_bytes()).await.unwrap();
     sleep(MARGIN).await;
     delete_draft(&rig, EuWest).await;
     rig.inject(Fault::Resume { node }).await;
@@ -88,6 +95,95 @@ async fn a_commit_that_waited_at_a_paused_node_does_not_undo_a_later_write() {
         // A node that was paused for long may also close the connection.
         _ = socket.read_to_end(&mut Vec::new()).await;
     }
+    insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
+    _ = slow.write_all(&body).await;
+    _ = slow.read_to_end(&mut Vec::new()).await;
     assert_draft_is_gone(&rig.client(EuWest)).await;
     insist(&rig.client(UsEast), upsert(draft())).await;
+}
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const PING: u8 = 6;
+const END_STREAM: u8 = 1;
+const ACK: u8 = 1;
+const END_HEADERS: u8 = 4;
+
+fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
+    [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
+}
+
+fn grpc_commit(stream: u32, mutation: pb::Mutation) -> Vec<u8> {
+    let fields = [
+        (":method", "POST"),
+        (":scheme", "http"),
+        (":path", "/google.datastore.v1.Datastore/Commit"),
+        ("content-type", "application/grpc"),
+    ];
+    let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
+    let head = fields.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat();
+    let (project_id, mode) = ("test".into(), pb::commit_request::Mode::NonTransactional.into());
+    let request = pb::CommitRequest { project_id, mode, mutations: vec![mutation], ..Default::default() };
+    let body = [&[0][..], &(request.encoded_len() as u32).to_be_bytes(), &request.encode_to_vec()].concat();
+    [frame(HEADERS, END_HEADERS, stream, &head), frame(DATA, END_STREAM, stream, &body)].concat()
+}
+
+/// Reads up to the end of the answer to a call, and returns whether that had a message. Pings are answered.
+async fn succeeds(socket: &mut TcpStream, stream: u32) -> std::io::Result<bool> {
+    let mut has_message = false;
+    loop {
+        let mut head = [0; 9];
+        socket.read_exact(&mut head).await?;
+        let mut body = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        socket.read_exact(&mut body).await?;
+        match (head[3], head[5..] == stream.to_be_bytes()) {
+            (PING, _) => socket.write_all(&frame(PING, ACK, 0, &body)).await?,
+            (DATA, true) => has_message = true,
+            (HEADERS, true) if head[4] & END_STREAM != 0 => return Ok(has_message),
+            _ => {}
+        }
+    }
+}
+
+/// Most of these commits never reach the node's machine while it is paused, because its socket is full. Nor would a
+/// cancellation of the first, which the node has begun already.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_that_waited_behind_the_full_socket_of_a_paused_node_do_not_undo_a_later_write() {
+    let rig = Rig::start().await;
+    let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
+    let (user, mut streams) = (upsert(key(&[("User", 1)])), (1..).step_by(2));
+    insist(&rig.client(UsEast), user.clone()).await;
+    let mut socket = TcpStream::connect(endpoint).await.unwrap();
+    let preface = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat();
+    socket.write_all(&preface).await.unwrap();
+    for stream in &mut streams {
+        socket.write_all(&grpc_commit(stream, user.clone())).await.unwrap();
+        if succeeds(&mut socket, stream).await.unwrap() {
+            break;
+        }
+    }
+
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let begun = streams.next().unwrap();
+    socket.write_all(&grpc_commit(begun, upsert(draft()))).await.unwrap();
+    // Either order is right. This only makes it likely that the node reads the commit before its pause.
+    sleep(Duration::from_millis(200)).await;
+    pause(&rig, UsEast).await;
+    // Frames of an unknown kind are ignored. They make the backlog long, with few calls to answer.
+    let (mut backlog, mut last) = (Vec::new(), 0);
+    for stream in streams.take(2000) {
+        backlog.extend([grpc_commit(stream, upsert(draft())), frame(0x7f, 0, 0, &[0; 1000])].concat());
+        last = stream;
+    }
+    _ = timeout(Duration::from_millis(500), socket.write_all(&backlog)).await;
+    sleep(MARGIN).await;
+    delete_draft(&rig, EuWest).await;
+    rig.inject(Fault::Heal).await;
+    rig.inject(Fault::Resume { node }).await;
+    for stream in [begun, last] {
+        _ = timeout(MARGIN, succeeds(&mut socket, stream)).await;
+    }
+    insist(&rig.client(UsEast), user).await;
+    assert_draft_is_gone(&rig.client(EuWest)).await;
 }
