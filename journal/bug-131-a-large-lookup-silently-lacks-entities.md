@@ -18,9 +18,12 @@ although each request may reach another node and holds nothing but keys. So the 
 
 Demanding that each reply answer some share of the keys needs no count, but would refuse small lookups that merely begin with a few large entities.
 
+An independent review got past the count by repeating keys. In a transaction, Python asked 240 times for each of four large entities, and once for four small ones, and silently got five of the eight.
+Now a reply that would defer more than 16 keys, of which at most 16 are different, defers each once. The caller then gets fewer copies than it asked for, but every entity.
+
 ## The test
 
-`a_lookup_ends_within_the_replies_that_every_client_follows_or_is_refused`.
+`a_lookup_ends_within_the_replies_that_every_client_follows_or_is_refused` and `a_lookup_that_repeats_a_few_large_entities_ends_within_the_replies_that_every_client_follows`.
 
 ## The cost
 

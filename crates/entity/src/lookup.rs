@@ -3,6 +3,8 @@
 //! A deferred key has no room to name a snapshot. So the keys of one group are answered together or not at all,
 //! unless the request names a transaction, whose snapshot answers the rest.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -87,6 +89,19 @@ pub fn defer<'a>(keys: impl Iterator<Item = LookupKey<'a>>, earlier_replies: u8,
     keys.iter().for_each(|sought| wire::put_bytes(response, DEFERRED, &[sought.key]));
 }
 
+/// A few different keys are too few for their order to count replies. So if they are many only by being repeated, each
+/// is left once, and they end in time without being counted.
+fn without_many_repeats<'a>(
+    keys: impl Iterator<Item = LookupKey<'a>>,
+) -> impl Iterator<Item = LookupKey<'a>> {
+    let mut keys = Vec::from_iter(keys);
+    let different = BTreeMap::from_iter(keys.iter().map(|sought| (sought.key, sought.row)));
+    if (different.len()..keys.len()).contains(&FEW_KEYS.into()) {
+        keys = different.into_iter().map(|(key, row)| LookupKey { row, key }).collect();
+    }
+    keys.into_iter()
+}
+
 /// How many replies a lookup has had before a request for these encoded keys. It refuses one that might need more
 /// replies than every client follows.
 ///
@@ -147,7 +162,7 @@ pub fn lookup<R: Rows>(
         let least = response.len() + later;
         if in_parts && done > 0 && (least > room || meter.spent() >= Meter::BATCH_WORK) {
             response.truncate(before);
-            defer(keys.iter().skip(done), keys.earlier_replies, &mut response);
+            defer(without_many_repeats(keys.iter().skip(done)), keys.earlier_replies, &mut response);
             break;
         }
         if least > room {

@@ -34,6 +34,8 @@ pub struct Read {
     room: usize,
     /// A lookup may defer some of its keys.
     in_parts: bool,
+    /// A query is answered only from a state that its earlier batches have shown too.
+    in_one_state: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,7 +121,17 @@ impl Read {
 
     fn of(scope: Scope, group: GroupId, request: Request) -> (GroupId, Read) {
         let (request, tenant) = (request.into(), scope.tenant());
-        (group, Read { request, tenant, observing: false, room: Reply::MAX_BYTES, in_parts: false })
+        (
+            group,
+            Read {
+                request,
+                tenant,
+                observing: false,
+                room: Reply::MAX_BYTES,
+                in_parts: false,
+                in_one_state: false,
+            },
+        )
     }
 
     /// The project that asks for the read.
@@ -138,6 +150,12 @@ impl Read {
     #[must_use]
     pub fn in_parts(self) -> Read {
         Read { in_parts: true, ..self }
+    }
+
+    /// Makes a query answer with [`Reply::is_other_state`], unless its earlier batches are true of the state that it reads.
+    #[must_use]
+    pub fn in_one_state(self) -> Read {
+        Read { in_one_state: true, ..self }
     }
 
     /// For a query that asks for the rest after an unfinished batch, what that batch's cursor says.
@@ -228,8 +246,8 @@ pub struct Reply {
     /// If this is set, the body is empty. It would have about this many bytes, which is more than
     /// a reply may have, or than [`Read::within`] allowed.
     pub needs_room: Option<usize>,
-    /// For a query that continues another, the version of the state that it shows.
-    pub version: Option<u64>,
+    /// If this is set, the body is empty. The query's earlier batches had results that this state does not have.
+    pub is_other_state: bool,
     /// If this is set, the body is a batch that says `NOT_FINISHED`, and its end cursor has a blank [`CursorNote`] at
     /// this offset.
     pub unfinished: Option<usize>,
@@ -299,9 +317,12 @@ fn answer<R: Rows>(rows: &R, applied: Slot, read: &Read, meter: &Meter) -> Resul
                 Err(needed) => Reply { needs_room: Some(needed), ..Reply::default() },
             }
         }
-        Request::Listing(listing) => {
-            search(rows, meter, &mut observed, listing, |searcher, version| listing.run(searcher, version))?
-        }
+        Request::Listing(listing) => search(rows, meter, &mut observed, listing, |searcher, version| {
+            if read.in_one_state && !listing.can_go_on_in(searcher, version)? {
+                return Ok((Reply { is_other_state: true, ..Reply::default() }, None));
+            }
+            listing.run(searcher, version)
+        })?,
         Request::Aggregation(aggregation) => {
             search(rows, meter, &mut observed, &aggregation.over, |searcher, _| {
                 let (body, stopped) = aggregation.run(searcher)?;

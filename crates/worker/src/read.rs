@@ -37,7 +37,7 @@ impl Worker {
     /// Lets a snapshot of this node's go before it expires.
     pub fn drop_snapshot(&self, snapshot: SnapshotId) {
         match self.options().owner_of(snapshot.partition) {
-            owner if owner == self.index() => self.snapshots.borrow_mut().remove(snapshot.number),
+            owner if owner == self.index() => self.snapshots.borrow_mut().release(snapshot.number),
             owner => self.workers.post(owner, move |worker| worker.drop_snapshot(snapshot)),
         }
     }
@@ -74,9 +74,7 @@ impl Worker {
                 Evaluation::Done(reply, _) => reply,
                 Evaluation::Pending(pending) => pending.await?.0,
             };
-            if reply.unfinished.is_none() {
-                self.snapshots.borrow_mut().finish_query(id.number);
-            }
+            self.snapshots.borrow_mut().note_batch(id.number, reply.unfinished.is_some());
             return Ok((reply, Some(id)));
         }
         self.check_in_service()?;

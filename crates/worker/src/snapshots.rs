@@ -19,7 +19,7 @@ pub enum Reader {
     Transaction,
     /// A query that has more batches to come.
     Query,
-    /// A query whose last batch has been sent. That reply may be lost, and asked for again.
+    /// A query whose last batch from this snapshot has been sent. That reply may be lost, and asked for again.
     FinishedQuery,
 }
 
@@ -65,16 +65,22 @@ impl Snapshots {
         Some(snapshot.view.clone())
     }
 
-    /// Takes note that a read of the snapshot has left nothing to ask for. That means nothing to a transaction's.
-    pub fn finish_query(&mut self, number: u64) {
-        if let Some(snapshot) = self.0.get_mut(&number).filter(|snapshot| snapshot.reader == Reader::Query) {
-            snapshot.reader = Reader::FinishedQuery;
+    /// Takes note of whether a read of the snapshot has left something to ask for. That means nothing to a transaction's.
+    pub fn note_batch(&mut self, number: u64, is_unfinished: bool) {
+        if let Some(snapshot) = self.0.get_mut(&number).filter(|it| it.reader != Reader::Transaction) {
+            snapshot.reader = if is_unfinished { Reader::Query } else { Reader::FinishedQuery };
         }
     }
 
-    /// Drops a snapshot, if it is still kept.
-    pub fn remove(&mut self, number: u64) {
-        self.0.remove(&number);
+    /// Takes note that a snapshot's reader has no more use for it. A transaction's is dropped. A query's stays a little
+    /// longer, since the reply that has taken the query elsewhere may be lost.
+    pub fn release(&mut self, number: u64) {
+        match self.0.get_mut(&number) {
+            Some(it) if it.reader != Reader::Transaction => {
+                (it.reader, it.used) = (Reader::FinishedQuery, Instant::now())
+            }
+            _ => drop(self.0.remove(&number)),
+        }
     }
 
     /// Drops a snapshot, and returns whether it was still kept.

@@ -1,7 +1,7 @@
 //! A read of one group outside a transaction. If it is a query of several batches, they all show one state.
 //!
 //! The replica that answers a batch with `NOT_FINISHED` keeps its snapshot, and the batch's end cursor names that
-//! snapshot and its version. The official clients send the cursor back, to any node, without telling their caller.
+//! snapshot, and sums up the results so far. The official clients send the cursor back, to any node, without telling their caller.
 
 use quorate_entity::{CursorNote, Read};
 use quorate_node::Error;
@@ -32,11 +32,14 @@ impl Call<'_> {
         let may_lag = how == Consistency::Snapshot;
         let earlier = read.continuation().and_then(|rest| {
             let source: Source = postcard::from_bytes(&rest.note).unwrap_or_default();
-            (may_lag || !source.may_lag).then_some((source.snapshot, rest.version))
+            (may_lag || !source.may_lag).then(|| (source.snapshot, !may_lag && rest.prefers_the_present()))
         });
         let request = ReadRequest { group, consistency: how, snapshot: SnapshotUse::KeepIfUnfinished, read };
         let answer = match earlier {
-            Some(state) => Box::pin(self.router.read_later_batch(request, state, self.deadline)).await,
+            Some((snapshot, is_present_first)) => {
+                Box::pin(self.router.read_later_batch(request, snapshot, is_present_first, self.deadline))
+                    .await
+            }
             None => self.router.read(request, self.deadline).await,
         };
         let (reply, snapshot) = answer.map_err(|error| match error {

@@ -49,8 +49,8 @@ pub fn lookup_too_large() -> Status {
 
 pub fn query_outlived_its_state() -> Status {
     Status::aborted(
-        "the query cannot go on, because the state that its earlier batches showed is no longer kept, and the group \
-         has changed. Run the query again. To go on from this cursor in the present state, give the query \
+        "the query cannot go on, because the state that its earlier batches showed is no longer kept, and their results \
+         have changed. Run the query again. To go on from this cursor in the present state, give the query \
          its full limit again, or any limit if it had none.",
     )
 }

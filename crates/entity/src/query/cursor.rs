@@ -37,14 +37,37 @@ pub struct Continuation {
     /// As [`Reply::write_note`](crate::Reply::write_note) left it, and otherwise all zeros.
     pub note: CursorNote,
     /// The version of the state that the last batch showed.
-    pub version: u64,
+    pub(super) version: u64,
     /// The last request's limit, and how many results its batch had.
     pub(super) limit: Option<(usize, usize)>,
     /// The query's end, which the Python client sends only with its first request.
     pub(super) end: Edge,
+    /// What all the batches so far have gone over.
+    pub(super) past: Past,
+}
+
+/// The results that a query's batches have skipped or returned. If a later state has the same ones before the cursor,
+/// the query can go on in that state, and its caller has then seen nothing but that state.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Past {
+    /// Where the first batch began.
+    pub start: Edge,
+    /// A hash of the results, in their order.
+    pub digest: u64,
+    /// How many batches there have been.
+    pub batches: u8,
 }
 
 impl Continuation {
+    /// Whether the next batch should come from the present state if that is possible, although the snapshot may still
+    /// be kept.
+    ///
+    /// Without a limit, the request may be a program's new query from a cursor that it has stored, which should see what
+    /// has been written since. But trying means reading all earlier batches again, so it ends after the first few.
+    pub fn prefers_the_present(&self) -> bool {
+        self.limit.is_none() && self.past.batches <= 4
+    }
+
     /// Whether a request with this limit asks for the rest. Otherwise it is a new query, for which the cursor is only a
     /// position. The clients take the batch's results off their limit, except those that ndb believes to be deleted.
     /// A program that asks for its next page sends its full limit again.
@@ -60,7 +83,8 @@ impl Continuation {
 
     /// A checksum of all but the note, which is filled in later.
     fn seal(&self) -> [u8; 4] {
-        let hash = codec::with_encoded(&(self.version, self.limit, &self.end), xxhash_rust::xxh3::xxh3_64);
+        let sealed = (self.version, self.limit, &self.end, &self.past);
+        let hash = codec::with_encoded(&sealed, xxhash_rust::xxh3::xxh3_64);
         (hash as u32).to_le_bytes()
     }
 }
@@ -134,10 +158,8 @@ impl QueryFingerprint {
                     query.is_whole(edge)
                         && query.split(&edge.at).0.iter().all(|column| column.len() <= MAX_COLUMN_BYTES)
                 };
-                require!(
-                    is_possible(&edge) && continuation.iter().all(|it| is_possible(&it.end)),
-                    "{DAMAGED}"
-                );
+                let others = continuation.iter().flat_map(|it| [&it.past.start, &it.end]);
+                require!(others.chain([&edge]).all(is_possible), "{DAMAGED}");
                 Ok(Some((edge, continuation)))
             }
             _ => refuse!(

@@ -7,10 +7,11 @@ use bytes::{Buf, Bytes};
 use compact_str::CompactString;
 use prost::Message;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::cursor::{Continuation, HEADER, QueryFingerprint};
+use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
 use super::search::Hit;
-use super::{Query, Searcher};
+use super::{Order, Query, Searcher};
 use crate::indexed::each_indexed;
 use crate::mask::{Mask, masked};
 use crate::message::wire;
@@ -93,6 +94,7 @@ impl Listing {
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
         self.query.size()
+            + self.continuation.as_ref().map_or(0, |rest| rest.past.start.at.len())
             + match &self.shape {
                 Shape::Whole(mask) => mask.as_ref().map_or(0, Mask::size),
                 Shape::Projected(names) => names.iter().map(CompactString::len).sum(),
@@ -102,6 +104,30 @@ impl Listing {
     /// How many results it skips and returns at most.
     pub fn needs(&self) -> usize {
         self.offset.saturating_add(self.limit.unwrap_or(usize::MAX))
+    }
+
+    /// Whether the earlier batches of the query, if there were any, are also those of the state with this version.
+    pub fn can_go_on_in<R: Rows>(&self, searcher: &mut Searcher<R>, version: u64) -> Result<bool, R::Error> {
+        let Some(rest) = self.continuation.as_ref().filter(|rest| rest.version != version) else {
+            return Ok(true);
+        };
+        let earlier =
+            Query { start: rest.past.start.clone(), end: self.query.start.clone(), ..self.query.clone() };
+        let mut digest = 0;
+        searcher.each(&earlier, Order::Kept, usize::MAX, &mut |hit| {
+            digest = self.digest_after(digest, &hit);
+            Ok(ControlFlow::Continue(()))
+        })?;
+        Ok(digest == rest.past.digest)
+    }
+
+    /// Adds one result to [`Past::digest`]. A query for keys alone shows nothing of the row.
+    fn digest_after(&self, digest: u64, hit: &Hit) -> u64 {
+        let digest = xxh3_64_with_seed(hit.position, digest);
+        match self.shape.result_type() {
+            ResultType::KeyOnly => digest,
+            _ => xxh3_64_with_seed(hit.row, digest),
+        }
     }
 
     /// Returns a reply that holds an encoded `RunQueryResponse`, and the edge at which it stopped early, if it did.
@@ -120,6 +146,10 @@ impl Listing {
         let (full, cursor_header) = (HEADER_ROOM + FULL_BATCH, self.fingerprint.header(true));
         let mut edge = self.query.start.clone();
         let (mut seen, mut paused, mut is_full, meter) = (0, None, false, searcher.meter);
+        let (start, mut digest, batches) = match &self.continuation {
+            Some(Continuation { past, .. }) => (&past.start, past.digest, past.batches),
+            None => (&self.query.start, 0, 0),
+        };
         if most > 0 {
             paused = searcher.batch(&self.query, most, &mut |hit| {
                 if seen >= self.offset {
@@ -128,7 +158,7 @@ impl Listing {
                         _ => self.result(&hit, meter)?,
                     };
                     // A position can be long, and the last one is sent twice.
-                    let cursors = 2 * hit.identity.len() + self.query.end.at.len() + FRAMING;
+                    let cursors = 2 * hit.identity.len() + start.at.len() + self.query.end.at.len() + FRAMING;
                     if seen > 0 && batch.len() + result.len() + cursors > Reply::MAX_BYTES {
                         is_full = true;
                         return Ok(ControlFlow::Break(()));
@@ -138,6 +168,7 @@ impl Listing {
                     wire::put_bytes(&mut batch, SKIPPED_CURSOR, &[&cursor_header, hit.identity]);
                 }
                 seen += 1;
+                digest = self.digest_after(digest, &hit);
                 edge.at.truncate(0);
                 edge.at.append(hit.identity);
                 edge.past = true;
@@ -161,7 +192,9 @@ impl Listing {
         let mut note_at = None;
         if more == More::NotFinished {
             let limit = self.limit.map(|limit| (limit, seen.saturating_sub(self.offset)));
-            let rest = Continuation { note: Default::default(), version, limit, end: self.query.end.clone() };
+            let past = Past { start: start.clone(), digest, batches: batches.saturating_add(1) };
+            let rest =
+                Continuation { note: Default::default(), version, limit, end: self.query.end.clone(), past };
             let cursor = self.fingerprint.unfinished(&edge, &rest);
             wire::put_bytes(&mut batch, END_CURSOR, &[&cursor]);
             note_at = Some(batch.len() - cursor.len() + HEADER);
@@ -179,8 +212,7 @@ impl Listing {
         wire::put_number(&mut batch, SNAPSHOT_VERSION, version);
         let (length, body) = (batch.len(), into_response(batch));
         let unfinished = note_at.map(|offset| offset - (length - body.len()));
-        let version = self.continuation.is_some().then_some(version);
-        Ok((Reply { body, unfinished, version, ..Reply::default() }, stopped.then_some(edge)))
+        Ok((Reply { body, unfinished, ..Reply::default() }, stopped.then_some(edge)))
     }
 
     /// An encoded `EntityResult`, without its cursor.

@@ -179,3 +179,77 @@ fn every_later_request_of_a_count_by_skipping_continues_the_first_or_can_find_no
     }
     assert_eq!(count, 22_000);
 }
+
+/// Whether the query goes on from the cursor of its second batch after these writes, although that batch's state is gone.
+/// If so, all its results must be those of the new state.
+fn goes_on_after(query: &pb::Query, writes: Vec<pb::Mutation>) -> bool {
+    let (mut replica, mut writes, mut batches) = (mailbox("", 2500), Some(writes), 0);
+    let mut goes_on = true;
+    let results = follow(query, |query| {
+        batches += 1;
+        if batches == 3 {
+            replica.write(writes.take().unwrap());
+        }
+        let reply = replica.read(&listing(query).in_one_state());
+        goes_on &= !reply.is_other_state;
+        let mut over = pb::QueryResultBatch::default();
+        over.set_more_results(More::NoMoreResults);
+        pb::RunQueryResponse::decode(reply.body).unwrap().batch.unwrap_or(over)
+    });
+    assert!(writes.is_none() && (!goes_on || results == replica.results(query)));
+    goes_on
+}
+
+#[test]
+fn a_query_goes_on_in_a_later_state_exactly_if_that_has_the_same_results_so_far() {
+    let put = |id: &str| upsert(&format!("User/ada/Message/{id}"), &[("time", int(i64::MAX))]);
+    let remove = |id: &str| delete(&format!("User/ada/Message/{id}"));
+    let keys = pb::Query { projection: projection(&["__key__"]), ..messages() };
+    let by_time = query("User/ada", "Message", vec![], &["time"]);
+    let skipping = pb::Query { offset: 10, limit: Some(2400), ..messages() };
+    for query in [&messages(), &keys, &by_time, &skipping] {
+        assert!(goes_on_after(query, vec![put("2400"), remove("2300"), put("new"), upsert("User/ada", &[])]));
+        for id in ["1", "1500", "2000"] {
+            assert!(!goes_on_after(query, vec![remove(id)]));
+            assert_eq!(goes_on_after(query, vec![put(id)]), *query == keys);
+        }
+    }
+    assert!(!goes_on_after(&query("User/ada", "Message", vec![], &["-time"]), vec![put("new")]));
+
+    // What lies before the query's own start does not matter.
+    let start_cursor = mailbox("", 2500).results(&messages())[99].cursor.clone();
+    let later = pb::Query { start_cursor, ..messages() };
+    assert!(goes_on_after(&later, vec![remove("100")]) && !goes_on_after(&later, vec![remove("101")]));
+}
+
+/// The ndb client takes off its limit only the results that its cache does not hide, and here it hides them all.
+#[test]
+#[should_panic(expected = "known issue 414:")]
+fn known_issue_414_a_query_of_ndb_goes_on_in_one_state_although_its_cache_has_hidden_a_whole_batch() {
+    let (replica, _) = bodies(6, "b", 900_000);
+    let bodies = pb::Query { limit: Some(5), ..query("User/ada", "Body", vec![], &[]) };
+    let first = replica.batch(&bodies);
+    assert_eq!(first.more_results(), More::NotFinished);
+    let next = listing(&pb::Query { start_cursor: first.end_cursor, ..bodies });
+    assert!(next.continuation().is_some(), "known issue 414: the request is taken for a program's next page");
+}
+
+/// The order of a few keys cannot count the replies, however often each of them is repeated.
+#[test]
+fn a_lookup_that_repeats_a_few_large_entities_ends_within_the_replies_that_every_client_follows() {
+    let (replica, keys) = bodies(8, "b", 1_000_000);
+    let repeated = Vec::from_iter(keys.iter().flat_map(|key| vec![key.clone(); 100]));
+    let replies = follow_deferred(&replica, repeated).unwrap();
+    assert!(replies.len() <= 128, "it took {} replies", replies.len());
+}
+
+/// The request is the same, byte for byte, as that of an iterator that has paused, which must not go on.
+#[test]
+#[should_panic(expected = "known issue 415:")]
+fn known_issue_415_a_stored_cursor_is_a_position_although_the_results_before_it_have_changed() {
+    let mut replica = mailbox("", 1200);
+    let start_cursor = replica.batch(&messages()).end_cursor;
+    replica.write([delete("User/ada/Message/1")]);
+    let reply = replica.read(&listing(&pb::Query { start_cursor, ..messages() }).in_one_state());
+    assert!(!reply.is_other_state, "known issue 415: the new query is taken for the rest of the old one");
+}

@@ -137,16 +137,19 @@ impl Router {
         ))
     }
 
-    /// Reads a later batch of a query, which must show the group at `version` as the earlier ones did. It comes from
-    /// their `snapshot`, which a client has named, or else from any replica at which the group is still the same.
+    /// Reads a later batch of a query, which must show one state together with the earlier ones. It comes from their
+    /// `snapshot`, which a client has named, or from the present state of any replica, if their results are the same in
+    /// that. The snapshot is tried first, unless `is_present_first`.
     ///
-    /// It fails with [`Error::SnapshotLost`] only if that state is gone for good.
+    /// It fails with [`Error::SnapshotLost`] if the snapshot is gone, and the results have changed.
     pub async fn read_later_batch(
         &self,
         request: ReadRequest,
-        (snapshot, version): (Option<SnapshotId>, u64),
+        snapshot: Option<SnapshotId>,
+        is_present_first: bool,
         deadline: Instant,
     ) -> Result<ReadResult, Error> {
+        let request = ReadRequest { read: request.read.in_one_state(), ..request };
         let (give_up, mut failure) =
             (deadline.min(Instant::now() + search::ROUTE_TIMEOUT), Error::SnapshotLost);
         let out_of_time = || match give_up < deadline {
@@ -156,12 +159,24 @@ impl Router {
             },
             false => Error::Deadline { sent: false },
         };
+        let mut has_changed = false;
         if let Some(snapshot) = snapshot.filter(|snapshot| self.directory.member(snapshot.node).is_some()) {
+            if is_present_first {
+                // The snapshot needs no majority, so it must be left most of the time.
+                let share = give_up.saturating_duration_since(Instant::now()) / 3;
+                match self.read(request.clone(), Instant::now() + share).await {
+                    Ok(answer) if !answer.0.is_other_state => {
+                        self.drop_snapshot(snapshot);
+                        return Ok(answer);
+                    }
+                    answer => has_changed = answer.is_ok(),
+                }
+            }
             let again = Arc::new(ReadRequest { snapshot: SnapshotUse::Reuse(snapshot), ..request.clone() });
             let answer =
                 timeout_at(give_up.into(), self.read_at(snapshot.node, &again, false, give_up)).await;
             match answer.map_err(|_| out_of_time())? {
-                Ok(answer) if answer.0.version == Some(version) => return Ok(answer),
+                Ok(answer) if !answer.0.is_other_state => return Ok(answer),
                 Err(AttemptError::Refused(rejected)) => {
                     return Err(self.refusal_by(snapshot.node, rejected, false));
                 }
@@ -176,15 +191,16 @@ impl Router {
                 _ => {}
             }
         }
-        let (reply, kept) = match self.read(request, give_up).await {
-            Err(Error::Deadline { .. }) => return Err(out_of_time()),
-            answer => answer?,
-        };
-        if reply.version == Some(version) {
-            return Ok((reply, kept));
+        if has_changed {
+            return Err(failure);
         }
-        kept.into_iter().for_each(|snapshot| self.drop_snapshot(snapshot));
-        Err(failure)
+        match self.read(request, give_up).await {
+            Ok((Reply { is_other_state: true, .. }, _)) => Err(failure),
+            // The earlier batches are too long to be read again in one request.
+            Err(Error::Invalid(_)) => Err(failure),
+            Err(Error::Deadline { .. }) => Err(out_of_time()),
+            answer => answer,
+        }
     }
 
     /// Has a transaction decided. It may be dropped at any time, after which the transaction may still commit.

@@ -87,7 +87,7 @@ async fn the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_the_group_is_unchanged() {
+async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_its_results_are_unchanged() {
     let running = Running::start(|_| {}).await;
     let (first, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
     rewrite(&other, 1).await;
@@ -110,6 +110,33 @@ async fn a_query_that_has_lost_its_snapshot_goes_on_only_while_the_group_is_unch
     expired[10..34].fill(0);
     let expired = Bytes::from(expired);
     assert_eq!(code(patiently(async || batch(&other, Strong, &expired, None).await).await), Code::Aborted);
+}
+
+/// Programs store the cursor of an unfinished batch, and start a new query from it, at once or after days.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_unchanged() {
+    let running = Running::start(|_| {}).await;
+    let (first, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
+    rewrite(&first, 1).await;
+    let cursor =
+        patiently(async || batch(&first, Strong, &Bytes::new(), None).await).await.unwrap().end_cursor;
+    write(&first, [put("ada/1500", value(ValueType::IntegerValue(2)))]).await;
+
+    let mut expired = cursor.to_vec();
+    expired[10..34].fill(0);
+    let expired = Bytes::from(expired);
+    let next = patiently(async || batch(&other, Strong, &expired, None).await).await.unwrap();
+    assert_eq!(editions(&next), [1, 2].into());
+
+    // The snapshot answers if the present state is slow to, as it may be on a busy machine.
+    for _ in 0..20 {
+        if editions(&patiently(async || batch(&first, Strong, &cursor, None).await).await.unwrap())
+            .contains(&2)
+        {
+            return;
+        }
+    }
+    panic!("a new query from the cursor lacks an acknowledged write");
 }
 
 #[tokio::test(flavor = "multi_thread")]
