@@ -32,13 +32,14 @@ a batch that has only skipped up to an end cursor returns that cursor as its own
 An independent review found that this served stored cursors worse than it had to. Python's `next_page_token` gave a new query that lacked a message which had just been appended, and once the snapshot was gone,
 any write to the group meant `ABORTED`. So did the loss of the snapshot's node. Now the cursor also holds the query's start and a hash of its results so far (`Past`). A replica with another version reads that range again.
 If the hash is the same, all the batches are true of its state, and the query goes on there. A current query without a limit tries that first, after each of its first four batches.
+And a full batch now looks for one more result before it says `NOT_FINISHED`, so that the cursor which a Go program has after the last result is a plain one, unless a long scan has paused.
 
 Two cases remain that no node can tell from others: [414](bug-414-ndb-hides-a-whole-batch.md) and [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md).
 
 ## The test
 
 `the_batches_of_a_query_show_one_state_at_whichever_nodes_they_are_asked_for` and `a_query_that_has_lost_its_snapshot_goes_on_only_while_its_results_are_unchanged`.
-`a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_unchanged` and `a_query_goes_on_in_a_later_state_exactly_if_that_has_the_same_results_so_far` are the review's.
+`a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_unchanged`, `a_full_batch_that_has_the_last_result_is_finished` and `a_query_goes_on_in_a_later_state_exactly_if_that_has_the_same_results_so_far` are the review's.
 `tests/clients` does the same with all four clients, and `check/` has the trial `long-reads`.
 
 ## The cost

@@ -6,7 +6,8 @@ Go's `Iterator.Cursor` after a batch's last result, and Python's `next_page_toke
 the same request as that of an iterator which has paused, and a pause may have any length. The new query should see the present state. The iterator must see one state.
 
 Where the results before the cursor are unchanged, the present state is right for both, and the node uses it: always once the snapshot is gone, and before that for the cursors of the first four batches. Where they have changed, no answer is right for both.
-The node then answers from the snapshot, which is stale for the new query, and after that with `ABORTED`.
+The node then answers from the snapshot, which is stale for the new query, and after that with `ABORTED`. For the same reason, a new query that names no end
+[stops at the old query's](bug-303-a-query-runs-past-its-end-cursor.md).
 
 Making the cursor a plain position at some age would silently show a slow iterator two states, and we prefer the error. The program can avoid it, by giving its new query any limit.
 

@@ -151,7 +151,13 @@ impl Listing {
             None => (&self.query.start, 0, 0),
         };
         if most > 0 {
-            paused = searcher.batch(&self.query, most, &mut |hit| {
+            // A full batch looks for one more result. If it were followed by an empty one, the Go client would give its
+            // program this batch's cursor as the query's last, which programs keep, and which should be only a position.
+            paused = searcher.batch(&self.query, self.needs().min(most + 1), &mut |hit| {
+                if seen == most || batch.len() >= full {
+                    is_full = true;
+                    return Ok(ControlFlow::Break(()));
+                }
                 if seen >= self.offset {
                     let result = match self.shape {
                         Shape::Whole(None) => Cow::Borrowed(hit.row),
@@ -172,11 +178,10 @@ impl Listing {
                 edge.at.truncate(0);
                 edge.at.append(hit.identity);
                 edge.past = true;
-                is_full = batch.len() >= full;
-                Ok(continue_if(seen < most && !is_full))
+                Ok(continue_if(seen < self.needs()))
             })?;
         }
-        let stopped = seen == most || is_full || paused.is_some();
+        let stopped = seen == self.needs() || is_full || paused.is_some();
         let edge = paused.unwrap_or(edge);
         let more = match stopped {
             true if seen == self.needs() => More::MoreResultsAfterLimit,

@@ -253,3 +253,17 @@ fn known_issue_415_a_stored_cursor_is_a_position_although_the_results_before_it_
     let reply = replica.read(&listing(&pb::Query { start_cursor, ..messages() }).in_one_state());
     assert!(!reply.is_other_state, "known issue 415: the new query is taken for the rest of the old one");
 }
+
+/// After an empty last batch, the Go client would leave its program with the cursor of the unfinished one before it.
+/// Programs keep that last cursor, to ask later what has been added.
+#[test]
+fn a_full_batch_that_has_the_last_result_is_finished() {
+    for order in ["__key__", "-time"] {
+        let more =
+            |count| mailbox("", count).batch(&query("User/ada", "Message", vec![], &[order])).more_results();
+        assert_eq!([1000, 1001].map(more), [More::NoMoreResults, More::NotFinished]);
+    }
+    let more =
+        |count| bodies(count, "b", 900_000).0.batch(&query("User/ada", "Body", vec![], &[])).more_results();
+    assert_eq!([3, 4].map(more), [More::NoMoreResults, More::NotFinished]);
+}
