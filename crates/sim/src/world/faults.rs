@@ -84,7 +84,7 @@ pub enum Fault {
     /// write.
     Destroy(Nodes),
     /// Puts each node's backup in the place of its disk, however many are lost already. There must be a proof of
-    /// that: the machine has not been rebooted since the backup, or the node has been in good standing under a later
+    /// that: the machine has not been rebooted since the backup, or a peer has seen the node serve under a later
     /// incarnation. Its power cannot fail until it has saved the proof.
     RollBack(Nodes),
     /// An operator accepts, at these nodes, the loss that keeps their replicas from recovering. The checks
@@ -117,7 +117,9 @@ impl World {
             Fault::Restore(node) => self.machines[node.index()].backup.is_some() && self.can_lose_disk(node),
             Fault::RollBack(nodes) => nodes.iter().all(|node| {
                 let Machine { backup, has_rebooted, .. } = &self.machines[node.index()];
-                backup.as_ref().is_some_and(|backup| !has_rebooted || self.has_served_since(node, backup))
+                backup
+                    .as_ref()
+                    .is_some_and(|backup| !has_rebooted || self.has_served_since(node, backup, !nodes))
             }),
             // Three old disks that nothing proves to be old are outside the model.
             Fault::PowerOff(nodes) => nodes.iter().all(|node| {

@@ -176,12 +176,13 @@ impl World {
         }
     }
 
-    /// Whether the node has been in good standing under later incarnations than this disk knows of.
-    pub(super) fn has_served_since(&self, node: Node, disk: &Image) -> bool {
+    /// Whether one of the `peers` has saved that the node was in good standing under a later incarnation than this disk knows of.
+    pub(super) fn has_served_since(&self, node: Node, disk: &Image, peers: Nodes) -> bool {
         disk.replicas.iter().all(|(shard, record)| {
-            let placement = &self.placements[usize::from(shard.0)][node.region().index()];
-            let known = record.table[node.region().index()].map(|holder| holder.incarnation);
-            placement.last_holder == node && known < Some(placement.incarnation)
+            let saved =
+                peers.iter().filter_map(|peer| self.machines[peer.index()].drive.durable.replicas.get(shard));
+            let served = saved.filter_map(|peer| peer.served[node.region().index()]).max();
+            served.filter(|holder| holder.node == node.id()) > record.served[node.region().index()]
         })
     }
 
