@@ -298,10 +298,15 @@ pub enum Record {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     /// A random name for the disk's present history. It is drawn anew whenever a node starts without proof
-    /// that its disk is fresh.
+    /// that its disk is fresh. Its lowest bit is set from the first batch that puts a replica in good standing.
     pub life: u64,
     /// The number of the last batch.
     pub seq: Seq,
+}
+
+impl Stamp {
+    /// The bit of a life in which the node may have voted.
+    pub const HAS_SERVED: u64 = 1;
 }
 
 /// Records that must become durable together.

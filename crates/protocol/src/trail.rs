@@ -60,14 +60,21 @@ impl Trail {
         }
     }
 
-    /// Whether a disk with this stamp lacks writes that this node has synced. A disk that was only unmounted
-    /// for a time does not. Nor is a store accused that has no life yet, because it is new or has been restored.
+    /// Whether a disk with this stamp lacks writes that this node has synced. A disk that was only unmounted for a time
+    /// does not, unless the node has served from another meanwhile. Nor is a store accused that has no life yet, because
+    /// it is new or has been restored.
     /// Script: recovery/a_second_start_does_not_erase_the_proof
     pub fn proves_old(&self, disk: Stamp) -> bool {
         let earlier = self.earlier.iter().filter(|_| !Rule::ProofOutlastsAStart.is_off());
-        let end = self.last.iter().chain(earlier).filter(|it| it.life == disk.life).map(|it| it.seq).max();
-        let floor = Some(self.floor).filter(|_| !Rule::ProofOutlastsAStart.is_off());
-        disk.life != 0 && end.or(floor).is_some_and(|end| disk.seq < end)
+        let mut since = earlier.chain(&self.last).skip_while(|it| it.life != disk.life).peekable();
+        let is_old = match since.peek() {
+            None => disk.seq < self.floor && !Rule::ProofOutlastsAStart.is_off(),
+            Some(_) => since.any(|it| match it.life == disk.life {
+                true => disk.seq < it.seq,
+                false => it.life & Stamp::HAS_SERVED != 0,
+            }),
+        };
+        is_old && disk.life != 0
     }
 }
 
@@ -75,8 +82,9 @@ impl Trail {
 mod tests {
     use super::*;
 
+    /// The stamp of a life in which the node has not served.
     fn stamp(life: u64, seq: u64) -> Stamp {
-        Stamp { life, seq: Seq(seq) }
+        Stamp { life: life << 1, seq: Seq(seq) }
     }
 
     /// A process starts on the disk, and takes it to the second stamp.
@@ -104,6 +112,16 @@ mod tests {
         run(&mut trail, stamp(2, 100), stamp(3, 110));
         assert!(trail.proves_old(stamp(2, 100)) && trail.proves_old(stamp(1, 40)));
         assert!(!trail.proves_old(stamp(4, 130)), "the folder has served on another machine, and is back");
+    }
+
+    #[test]
+    fn the_latest_disk_is_old_once_the_node_has_served_from_another() {
+        let mut trail = Trail::default();
+        run(&mut trail, stamp(0, 0), stamp(1, 100));
+        run(&mut trail, stamp(0, 0), stamp(2, 10));
+        let served = Stamp { life: stamp(2, 11).life | Stamp::HAS_SERVED, seq: Seq(11) };
+        trail.raise(served);
+        assert!(trail.proves_old(stamp(1, 100)) && !trail.proves_old(served));
     }
 
     #[test]

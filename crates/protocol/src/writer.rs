@@ -53,6 +53,11 @@ impl Writer {
         }
     }
 
+    /// The open batch puts a replica in good standing, which the freshness counter is to know.
+    pub fn note_good_standing(&mut self) {
+        self.life |= Stamp::HAS_SERVED;
+    }
+
     pub fn open(&self) -> Seq {
         self.open
     }

@@ -21,8 +21,8 @@ pub struct Log {
     pub head: Head,
     /// When the newest of the writes in `rows` was sent.
     newest_sent: Micros,
-    /// The acknowledged writes that the last salvage could give up, each with the slot that it had.
-    given_up: Vec<(Slot, Write)>,
+    /// The acknowledged writes that the last salvage could give up, each with the time of its acknowledgement.
+    given_up: Vec<(Write, Micros)>,
 }
 
 impl Log {
@@ -30,11 +30,11 @@ impl Log {
         Slot(self.entries.len() as u64)
     }
 
-    /// A write that a salvage could give up may come back, but only after all that were before it.
-    fn check_order(&self, write: Write) {
-        let Some(&(slot, _)) = self.given_up.iter().find(|(_, it)| *it == write) else { return };
-        let mut earlier = self.given_up.iter().filter(|(it, _)| *it < slot);
-        if let Some((_, missing)) = earlier.find(|(_, it)| self.rows.outcome(*it).is_none()) {
+    /// A write that a salvage could give up may come back, but only after all that were acknowledged before it was sent.
+    fn check_order(&self, write: Write, sent: Micros) {
+        let is_given_up = self.given_up.iter().any(|(it, _)| *it == write);
+        let mut earlier = self.given_up.iter().filter(|&&(it, at)| is_given_up && it != write && at <= sent);
+        if let Some((missing, _)) = earlier.find(|(it, _)| self.rows.outcome(*it).is_none()) {
             panic!("gap: the salvage has kept {write} without {missing}");
         }
     }
@@ -60,7 +60,8 @@ pub struct Oracle {
     lives: FxHashMap<u64, Range<Micros>>,
     applied_copies: FxHashSet<u64>,
     refused_copies: FxHashSet<u64>,
-    acknowledged: FxHashSet<u32>,
+    /// When each write was first acknowledged.
+    acknowledged: FxHashMap<u32, Micros>,
 }
 
 impl Oracle {
@@ -112,7 +113,7 @@ impl Oracle {
                     );
                     log.newest_sent = log.newest_sent.max(life.start);
                 }
-                log.check_order(write);
+                log.check_order(write, self.lives[&copy].start);
                 log.rows.apply(slot, txn);
             }
             log.head = log.head.after(entry);
@@ -146,13 +147,14 @@ impl Oracle {
         let log = self.logs.entry(group).or_default();
         log.entries.truncate(kept.0 as usize);
         log.head = log.entries.iter().fold(Head::default(), |head, (entry, _)| head.after(entry));
-        log.given_up = log.rows.0.split_off(log.rows.as_of(kept).len());
-        log.given_up.retain(|(_, write)| self.acknowledged.contains(&write.value));
+        let rest = log.rows.0.split_off(log.rows.as_of(kept).len()).into_iter();
+        log.given_up =
+            rest.filter_map(|(_, write)| Some((write, *self.acknowledged.get(&write.value)?))).collect();
         self.leaders.remove(&group);
     }
 
-    pub fn acknowledged(&mut self, node: Node, group: GroupId, write: Write, outcome: &Bytes) {
-        self.acknowledged.insert(write.value);
+    pub fn acknowledged(&mut self, node: Node, group: GroupId, write: Write, outcome: &Bytes, now: Micros) {
+        self.acknowledged.entry(write.value).or_insert(now);
         let logged = self.logs.get(&group).and_then(|log| log.rows.outcome(write));
         assert!(logged.as_ref() == Some(outcome), "outcome: {node} gave {write} one that is not the log's");
     }

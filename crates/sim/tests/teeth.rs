@@ -46,7 +46,7 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", LOST),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
-        ObsoleteDiskStaysOut => ("recovery/two_salvages_with_one_number_do_not_mix", LOST),
+        ObsoleteDiskStaysOut => ("recovery/a_lost_disk_does_not_bring_back_what_was_given_up", LOST),
         LostDiskEndsEnlistment => {
             ("recovery/a_survivor_that_meets_a_lost_disk_first_stays_out", Some("agreement"))
         }

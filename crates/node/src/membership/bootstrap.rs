@@ -109,7 +109,7 @@ pub fn found_replicas(
                     .push((shard, ReplicaRecord { has_lost_writes, ..ReplicaRecord::founding(holders) }));
             }
         }
-        saved.stamp = Stamp { life: rand::random(), ..Stamp::default() };
+        saved.stamp = Stamp { life: rand::random::<u64>() | Stamp::HAS_SERVED, ..Stamp::default() };
         saved.counter = (*enlisted == ticket).then_some(saved.stamp);
         let records = saved
             .replicas

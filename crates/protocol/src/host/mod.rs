@@ -24,7 +24,7 @@ use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
     Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
     LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard,
-    ShardMessage, Slot, Stop, Ticket, Txn,
+    ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -69,7 +69,11 @@ impl Host {
         // Script: recovery/three_disks_that_are_proved_old_wait_for_a_salvage
         let has_lost_writes = !is_fresh && saved.is_old && !Rule::ProvedOldCountsAsLost.is_off();
         // The new life reaches the disk, and so the counter, only together with the replicas' new status.
-        let life = if is_fresh && saved.stamp.life != 0 { saved.stamp.life } else { random.draw() };
+        let life = match is_fresh {
+            true if saved.stamp.life != 0 => saved.stamp.life,
+            true => random.draw() | Stamp::HAS_SERVED,
+            false => random.draw() & !Stamp::HAS_SERVED,
+        };
         let env = Env {
             now,
             started: now,

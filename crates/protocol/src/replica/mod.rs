@@ -49,6 +49,8 @@ pub(crate) struct Replica {
     enlisted: Vec<u64>,
     /// The lives that the peers had when this process last enlisted.
     enlisted_among: Vec<u64>,
+    /// Until this write is durable, the disk may pass for part of a salvage that it has left.
+    fetches_after: Seq,
     /// As in [`ReplicaRecord::farewell`].
     farewell: Option<Farewell>,
     /// As in [`Claim::witnessed`].
@@ -101,6 +103,7 @@ impl Replica {
             salvage: record.salvage,
             enlisted: record.enlisted,
             enlisted_among: Vec::new(),
+            fetches_after: Seq::default(),
             farewell: record.farewell,
             witnessed: [None; REGIONS],
             is_obsolete: false,
@@ -170,6 +173,9 @@ impl Replica {
 
     /// The nodes that may have released entries, the likeliest to answer soon first.
     pub fn sources(&self, env: &Env) -> Vec<NodeId> {
+        if env.writer.synced() < self.fetches_after {
+            return Vec::new();
+        }
         let claims = self.claims.iter().filter(|&(&node, claim)| {
             claim.status != ReplicaStatus::Superseded || self.is_predecessor(node, claim)
         });

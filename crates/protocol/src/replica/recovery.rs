@@ -235,6 +235,7 @@ impl Replica {
         let ends = (recovery.is_ending() && !was_ending).then_some(recovery.token);
         self.recovery = Some(recovery);
         if let Some(token) = ends {
+            env.writer.note_good_standing();
             self.save(env);
             env.writer.after_sync(AfterSync::Reinstate(self.shard, token));
         }

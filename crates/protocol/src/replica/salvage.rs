@@ -108,12 +108,16 @@ impl Replica {
     /// replica is about to take in. Such a salvage has either failed, or has ended without this replica's knowledge.
     /// Script: recovery/a_survivor_that_meets_a_lost_disk_first_stays_out
     pub(super) fn review_enlistment(&mut self, env: &mut Env, peer: NodeId, claim: &Claim) {
+        if claim.table == [None; REGIONS] && !self.enlisted.is_empty() {
+            // The disk has just been emptied.
+            return self.enlisted_among.push(claim.life);
+        }
         let is_another_disk = self.holder(peer.region) == Some(peer)
-            && claim.status != ReplicaStatus::Recovering { blank: true }
             && !self.enlisted_among.contains(&claim.life)
             && !Rule::LostDiskEndsEnlistment.is_off();
         if is_another_disk && self.enlisted.extract_if(.., |name| !claim.enlisted.contains(name)).count() > 0
         {
+            self.fetches_after = env.writer.open();
             self.save(env);
         }
     }

@@ -95,7 +95,7 @@ impl World {
                 self.oracle.read(node, group, keys, floor, self.disk(node).applied(group));
             }
             (Ask::Commit(write, _), Answer::Decided(outcome)) => {
-                self.oracle.acknowledged(node, group, write, outcome)
+                self.oracle.acknowledged(node, group, write, outcome, self.agenda.now)
             }
             (Ask::Commit(write, _), Answer::Shed | Answer::Elsewhere) => self.oracle.refused(write, ticket.0),
             (_, Answer::Elsewhere | Answer::Shed | Answer::Unavailable { .. }) => {}

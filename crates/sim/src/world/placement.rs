@@ -3,8 +3,8 @@
 use std::fmt::Debug;
 
 use quorate_protocol::{
-    GroupId, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId, ReplicaRecord,
-    ReplicaStatus, Shard, Slot, Table,
+    GroupId, Handover, Holder, Incarnation, MAJORITY, Mandate, NodeId, REGIONS, Record, RegionId,
+    ReplicaRecord, ReplicaStatus, Shard, Slot, Table,
 };
 
 use super::{Cue, World};
@@ -335,7 +335,10 @@ impl World {
     /// Forgets what only the shard's lost disks had: entries, ballots and incarnations.
     pub(super) fn give_up(&mut self, shard: Shard) {
         let is_left = |&node: &Node| {
-            self.host(node).and_then(|host| host.replica(shard)).is_some_and(|replica| !replica.is_obsolete)
+            self.host(node).and_then(|host| host.replica(shard)).is_some_and(|replica| {
+                let has_votes = replica.handover.is_some_and(Handover::has_votes);
+                !replica.is_obsolete && (has_votes || replica.status != ReplicaStatus::Superseded)
+            })
         };
         let left: Nodes = self.awake().iter().filter(is_left).collect();
         for group in Vec::from_iter(self.oracle.logs.keys().copied().filter(|&it| self.shard_of(it) == shard))
