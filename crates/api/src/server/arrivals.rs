@@ -133,6 +133,14 @@ impl Arrivals {
         }
     }
 
+    /// A connection that cannot get rid of its answers does not read, however often it is woken.
+    fn note_write<T>(&self, socket: &TcpStream, written: Poll<T>) -> Poll<T> {
+        if written.is_pending() && ioctl_fionread(socket) != Ok(0) {
+            self.state.lock().is_behind = true;
+        }
+        written
+    }
+
     fn note_empty(&self) {
         let state = &mut *self.state.lock();
         (state.is_behind, state.mark) = (false, None);
@@ -163,7 +171,8 @@ impl AsyncRead for Watched {
 
 impl AsyncWrite for Watched {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
+        self.arrivals.note_write(&self.socket, written)
     }
 
     fn poll_write_vectored(
@@ -171,7 +180,8 @@ impl AsyncWrite for Watched {
         cx: &mut Context<'_>,
         pieces: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, pieces)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, pieces);
+        self.arrivals.note_write(&self.socket, written)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -184,5 +194,31 @@ impl AsyncWrite for Watched {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_ages_while_its_connection_is_clogged_with_answers() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        let arrivals = Arrivals::new(&socket, uptime());
+        client.write_all(b"a request").await.unwrap();
+        socket.peek(&mut [0]).await.unwrap();
+
+        arrivals.begin_round();
+        let mut watched = Watched { socket, arrivals: arrivals.clone() };
+        while watched.write_all(&[0; 1 << 16]).now_or_never().is_some() {}
+        tokio::time::sleep(UNNOTICED).await;
+        arrivals.begin_round();
+        assert!(arrivals.waited().is_some());
     }
 }

@@ -217,7 +217,10 @@ async fn a_transaction_whose_home_is_dark_can_be_rolled_back_anywhere() {
     running.demo.inject(Fault::Heal).await.unwrap();
     running.demo.ready(Duration::from_secs(60)).await.unwrap();
     for transaction in [idle, read, reading] {
-        assert_eq!(code(home.commit(Some(transaction), &[add("counter", 1)]).await), Code::Aborted);
+        // The Rollback that was passed to the home may have waited in the dark link, and have reached it since.
+        let refusal = home.commit(Some(transaction), &[add("counter", 1)]).await.unwrap_err();
+        let is_told = refusal.code() == Code::InvalidArgument && refusal.message().contains("rolled back");
+        assert!(refusal.code() == Code::Aborted || is_told, "{refusal:?}");
     }
 }
 
