@@ -14,4 +14,7 @@ read, the store counts as a failing disk and not as a damaged one.
 **The test.** `a_group_that_can_be_read_again_makes_up_for_the_entries_that_it_passed_over`, `a_block_that_the_disk_fails_to_read_is_kept_until_its_groups_have_been_repaired`,
 `a_disk_that_fails_all_reads_for_a_while_keeps_its_store`, and with real nodes `the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again`.
 
+**A gap in the fix.** An independent review found that the log gave up a group's entries as soon as its mark was gone, although only the next checkpoint makes the mending durable. A crash before then
+brought back a mark that could never be taken back again. The entries are now spared until that checkpoint (`a_group_that_has_been_mended_is_mended_again_after_a_crash_however_full_the_log_is`).
+
 **The cost.** A group that stays damaged is read twice a minute, within a quarter of the scrubber's time. A copy that has made up for entries counts as an installed one when replicas compare their histories.

@@ -34,14 +34,14 @@ use crate::{Result, diverged};
 /// written to the store.
 pub fn take(parts: &Parts) -> Result<()> {
     let (engine, mut saved_metadata) = (&parts.engine, parts.checkpointing.lock());
-    let (cut, frozen, bytes) = engine.write(|| {
+    let (cut, frozen, bytes, cuts) = engine.write(|| {
         parts.log.sync_at_cut(|close_frame| {
             let mut memories = Vec::from_iter(parts.memories());
             let (cut, bytes) = (close_frame(), parts.usage.note_cut());
             parts.last_cut.store(cut.position, SeqCst);
             let frozen: Vec<(Arc<ChangeSet>, Metadata)> =
                 memories.iter_mut().map(|memory| (memory.freeze(), memory.metadata.clone())).collect();
-            (cut, frozen, bytes)
+            (cut, frozen, bytes, memories[0].cuts)
         })
     })?;
 
@@ -79,6 +79,7 @@ pub fn take(parts: &Parts) -> Result<()> {
     drop(retired);
 
     engine.write(|| engine.flush_through(cut))?;
+    parts.mended.lock().retain(|_, cuts_before| *cuts_before >= cuts);
     parts.log.segments.retire_before(cut.position);
     parts.forgotten.lock().extend(forgotten);
     parts.maintenance.ring();

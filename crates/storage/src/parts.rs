@@ -1,6 +1,6 @@
 //! What the parts of an open store share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
@@ -57,6 +57,9 @@ pub struct Parts {
     pub retired: Mutex<Retired>,
     /// Shards whose space has yet to be freed. After a crash, ordinary compaction gets to it.
     pub forgotten: Mutex<BTreeSet<Shard>>,
+    /// The groups whose marks of damage have been taken back since the last durable checkpoint, and which a crash would
+    /// bring back. Each comes with the number of cuts that there had been by then.
+    pub mended: Mutex<BTreeMap<GroupId, u64>>,
     pub exports: Exports,
     pub indexer: Indexer,
     /// Wakes the maintenance thread.
@@ -89,6 +92,7 @@ impl Parts {
             replayed_bytes: limits.replayed_bytes.into(),
             retired: Mutex::default(),
             forgotten: Mutex::default(),
+            mended: Mutex::default(),
             exports: Exports::default(),
             indexer: Indexer::default(),
             maintenance: Alarm::default(),

@@ -4,7 +4,8 @@
 //! So each marked group is read again from time to time. If all that is beneath its mark can be read, the entries
 //! that it has passed over since are executed there, and the mark goes.
 //!
-//! None of this is logged. A crash brings the mark back, and the replay passes over the later entries too.
+//! None of this is logged. A crash brings the mark back, and the replay passes over the later entries too. So the
+//! group's entries are spared until the next checkpoint, as if it were still damaged.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -96,7 +97,9 @@ fn take_step(parts: &Parts, group: GroupId) -> Result<bool> {
         (record.state.pointers, record.state.last_entry) = (marked.pointers, marked.last_entry);
     }
     let write = GroupWrite { record: Some(record), ..GroupWrite::default() };
-    lock.commit(write, (Class::Ordinary, Duration::ZERO), false, |_, _| {})?;
+    lock.commit(write, (Class::Ordinary, Duration::ZERO), false, |memory, _| {
+        parts.mended.lock().insert(group, memory.cuts);
+    })?;
     tracing::warn!(%group, "this node's copy of a group can be read again, and no longer counts as damaged");
     parts.indexer.want(parts, group, None);
     Ok(true)

@@ -222,6 +222,8 @@ impl Reader<'_> {
         if let Some(max_skipped) = max_skipped {
             options.set_max_skippable_internal_keys(max_skipped as u64);
         }
+        // Each record has a prefix of its own, so a filter could only say whether the first one is there.
+        options.set_total_order_seek(family == Family::Records);
         options.set_iterate_lower_bound(span.start.as_slice());
         options.set_iterate_upper_bound(span.end.as_slice());
         let mut cursor = self.engine.db.raw_iterator_cf_opt(self.engine.family(family), options);

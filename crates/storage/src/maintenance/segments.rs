@@ -40,7 +40,8 @@ impl Maintenance {
         let needed_from = self.parts.exports.needed_from().unwrap_or(u64::MAX);
         // A damaged group's log is all that this node can give a peer that is behind. And after a long power cut, the
         // peers need entries that are old by then, for groups whose damage may not have been found yet.
-        let may_expire = || self.opened.elapsed() > most_age && mark::count(&self.parts) == 0;
+        let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
+        let may_expire = || self.opened.elapsed() > most_age && is_sound();
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
             match oldest.end > needed_from {
                 true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),

@@ -24,10 +24,12 @@ struct Found {
 }
 
 impl Spared {
-    /// The starts of the segments that hold anything of a group that is damaged now.
+    /// The starts of the segments that hold anything of a group that is damaged now, or would be after a crash.
     pub fn segments(&mut self, parts: &Parts) -> Result<BTreeSet<u64>> {
         let mut damaged = BTreeSet::<GroupId>::new();
         parts.memories().for_each(|memory| damaged.extend(memory.metadata.damaged.keys()));
+        // A group that is being mended joins these before it leaves the others.
+        damaged.extend(parts.mended.lock().keys());
         self.0.retain(|group, _| damaged.contains(group));
         for group in damaged {
             let (state, found) = (load::state(parts, group, Reach::Disk)?, self.0.entry(group).or_default());

@@ -4,7 +4,7 @@
 //! each later slot, and the newest rows that can be read. If those rows are behind the head, they go beneath a mark
 //! of damage, and the store [brings them forward](crate::damage) once it is opened, if any log still had the entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use quorate_protocol::{AcceptorState, Entry, GroupId, Head, Shard, Slot, Stop};
 
 use super::Restored;
 use super::source::Source;
-use crate::engine::layout::State;
+use crate::engine::layout::{self, Family, State};
 use crate::group::lock::{GroupLock, GroupWrite};
 use crate::group::record::{ALL_KEYS, GroupRecord};
 use crate::group::{apply, load, scan};
@@ -33,7 +33,8 @@ const MAX_HALVINGS: u32 = 10;
 #[derive(Clone, Copy)]
 struct Listed<'a> {
     source: &'a Source,
-    acceptor_state: AcceptorState,
+    /// `None` if it cannot be read.
+    acceptor_state: Option<AcceptorState>,
     head: Head,
 }
 
@@ -48,7 +49,7 @@ pub(super) fn merge_shard(
     let (mut groups, mut is_complete) = (BTreeMap::<GroupId, Vec<Listed>>::new(), true);
     for &source in sources {
         let mut listed = BTreeMap::new();
-        if let Err(error) = list(source, first, last, MAX_HALVINGS, &mut listed) {
+        if let Err(error) = list(source, first, last, &mut listed) {
             restored.losses.push(format!(
                 "some groups of shard {} in {}: {}",
                 shard.0,
@@ -62,15 +63,7 @@ pub(super) fn merge_shard(
             restored.losses.push(format!("the newest writes of group {group}: {}", error.cause()));
             is_complete = false;
         }
-        // The record of a group's promise may have been in such a gap, and its votes not.
-        for &group in
-            source.parts.memory_of(first).metadata.votes.keys().filter(|it| (first..=last).contains(it))
-        {
-            listed.entry(group).or_default();
-        }
-        for (group, (acceptor_state, head)) in listed {
-            groups.entry(group).or_default().push(Listed { source, acceptor_state, head });
-        }
+        listed.into_iter().for_each(|(group, copy)| groups.entry(group).or_default().push(copy));
     }
     for (group, copies) in groups {
         match merge_rows(group, &copies, output)? {
@@ -83,17 +76,57 @@ pub(super) fn merge_shard(
 }
 
 /// Lists as many of the groups from `first` to `last` as can be read. It fails if that may not be all.
-fn list(
-    source: &Source,
+fn list<'a>(
+    source: &'a Source,
+    first: GroupId,
+    last: GroupId,
+    listed: &mut BTreeMap<GroupId, Listed<'a>>,
+) -> Result<()> {
+    let scanned = search(first, last, MAX_HALVINGS, &mut |first, last| {
+        scan::scan(&source.parts, first, last, &mut |group, acceptor_state, head| {
+            listed.insert(group, Listed { source, acceptor_state: Some(acceptor_state), head });
+            ControlFlow::Continue(())
+        })
+    });
+    let memory = source.parts.memory_of(first);
+    // The record of a group's promise may have been in a gap of the log, and its votes not.
+    let mut others = BTreeSet::from_iter(memory.metadata.votes.keys().copied());
+    let tables = memory.tables.clone();
+    if scanned.is_err() {
+        // One bad block among the heads can span all groups, and each of them has its head in its record too.
+        others.extend(memory.metadata.damaged.keys());
+        others
+            .extend(memory.change_sets().flat_map(|set| set.shards.values()).flat_map(|it| it.groups.keys()));
+    }
+    drop(memory);
+    let reader = tables.within(Reach::Sweep);
+    if scanned.is_err() {
+        let _has_failed_anyway = search(first, last, MAX_HALVINGS, &mut |first, last| {
+            reader.each(Family::Records, layout::group_span(first, last), |key, _| {
+                others.insert(GroupId(layout::field(key, 0)?));
+                Ok(())
+            })
+        });
+    }
+    for &group in others.range(first..=last) {
+        listed.entry(group).or_insert_with(|| {
+            let in_memory = source.parts.memory_of(group).acceptor_state(group);
+            let acceptor_state = in_memory.or_else(|| reader.acceptor_state(group).ok());
+            let head = load::state(&source.parts, group, Reach::Sweep).unwrap_or_default().head;
+            Listed { source, acceptor_state, head }
+        });
+    }
+    scanned
+}
+
+/// Has `scan` go through the groups from `first` to `last`, and if that fails, through ever smaller parts of them.
+fn search(
     first: GroupId,
     last: GroupId,
     halvings: u32,
-    listed: &mut BTreeMap<GroupId, (AcceptorState, Head)>,
+    scan: &mut dyn FnMut(GroupId, GroupId) -> Result<()>,
 ) -> Result<()> {
-    let scanned = scan::scan(&source.parts, first, last, &mut |group, acceptor_state, head| {
-        listed.insert(group, (acceptor_state, head));
-        ControlFlow::Continue(())
-    });
+    let scanned = scan(first, last);
     // An unreadable sector can take the disk seconds each time, so it is not searched as closely.
     let cost = if matches!(&scanned, Err(error) if error.cause().starts_with("Corruption")) { 1 } else { 3 };
     if scanned.is_ok() || halvings < cost {
@@ -101,7 +134,7 @@ fn list(
     }
     let middle = u128::from_be_bytes(first.0).midpoint(u128::from_be_bytes(last.0));
     let halves = [(first, GroupId(middle.to_be_bytes())), (GroupId((middle + 1).to_be_bytes()), last)];
-    let [lower, upper] = halves.map(|(first, last)| list(source, first, last, halvings - cost, listed));
+    let [lower, upper] = halves.map(|(first, last)| search(first, last, halvings - cost, scan));
     lower.and(upper)
 }
 
@@ -207,7 +240,8 @@ fn logged_entries(group: GroupId, copies: &[Listed], reached: Slot, last: Slot) 
 fn merge_votes(group: GroupId, copies: &[Listed], output: &Parts) {
     let applied = copies.iter().map(|copy| copy.head.applied).max().unwrap_or_default();
     let (mut merged, mut new) = (AcceptorState::default(), output.memory_of(group));
-    for Listed { source, acceptor_state, .. } in copies {
+    for Listed { source, acceptor_state: read, .. } in copies {
+        let acceptor_state = read.unwrap_or_default();
         merged.promise = merged.promise.max(acceptor_state.promise);
         merged.highest = merged.highest.max(acceptor_state.highest);
         merged.touched = merged.touched.max(acceptor_state.touched);
@@ -220,8 +254,8 @@ fn merge_votes(group: GroupId, copies: &[Listed], output: &Parts) {
             if vote.slot > applied && is_latest {
                 new.metadata
                     .add_vote(group, LoggedVote { position: Position::default(), vote: vote.clone() });
-                // The acceptor state that went with a vote may have been in a gap.
-                if position.0 >= source.gap_begins {
+                // The acceptor state that went with a vote may have been in a gap, or in a bad block.
+                if read.is_none() || position.0 >= source.gap_begins {
                     (merged.promise, merged.highest) =
                         (merged.promise.max(vote.ballot), merged.highest.max(vote.slot));
                 }

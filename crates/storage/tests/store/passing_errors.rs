@@ -10,7 +10,7 @@ use quorate_storage::{Error, Store};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, length};
 use crate::failing_disk::{Call, Fault};
-use crate::fixture::{Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of};
+use crate::fixture::{CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of};
 
 fn await_mending(pair: &Pair) {
     eventually("no group is damaged", || pair.refused().is_empty() && pair.damaged().is_empty());
@@ -47,6 +47,48 @@ fn a_group_that_can_be_read_again_makes_up_for_the_entries_that_it_passed_over()
         // The replay finds the mark again, and passes over the last entry too.
         await_mending(&pair.restart());
     }
+}
+
+/// Mending is not logged, so until the next checkpoint a crash needs the same entries again.
+#[test]
+fn a_group_that_has_been_mended_is_mended_again_after_a_crash_however_full_the_log_is() {
+    let (disk, peer) = (Fixture::open_with(Fixture::new().close(), &CRAMPED), Fixture::new());
+    let apply = |disk: &Fixture, message, size| {
+        let entry = delivery(1, message, size);
+        peer.apply(1, entry.clone());
+        disk.apply(1, entry);
+    };
+    apply(&disk, 100, LARGE);
+    disk.store.checkpoint().unwrap();
+    let dir = disk.close();
+    let blobs = files(dir.path(), "blob").remove(0);
+    let fault = Fault::bad_sector(&blobs, LARGE as u64 / 2);
+    let disk = Fixture::open_with(dir, &CRAMPED);
+    let is_damaged = |disk: &Fixture| disk.store.damaged_groups(Default::default()).contains(&group(1));
+    assert!(disk.view(1).checksum().is_err());
+    eventually("the group is marked", || is_damaged(&disk));
+    for message in 1..=20 {
+        apply(&disk, message, 10);
+        (1..=10).for_each(|_| disk.apply(2, delivery(2, 1, 20_000)));
+    }
+    disk.store.checkpoint().unwrap();
+    drop(fault);
+    eventually("the group is mended", || !is_damaged(&disk));
+    // The log is trimmed about once a second while the store is in use.
+    for seq in 1..=8 {
+        disk.write(seq, Vec::new());
+        std::thread::sleep(Duration::from_millis(500));
+    }
+
+    let disk = Fixture::open_with(disk.close(), &CRAMPED);
+    assert!(!is_damaged(&disk) || disk.store.entry(group(1), Slot(2)).unwrap().is_some());
+    eventually("the group is mended again", || !is_damaged(&disk));
+    assert_eq!(disk.checksum(1), peer.checksum(1));
+    disk.store.checkpoint().unwrap();
+    eventually("its entries are no longer spared", || {
+        disk.apply(2, delivery(2, 1, 20_000));
+        disk.store.entry(group(1), Slot(2)).unwrap().is_none()
+    });
 }
 
 #[test]

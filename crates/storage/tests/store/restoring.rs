@@ -86,6 +86,26 @@ fn a_restore_reads_on_past_a_gap_in_the_log_and_counts_as_a_disk_that_has_lost_w
     }
 }
 
+/// This is the usual reason for which a store is set aside, and one block of a small table spans all shards.
+#[test]
+fn a_bad_block_among_the_promises_and_heads_costs_a_restore_no_rows_and_no_votes() {
+    let disk = in_good_standing(TempDir::new().unwrap());
+    let voted = delivery(1, 2, 10);
+    (1..=20).for_each(|user| disk.apply(user, delivery(user, 1, LARGE)));
+    disk.write(2, vote_for(1, 2, &voted));
+    disk.store.checkpoint().unwrap();
+    // Only the log has these writes.
+    (15..=25).for_each(|user| disk.apply(user, delivery(user, 2, 10)));
+    let held = Vec::from_iter((1..=25).map(|user| disk.checksum(user)));
+    let dir = disk.close();
+    tables_of(dir.path(), "groups").iter().for_each(|table| flip(table, 100));
+
+    let disk = set_aside_and_restore(dir);
+    assert!(has_lost_writes(&disk));
+    assert_eq!(Vec::from_iter((1..=25).map(|user| disk.checksum(user))), held);
+    assert_eq!(disk.store.load(group(1)).unwrap().votes[0].entry, voted);
+}
+
 #[test]
 fn the_newest_of_several_kept_stores_counts_whichever_is_named_and_however_often() {
     let entries = [1, 2].map(|message| delivery(1, message, 10));
