@@ -8,6 +8,8 @@
 
 This does not stop a program that was written to forge data, maps or commits for such a node. Preventing that would mean that a node which reaches only two others serves nothing, so [security.md](../docs/security.md#if-a-key-was-stolen) still calls for a new authority.
 
+An independent review found two gaps by reading. `replace` looked only at the shards that the retired node still had, although the nodes of any shard can confirm a list, and an old map may give it more. It now looks at every shard (`a_retirement_is_incomplete_while_any_shard_has_too_many_nodes_that_have_not_heard`). And a provisional revocation of a token that hearsay called revoked was stored as final, so a revoked admin token could make the thief's revocations last (`a_revoked_token_cannot_make_a_retired_nodes_revocation_last`).
+
 **The test.** `a_retired_nodes_files_plant_no_token_through_a_node_that_missed_the_retirement` and `a_retired_node_can_neither_grant_nor_revoke_a_token_for_good`.
 
 **The cost.** Making or revoking a token takes one more round trip, and each node then asks five others. A recovery token is good only for vouching until a majority has confirmed the list. The stored list has a new format.

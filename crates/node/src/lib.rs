@@ -36,4 +36,4 @@ pub use quorate_transport::{
     issue_certificate_for_clients,
 };
 pub use router::{Router, WRITE_LIFE};
-pub use start::{control_runtime, listen};
+pub use start::{Provenance, control_runtime, listen};

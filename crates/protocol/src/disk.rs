@@ -340,6 +340,13 @@ pub struct Saved {
     pub stopped: Vec<(GroupId, Stop)>,
 }
 
+impl Saved {
+    /// Whether the freshness counter shows that the disk has lost nothing.
+    pub fn is_fresh(&self) -> bool {
+        self.counter.is_some_and(|counter| counter.life == self.stamp.life && counter.seq <= self.stamp.seq)
+    }
+}
+
 /// A part of a group's state. All pages of one transfer show the same moment.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Page {

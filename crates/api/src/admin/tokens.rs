@@ -145,16 +145,10 @@ async fn revoke(caller: Caller, Json(id): Json<String>) -> Reply<ChangedToken> {
         pass.keeper.spread(Vec::new()).await;
     }
     let (provisional, author, wanted) = (!pass.keeper.compare().await, pass.hash, id.clone());
-    let unproven = pass.keeper.unproven();
+    let (unproven, keeper) = (pass.keeper.unproven(), pass.keeper.clone());
     let spread = publish(&pass, move |book| {
-        let revoke = |token: &Token| match provisional && !token.revoked {
-            true => Token { suspended_by: [author].into(), ..token.clone() },
-            false => token.to_revoked(),
-        };
-        // A hash in a configuration can be made to begin like any other, so every token that matches is revoked.
-        let is_wanted = |token: &&Token| token.hash.has_id(&wanted);
-        let tokens: Vec<Token> = book.tokens().filter(is_wanted).map(revoke).collect();
-        if tokens.is_empty() && unproven.iter().any(|token| is_wanted(&token)) {
+        let tokens = keeper.revocations(&wanted, provisional.then_some(author));
+        if tokens.is_empty() && book.tokens().chain(&unproven).any(|token| token.hash.has_id(&wanted)) {
             // A suspension holds the whole record, and would bring the token into the book if it lapsed.
             return Err((StatusCode::SERVICE_UNAVAILABLE, auth::unconfirmed().message().into()));
         }

@@ -21,7 +21,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use quorate_node::{ClusterMap, Node, Role, Service};
+use quorate_node::{ClusterMap, Node, Provenance, Role, Service};
 use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
@@ -158,22 +158,31 @@ impl Keeper {
     /// Loads the book, and answers the other nodes' questions about it. A node that takes no tokens has
     /// nothing `configured`, and only keeps up with the others, so that tokens can be turned on one node at a time.
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
-        let has_own_disk = node.is_in_good_standing_anywhere().await;
+        let Provenance { unproven_starts, has_bidden_farewell } = node.provenance();
+        let is_in_place = has_bidden_farewell || node.is_in_good_standing_anywhere().await;
         let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
             Some(stored) => postcard::from_bytes(&stored)
                 .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
             None => Ledger::default(),
         };
-        let has_lost_standing = ledger.speaks_for.take_if(|_| !has_own_disk).is_some();
+        let doubts =
+            unproven_starts.abs_diff(std::mem::replace(&mut ledger.unproven_starts, unproven_starts));
+        let lost_standing = ledger.speaks_for.take_if(|_| doubts > 0 || !is_in_place);
         let known = Known::from(ledger);
         let state =
             ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
         let machine_code = format!("{:032x}", rand::random::<u128>());
         let keeper = Arc::new(Keeper { node, configured, state, partners: 0.into(), machine_code });
-        if has_lost_standing {
-            // Otherwise a recovery and a restart would make an old book pass for a good one.
+        if let Some(shards) = lost_standing {
             let keeper = keeper.clone();
-            tokio::spawn(async move { keeper.amend(|_| {}).await });
+            tokio::spawn(async move {
+                // Otherwise a recovery and a restart would make an old book pass for a good one.
+                keeper.amend(|_| {}).await;
+                // The witnesses say nothing about the starts that came before the farewell.
+                if has_bidden_farewell && doubts == 1 {
+                    keeper.await_witnesses(shards).await;
+                }
+            });
         }
         tokio::spawn(follow(keeper.clone()));
         let answering = keeper.clone();
@@ -182,6 +191,17 @@ impl Keeper {
             async move { keeper.answer(from, &question).await.map(|answer| encode(&answer)).unwrap_or_default() }
         });
         Ok(keeper)
+    }
+
+    /// After an orderly reboot the book counts again as soon as the replicas do, which may be with only two peers.
+    async fn await_witnesses(self: &Arc<Self>, shards: BTreeSet<Shard>) {
+        while !self.is_usable() {
+            if self.node.is_borne_out().await {
+                let shards = shards.clone();
+                self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(shards)).await;
+            }
+            tokio::time::sleep(RETRY_EVERY).await;
+        }
     }
 
     fn update(&self, change: impl Fn(&mut State)) {
@@ -213,6 +233,11 @@ impl Keeper {
         let (known, recovery) = (self.known(), self.recovery_token().filter(|token| token.hash == hash));
         let token = known.ledger.heard_of(hash).or(recovery.as_ref())?;
         known.in_force.get(hash).is_none().then(|| token.grant.clone())
+    }
+
+    /// See [`Ledger::revocations`].
+    pub fn revocations(&self, id: &str, suspended_by: Option<Hash>) -> Vec<Token> {
+        self.known().ledger.revocations(id, suspended_by)
     }
 
     fn recovery_token(&self) -> Option<Token> {
@@ -333,9 +358,7 @@ impl Keeper {
         while let Some(answer) = asking.next().await {
             answers.extend(answer);
             // An answer may have brought a newer map, in which an earlier one no longer counts.
-            let now = self.node.map();
-            let partners = now.contacts(question.shard).into_iter().filter(|&node| !now.is_retired(node));
-            tally = Tally::of(partners.filter_map(|node| answers.get(&node).copied()));
+            tally = Tally::of(&self.node.map(), question.shard, &answers);
             if tally.answers >= MAJORITY {
                 self.update(|state| state.compared_at = state.compared_at.max(Some(began)));
             }
@@ -430,15 +453,10 @@ impl Keeper {
         // The order matters when a revocation meets a node that has just claimed a replica. Either the revocation is
         // answered with the map that has the claim, or that node is answered with the book that has the revocation.
         let (has_entered, map, known) = (has_entered(), self.node.map(), self.known());
-        let Ledger { book, speaks_for, .. } = &known.ledger;
-        let holding = match speaks_for {
-            _ if book.is_empty() => Holding::Nothing,
-            Some(shards) if is_in_good_standing && shards.contains(&question.shard) => Holding::Reliable,
-            _ => Holding::Doubtful,
-        };
+        let book = &known.ledger.book;
         Some(Answer {
             tokens: (question.digest != known.digest).then(|| book.tokens().cloned().collect()),
-            holding,
+            holding: Holding::of(&known.ledger, question.shard, is_in_good_standing),
             has_entered,
             map_version: map.version,
             map: (map.version > question.map_version).then(|| map.encode()),
@@ -457,6 +475,17 @@ enum Holding {
     Reliable,
 }
 
+impl Holding {
+    /// What a node answers when it is asked as one of the shard's nodes.
+    fn of(ledger: &Ledger, shard: Shard, is_in_good_standing: bool) -> Holding {
+        match &ledger.speaks_for {
+            _ if ledger.book.is_empty() => Holding::Nothing,
+            Some(shards) if is_in_good_standing && shards.contains(&shard) => Holding::Reliable,
+            _ => Holding::Doubtful,
+        }
+    }
+}
+
 /// How many of the partners answered, by what their books hold.
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -466,7 +495,9 @@ struct Tally {
 }
 
 impl Tally {
-    fn of(holdings: impl Iterator<Item = Holding>) -> Tally {
+    fn of(map: &ClusterMap, shard: Shard, answers: &BTreeMap<NodeId, Holding>) -> Tally {
+        let partners = map.contacts(shard).into_iter().filter(|&node| !map.is_retired(node));
+        let holdings = partners.filter_map(|node| answers.get(&node).copied());
         holdings.fold(Tally::default(), |tally, holding| Tally {
             answers: tally.answers + 1,
             empty: tally.empty + usize::from(holding == Holding::Nothing),
@@ -528,5 +559,24 @@ mod tests {
         assert!(!spread.has_reached_majorities(&map));
         spread.entered_at.insert(target);
         assert!(spread.has_reached_majorities(&map));
+    }
+
+    #[test]
+    fn the_target_of_a_move_confirms_no_list_until_its_own_is_confirmed_under_its_claim() {
+        let mut ledger = Ledger::default();
+        ledger.book.merge(vec![Token::new(Hash::draw().1, "", Grant::EVERYTHING, None)]);
+        ledger.speaks_for = Some([Shard(1)].into());
+        let is_reliable = |shard| Holding::of(&ledger, Shard(shard), true) == Holding::Reliable;
+        assert_eq!([0, 1].map(is_reliable), [false, true]);
+    }
+
+    #[test]
+    fn an_answer_stops_counting_when_a_newer_map_has_moved_that_replica() {
+        let mut map = quorate_cluster::testing::cluster(2, 1);
+        let holders = map.holders(Shard(0));
+        let answers = holders[..MAJORITY].iter().map(|&node| (node, Holding::Reliable)).collect();
+        assert!(Tally::of(&map, Shard(0), &answers).confirms());
+        map.place_mut(Shard(0), holders[0].region).holder = 1;
+        assert!(!Tally::of(&map, Shard(0), &answers).confirms());
     }
 }

@@ -22,9 +22,22 @@ pub struct Ledger {
     /// on every revocation has had to reckon with this node, so it may confirm other books as one of those shards' nodes.
     /// `None` means that the book may lack revocations which this node once acknowledged.
     pub speaks_for: Option<BTreeSet<Shard>>,
+    /// How many of the node's [unproven starts](quorate_node::Provenance) `speaks_for` takes into account.
+    pub unproven_starts: u64,
 }
 
 impl Ledger {
+    /// The records that revoke every token in the book with that id, or only suspend them in an author's name. Hearsay
+    /// has no part in this, since it would enter the book with them.
+    pub fn revocations(&self, id: &str, suspended_by: Option<Hash>) -> Vec<Token> {
+        let revoke = |token: &Token| match suspended_by.filter(|_| !token.revoked) {
+            Some(author) => Token { suspended_by: [author].into(), ..token.clone() },
+            None => token.to_revoked(),
+        };
+        // A hash in a configuration can be made to begin like any other, so every token that matches is revoked.
+        self.book.tokens().filter(|token| token.hash.has_id(id)).map(revoke).collect()
+    }
+
     /// Whether a peer's record would add anything.
     pub fn is_news(&self, from: NodeId, token: &Token) -> bool {
         self.book.lacks(token) && self.hearsay.get(&from).is_none_or(|heard| heard.lacks(token))
@@ -86,5 +99,18 @@ mod tests {
 
         ledger.settle(|node| node == member);
         assert_eq!(honoured(ledger.in_force()), [true, false, true]);
+    }
+
+    #[test]
+    fn a_revoked_token_cannot_make_a_retired_nodes_revocation_last() {
+        let [honest, leaked] = [(); 2].map(|()| Token::new(Hash::draw().1, "", Grant::EVERYTHING, None));
+        let mut ledger = Ledger::default();
+        ledger.book.merge(vec![honest.clone(), leaked.clone()]);
+        ledger.hear(NodeId { region: RegionId::ALL[0], number: 0 }, vec![honest.to_revoked()]);
+        ledger.book.merge(ledger.revocations(&honest.hash.id(), Some(leaked.hash)));
+
+        ledger.settle(|_| false);
+        ledger.book.merge(vec![leaked.to_revoked()]);
+        assert!(ledger.in_force().grant(honest.hash).is_some());
     }
 }

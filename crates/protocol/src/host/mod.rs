@@ -61,10 +61,7 @@ impl Host {
     pub fn new(settings: Settings, me: NodeId, saved: Saved, seed: u64, now: Instant) -> Host {
         assert!(settings.lease <= LONGEST_LEASE, "a lease lasts one second at most");
         let mut random = Random(seed);
-        let is_fresh = saved
-            .counter
-            .is_some_and(|counter| counter.life == saved.stamp.life && counter.seq <= saved.stamp.seq)
-            || Rule::FreshnessCounter.is_off();
+        let is_fresh = saved.is_fresh() || Rule::FreshnessCounter.is_off();
         // The counter is raised only after a sync, so no crash or power loss can leave it ahead of the disk.
         // Script: recovery/three_disks_that_are_proved_old_wait_for_a_salvage
         let has_lost_writes = !is_fresh && saved.is_old && !Rule::ProvedOldCountsAsLost.is_off();

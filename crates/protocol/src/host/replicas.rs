@@ -130,6 +130,11 @@ impl Host {
         self.finish();
     }
 
+    /// Whether the witnesses of an orderly stop have shown that this disk is no older copy.
+    pub fn is_borne_out(&self) -> bool {
+        self.replicas.values().any(|replica| replica.is_borne_out)
+    }
+
     /// Whether every peer that was given a token has said that it holds it.
     pub fn is_farewell_heard(&self) -> bool {
         self.replicas.values().all(|replica| replica.is_farewell_heard(self.env.me))

@@ -53,6 +53,8 @@ pub(crate) struct Replica {
     fetches_after: Seq,
     /// As in [`ReplicaRecord::farewell`].
     farewell: Option<Farewell>,
+    /// Whether the witnesses of a farewell have shown this process that its disk is the one that was stopped.
+    pub is_borne_out: bool,
     /// As in [`Claim::witnessed`].
     witnessed: [Option<Witnessed>; REGIONS],
     /// A peer has told of a salvage that this copy had no part in. After a restart, a peer will do so again.
@@ -105,6 +107,7 @@ impl Replica {
             enlisted_among: Vec::new(),
             fetches_after: Seq::default(),
             farewell: record.farewell,
+            is_borne_out: false,
             witnessed: [None; REGIONS],
             is_obsolete: false,
             has_been_doubled: record.has_been_doubled,

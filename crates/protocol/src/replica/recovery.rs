@@ -448,6 +448,7 @@ impl Replica {
             self.served[env.me.region.index()] = recovery.drawn;
             env.count(Event::Recovered);
             self.has_been_doubled = false;
+            self.is_borne_out |= recovery.has_witnesses && self.farewell.is_some();
             self.stand(env, ReplicaStatus::Good, None);
         }
     }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use prost::Message;
 use quorate_api::Hash;
 use quorate_entity::pb;
-use quorate_lab::Fault;
+use quorate_lab::{Fault, NodeInfo};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -88,6 +88,16 @@ fn id_of(token: &str) -> Vec<u8> {
 fn code_in_log(secure: &Secure, node: usize) -> Option<String> {
     let log = std::fs::read_to_string(&secure.running.nodes[node].log).unwrap();
     log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
+}
+
+/// To a node, a reboot is the loss of its freshness counter.
+fn lose_counter(node: &NodeInfo) {
+    let config = quorate_node::Config::load(&node.config).unwrap();
+    for file in std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().contains(&config.name) {
+            std::fs::remove_file(file.path()).unwrap();
+        }
+    }
 }
 
 pub async fn until(holds: impl Fn() -> bool) {
@@ -311,16 +321,10 @@ async fn an_operator_with_the_code_from_the_log_can_vouch_for_a_rebooted_node() 
     for node in &nodes[2..] {
         inject(secure, Fault::Kill { node: node.name.clone() }).await;
     }
-    // To a node, a reboot is the loss of its freshness counter.
-    let config = quorate_node::Config::load(&nodes[2].config).unwrap();
-    for file in std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().contains(&config.name) {
-            std::fs::remove_file(file.path()).unwrap();
-        }
-    }
-    inject(secure, Fault::Start { node: config.name.clone() }).await;
+    lose_counter(&nodes[2]);
+    inject(secure, Fault::Start { node: nodes[2].name.clone() }).await;
 
-    let vouch = format!("vouch {}", config.name);
+    let vouch = format!("vouch {}", nodes[2].name);
     until(|| {
         let refusal = secure.running.try_command(&vouch);
         assert!(!refusal.status.success(), "the node took a token alone");
@@ -444,4 +448,74 @@ async fn a_commit_in_doubt_is_not_sent_again_after_its_token_is_revoked() {
     assert_eq!(post(secure, 0, admin, REVOKE, &id_of(leaked)), 200);
     let (code, took) = commit.await.unwrap();
     assert!(code != Code::Ok && took < Duration::from_secs(10), "it got {code:?} after {took:?}");
+}
+
+async fn with_few_shards() -> Secure {
+    Secure::start_with(|options| (options.shards, options.partitions) = (Some(2), Some(1))).await
+}
+
+/// Each of the three nodes that are left is needed for the majority, and has bidden farewell to the other two.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_orderly_restart_and_reboot_beside_two_lost_regions_leave_the_tokens_confirmed() {
+    use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+
+    let secure = &with_few_shards().await;
+    let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    for node in &nodes[3..] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    for (node, is_rebooted) in [(0, false), (1, true)] {
+        until(|| {
+            (0..3).all(|node| try_post(secure, node, operator, "/admin/tokens", NEW_ADMIN) == Some(200))
+        })
+        .await;
+        let pid = Pid::from_raw(nodes[node].pid.unwrap() as i32).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        until(|| test_kill_process(pid).is_err()).await;
+        if is_rebooted {
+            lose_counter(&nodes[node]);
+        }
+        inject(secure, Fault::Start { node: nodes[node].name.clone() }).await;
+    }
+    until(|| try_post(secure, 1, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
+}
+
+/// Beside a dark region a node waits for two seconds before it serves, and its replicas can recover meanwhile.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_whose_replicas_recover_early_does_not_bring_a_revoked_token_back() {
+    let secure = &with_few_shards().await;
+    let (leaked, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    let (name, old) = (|node: usize| nodes[node].name.clone(), nodes[0].data.with_extension("old"));
+    inject(secure, Fault::Kill { node: name(0) }).await;
+    assert!(Command::new("cp").arg("-a").args([&nodes[0].data, &old]).status().unwrap().success());
+    inject(secure, Fault::Start { node: name(0) }).await;
+    heal(secure).await;
+    for node in [1, 2] {
+        inject(secure, Fault::Kill { node: name(node) }).await;
+    }
+    let revoke = || secure.running.command(&format!("token revoke {leaked} --json"));
+    until(|| serde_json::from_str::<serde_json::Value>(&revoke()).unwrap()["provisional"] == false).await;
+
+    inject(secure, Fault::Kill { node: name(0) }).await;
+    std::fs::remove_dir_all(&nodes[0].data).unwrap();
+    std::fs::rename(old, &nodes[0].data).unwrap();
+    inject(secure, Fault::Dark { region: nodes[4].region }).await;
+    for node in [1, 2] {
+        inject(secure, Fault::Cut { a: nodes[node].region, b: nodes[3].region, one_way: false }).await;
+        inject(secure, Fault::Start { node: name(node) }).await;
+    }
+    until(|| {
+        [1, 2].into_iter().all(|node| try_post(secure, node, leaked, "/admin/tokens", NEW_ADMIN).is_some())
+    })
+    .await;
+    let log = || std::fs::read_to_string(&nodes[0].log).unwrap();
+    let logged = log().len();
+    inject(secure, Fault::Start { node: name(0) }).await;
+    // The only node in reach that knows of the revocation helps with the recovery, and is gone before the wait ends.
+    // The token must be refused whenever that happens, so a slow machine cannot fail the test.
+    until(|| log()[logged..].contains(&format!("link up peer={:?}", name(3)))).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    inject(secure, Fault::Dark { region: nodes[3].region }).await;
+    until(|| log()[logged..].contains("serving")).await;
+    assert_ne!(post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN), 200);
 }

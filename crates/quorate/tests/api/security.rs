@@ -23,7 +23,15 @@ pub struct Secure {
 
 impl Secure {
     pub async fn start() -> Secure {
-        let running = Running::start(|options| options.secure = true).await;
+        Secure::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(adjust: impl FnOnce(&mut quorate_lab::DemoOptions)) -> Secure {
+        let running = Running::start(|options| {
+            options.secure = true;
+            adjust(options)
+        })
+        .await;
         Secure { ca: std::fs::read(running.dir.path().join("certs/ca.pem")).unwrap(), running }
     }
 
