@@ -6,6 +6,6 @@
 
 **The fix.** It rules first. That seed then sent the read elsewhere. A real worker also gives up a read if its group is stopped before the reply is ready.
 
-**The test** is the simulator's check that no replica serves a group that it has stopped. It needs both timers to fall in one tick, and has no script of its own.
+**The test** is the script `divergence/a_ruling_comes_before_the_answers_of_its_tick`.
 
 **The cost.** None.

@@ -48,8 +48,6 @@ impl Log {
 pub struct Oracle {
     /// The groups in which some replica has executed an entry wrongly. No other group may ever be stopped.
     pub misapplied: FxHashSet<GroupId>,
-    /// Except that these, in which an operator has chosen a copy, are compared anew if that copy is lost.
-    pub overruled: FxHashSet<GroupId>,
     /// The groups of which some copy has been damaged. No other group may ever be lost.
     pub damaged: FxHashSet<GroupId>,
     pub logs: BTreeMap<GroupId, Log>,

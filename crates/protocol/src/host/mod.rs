@@ -368,6 +368,7 @@ impl Host {
             self.redirect_loading();
         }
         // A ruling that is due comes before any answer that the groups would give now.
+        // Script: divergence/a_ruling_comes_before_the_answers_of_its_tick
         if self.housekeeping_due <= now {
             self.pursue_disputes();
         }

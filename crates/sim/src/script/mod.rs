@@ -43,6 +43,8 @@ pub enum Command {
     Ask(Node, Keys),
     /// Reads as a transaction that means to write does, and waits for the answer.
     ReadForUpdate(Node, Keys),
+    /// The same, but it does not wait for the answer.
+    AskForUpdate(Node, Keys),
     /// Prints what the node's disk shows now, without asking the protocol.
     Snapshot(Node, Keys),
     /// The node's last transaction has lost to another.
@@ -208,6 +210,9 @@ impl Stage {
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
             Command::ReadForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), true)?
+            }
+            Command::AskForUpdate(node, keys) => {
+                self.request(node, Ask::Read(keys, Freshness::ForUpdate), false)?
             }
             Command::Conflict(node) => self.world.conflict(node, self.group),
             Command::Ask(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), false)?,

@@ -1,9 +1,9 @@
 //! A machine, and the process on it that drives a host as a real node does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use quorate_protocol::{GroupId, Host, Instant, Output, Report, Stamp, Ticket, Trail};
+use quorate_protocol::{GroupId, Host, Instant, Output, Report, Stamp, Stop, Ticket, Trail};
 
 use super::clients::Pending;
 use super::storage::Stage;
@@ -50,6 +50,8 @@ pub struct Process {
     pub pending: BTreeMap<Ticket, Pending>,
     /// The step at which a job last changed each group's rows.
     pub changed: BTreeMap<GroupId, u64>,
+    /// The groups that an operator's order has stopped here, and that it has not served since.
+    pub overruled: BTreeSet<GroupId>,
     /// When it was last started or resumed.
     pub awake_since: Micros,
     tick_at: Micros,
@@ -136,7 +138,10 @@ impl World {
         let saved = machine.drive.durable.saved(&machine.counter);
         machine.counter.start_on(saved.stamp);
         machine.lives += 1;
+        // An order that has lapsed is saved as `Undecided`, and any other such stop was judged when it was made.
+        let is_by_order = |it: &&(_, Stop)| matches!(it.1, Stop::Overruled(..) | Stop::Undecided(_));
         machine.process = Some(Process {
+            overruled: saved.stopped.iter().filter(is_by_order).map(|&(group, _)| group).collect(),
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),
             paused: false,
             resigned: false,

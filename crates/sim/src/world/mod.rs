@@ -183,9 +183,18 @@ impl World {
         self.note(format_args!("{node} notes {notice:?}"));
         // An operator may overrule any copy, so only the replicas' own rulings are judged.
         if let Notice::Stop { group, stop: Some(stop @ (Stop::Undecided(_) | Stop::Outvoted(..))) } = notice {
-            let has_lapsed = matches!(stop, Stop::Undecided(_)) && self.oracle.overruled.contains(&group);
+            // An order that lapses leaves the group stopped where it was already, until the copies have been compared.
+            let has_lapsed =
+                matches!(stop, Stop::Undecided(_)) && self.process(node).overruled.contains(&group);
             let is_at_fault = has_lapsed || self.oracle.misapplied.contains(&group);
             assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
+        }
+        match notice {
+            Notice::Stop { group, stop: Some(Stop::Overruled(..)) } => {
+                _ = self.process(node).overruled.insert(group)
+            }
+            Notice::Stop { group, stop: None } => _ = self.process(node).overruled.remove(&group),
+            _ => {}
         }
         if let Notice::Stop { group, stop: Some(Stop::Outvoted(..)) } = notice {
             // An install may have put a right copy in the place of the one that was judged.
