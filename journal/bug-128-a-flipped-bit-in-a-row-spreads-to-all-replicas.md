@@ -16,21 +16,16 @@ again in RocksDB's cache. Digests cover only what an entry writes.
 | A group's record | One of its rows, and in the tables one of its state | The same, unless the tables still have a sound one |
 | A cached answer | Of the request, the answer and what it depends on | The query is run again |
 | A page of a transfer | Of its rows | Another peer is asked, or the group is installed as damaged |
-| A row in one of RocksDB's cached blocks | RocksDB's `block_protection_bytes_per_key` as well | The cache is emptied, and the block is read again |
+| One of RocksDB's cached blocks | Of the whole block, since [bug 451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) | It is read from its file again |
 
 A checksum in each value alone was not enough. A flipped bit in a *key* makes a search of the changed rows miss, and the read then
 falls through to an older value whose checksum is good. A checkpoint would make that permanent, so it checks all changed rows, and
 marks a group durably before it writes a bad one. A record that has failed its check is never given a new checksum.
 
-RocksDB's check also fails the reads of neighbouring groups that stop at the changed row. At first the block stayed in the cache, and so cost them their copies too.
-Now they are refused only until the store has emptied the cache.
-
-[Bug 451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) is what remains.
-
 **The tests** are in `crates/storage/tests/store/bad_memory.rs`. `bits_that_flip_at_random_give_no_wrong_answer_and_are_repaired` flips
 bits in keys and values wherever the store holds them, between writes and checkpoints. `flipped_bits_under_load_give_no_wrong_answer_and_are_all_repaired`
 does so in a running node.
 
-**The cost.** Each overflow row takes 8 more bytes, each record 16, and each row of a cached block 4. Every read hashes the group's record and the rows that it
+**The cost.** Each overflow row takes 8 more bytes, and each record 16. Every read hashes the group's record and the rows that it
 touches, and searches the changed rows three times in place of once. A checkpoint hashes all that it writes. This has not been measured.
 Rows, records and pages have a new format.

@@ -1,18 +1,23 @@
 # Bug 451: a flipped bit in a cached key hides a row
 
-**This bug is open.**
+**How it showed.** A bit flipped in a key in one of RocksDB's cached blocks, and made that key smaller. A lookup of the row then found
+nothing, or an older value. A changed index or filter did the same. It lasted until the block left the cache.
 
-**How it shows.** A bit flips in a key in one of RocksDB's cached blocks, and makes that key smaller. A lookup of the row then finds
-nothing, or an older value, and a scan that begins at the row skips it. A flipped bit in a cached Bloom filter should do the same. This lasts
-until the block leaves the cache, or a scan passes over the row, which finds the damage and has the group repaired. The files are not changed.
+**The cause.** A row's checksum is checked only if the row is found, and RocksDB checks a block only when it reads it from a file.
 
-**The cause.** A row's checksum is checked only if the row is found.
+**What failed.** RocksDB's `block_protection_bytes_per_key` checks each key at which a search stops, which catches a key that has grown.
+It does not check the keys that a search passes over, nor filters. It also failed the reads of neighbouring groups until the whole cache had been emptied.
 
-**What was tried.** RocksDB's `block_protection_bytes_per_key` is on. It checks each key at which a search or a scan stops, which catches
-a key that has grown. It does not check the keys that a search passes over, nor filters.
+**The fix** takes its place. The cache hashes each block, index, filter and blob as it is put in, and again at every lookup (`bad-blocks/cpp/cache.cc`).
+One that has changed counts as a miss, and is read from its file again. So no group loses its copy, and no read fails. This also covers the promises and heads in the
+family `groups`, which have no checksum of their own, and the cached blocks that a compaction reads.
 
-A second search from the other side would catch the smaller key, as it does for the changed rows of [bug 128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md).
-It would make every lookup read a block in each level, and would still trust the filters, so it was not built. Caching blocks only with their checksums,
-and checking those at each use, would end the bug. RocksDB has no setting for that.
+A pinned block is never looked up again, so nothing is pinned any more. A whole filter would be too large to hash at each use, so indexes and filters are now always split.
 
-**The test** is `known_issue_451_a_changed_key_in_a_cached_block_hides_its_row_from_a_lookup`.
+What RocksDB holds outside its cache is still trusted: the keys of a checkpoint until they have been flushed, a block while it is being read, and each table's bounds and
+deleted ranges. That is part of [bug 450](bug-450-one-replica-acknowledges-a-wrong-execution.md).
+
+**The tests** are `a_changed_key_in_a_cached_block_does_not_hide_its_row_from_a_lookup` for the store, and `no_changed_block_index_or_filter_hides_a_row`.
+
+**The cost.** A read that reaches the tables hashes about 4 KB for each table that it asks, and about 20 KB more for one that has the row. Small stores lose their whole,
+pinned indexes, which saved two searches of each table. A sweep may have to read a piece of a filter for each group. None of this has been measured.

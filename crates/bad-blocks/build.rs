@@ -7,7 +7,10 @@ fn main() {
         std::env::var_os("DEP_ROCKSDB_CARGO_MANIFEST_DIR").expect("librocksdb-sys exports its folder");
     let rocksdb = PathBuf::from(bindings).join("rocksdb");
     let mut build = cc::Build::new();
-    build.cpp(true).std("c++20").files(["cpp/tables.cc", "cpp/database.cc", "cpp/files.cc", "cpp/filter.cc"]);
+    build
+        .cpp(true)
+        .std("c++20")
+        .files(["tables", "database", "files", "filter", "cache"].map(|name| format!("cpp/{name}.cc")));
     for headers in [rocksdb.join("include"), rocksdb] {
         // As system headers, so that their warnings are not taken for ours.
         build.flag("-isystem").flag(headers);

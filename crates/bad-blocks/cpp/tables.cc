@@ -59,9 +59,8 @@ std::optional<Slice> OnlyPrefix(const ReadOptions& options, const SliceTransform
 class GuardedTable : public TableReader {
  public:
   GuardedTable(std::unique_ptr<TableReader> table, const std::string& path, const TableReaderOptions& options,
-               bool is_lazy, std::shared_ptr<const Watcher> watcher)
+               std::shared_ptr<const Watcher> watcher)
       : table_(std::move(table)),
-        is_lazy_(is_lazy),
         number_(options.cur_file_num),
         order_(options.internal_comparator),
         watcher_(std::move(watcher)) {
@@ -129,8 +128,6 @@ class GuardedTable : public TableReader {
   friend class SkippingIterator;
 
   std::shared_ptr<TableReader> table_;
-  // Its index is bad or large, and is not pinned.
-  bool is_lazy_;
   OpenTables::ByPath::iterator listed_;
   uint64_t number_;
   const InternalKeyComparator& order_;
@@ -244,7 +241,7 @@ InternalIterator* GuardedTable::NewIterator(const ReadOptions& options, const Sl
                                             Arena* arena, bool skip_filters, TableReaderCaller caller,
                                             size_t readahead, bool allow_unprepared_value) {
   // An ordinary iterator loads the index before it asks the filter.
-  if (const auto prefix = OnlyPrefix(options, prefixes); is_lazy_ && prefix && !MayHold(*table_, *prefix, options)) {
+  if (const auto prefix = OnlyPrefix(options, prefixes); prefix && !MayHold(*table_, *prefix, options)) {
     return NewEmptyInternalIterator<Slice>(arena);
   }
   // Reading a new table back to check it must not push out of the cache what clients read.
@@ -277,7 +274,7 @@ class GuardedFactory : public BlockBasedTableFactory {
       *table = std::move(lazy);
       status = Status::OK();
     }
-    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), path, options, is_lazy, watcher_);
+    if (status.ok()) *table = std::make_unique<GuardedTable>(std::move(*table), path, options, watcher_);
     return status;
   }
 

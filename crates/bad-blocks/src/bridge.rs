@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use librocksdb_sys::{rocksdb_column_family_handle_t, rocksdb_options_t, rocksdb_t};
-use rocksdb::{AsColumnFamilyRef, AsRawPtr, DB, LiveFile, Options};
+use rocksdb::{AsColumnFamilyRef, AsRawPtr, Cache, DB, LiveFile, Options};
 
 use crate::{Gap, Watcher};
 
@@ -34,6 +34,8 @@ impl Bytes {
 unsafe extern "C" {
     fn quorate_guard_tables(options: *mut rocksdb_options_t, watcher: *mut c_void);
     fn quorate_guard_compactions(options: *mut rocksdb_options_t, watcher: *mut c_void);
+    fn quorate_check_cache(holder: *mut rocksdb_options_t);
+    fn quorate_use_cache(family: *mut rocksdb_options_t, holder: *const rocksdb_options_t);
     fn quorate_guard_files(options: *mut rocksdb_options_t);
     fn quorate_table_may_hold(path: Bytes, prefix: Bytes) -> bool;
     fn quorate_drop_cached_blocks(db: *mut rocksdb_t);
@@ -46,6 +48,30 @@ unsafe extern "C" {
         failure: *mut c_void,
     ) -> bool;
     fn quorate_verify_table(path: Bytes, is_direct: bool, failure: *mut c_void) -> bool;
+}
+
+/// A cache that checks a block or a blob at each use, and has it read from its file again if it has changed.
+pub struct CheckedCache {
+    /// Has it as its cache of blobs.
+    holder: Options,
+}
+
+impl CheckedCache {
+    /// Keeps its contents in `cache`, in which nothing else may be kept.
+    pub fn new(cache: &Cache) -> CheckedCache {
+        let mut holder = Options::default();
+        holder.set_blob_cache(cache);
+        // SAFETY: the options are borrowed exclusively, and have a cache of blobs.
+        unsafe { quorate_check_cache(holder.as_raw_ptr()) };
+        CheckedCache { holder }
+    }
+
+    /// Makes a column family keep its blocks, indexes, filters and blobs here, and pin none of them. Call it after the
+    /// family's table settings have been set, and before [`guard_tables`].
+    pub fn serve(&self, family: &mut Options) {
+        // SAFETY: the family's options are borrowed exclusively, and the holder is only read.
+        unsafe { quorate_use_cache(family.as_raw_ptr(), self.holder.as_raw_ptr()) }
+    }
 }
 
 /// Makes compactions of a column family report their gaps to `watcher`, and lets a table open although its

@@ -9,6 +9,8 @@
 //! the [`Gap`] to a [`Watcher`], and fails without stopping writes. Once the watcher has seen to it that
 //! nothing relies on the keys in the gap, it lets the next attempt skip them, and the bad block is gone.
 //!
+//! A block can also go bad in memory, which a [`CheckedCache`] notices.
+//!
 //! The crate knows nothing of what the keys mean, and it is the only one that uses RocksDB's C++ interface.
 
 mod blob_file;
@@ -18,8 +20,8 @@ use std::path::Path;
 
 pub use blob_file::{BlobDamage, verify_blob_file};
 pub use bridge::{
-    blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables, rewrite_table,
-    table_may_hold,
+    CheckedCache, blob_files, drop_cached_blocks, guard_compactions, guard_files, guard_tables,
+    rewrite_table, table_may_hold,
 };
 
 /// How the failure of a compaction begins, if it has failed because a [`Watcher`] refused a gap.

@@ -103,7 +103,7 @@ fn mark_broken_groups(parts: &Parts, shards: &[(&Shard, &ShardChanges)]) -> Resu
             mark::mark_if_present(parts, group, true)?;
             has_marked = true;
         } else if !changes.record.iter().all(GroupRecord::is_sound) {
-            parts.engine.findings.report_broken_row(group);
+            parts.engine.findings.report_read(group, "");
         }
     }
     if has_marked { parts.sync() } else { Ok(()) }

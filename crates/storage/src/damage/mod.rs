@@ -65,8 +65,6 @@ struct Reports {
     gaps: BTreeSet<TableGap>,
     /// A compaction could not read a blob that it was to move. RocksDB does not say which.
     has_bad_blob: bool,
-    /// Something has failed a checksum in memory, which may have been one of RocksDB's cached blocks.
-    has_bad_memory: bool,
 }
 
 /// A gap whose groups have all been marked as damaged, durably.
@@ -95,15 +93,6 @@ impl Findings {
         self.report(|reports| {
             reports.groups.extend((reports.groups.len() < MAX_REPORTED_GROUPS).then_some(group));
             reports.tables.extend(name.and_then(|number| number.parse::<u64>().ok()));
-            reports.has_bad_memory |= why.contains("Corrupted block entry");
-        });
-    }
-
-    /// One of a group's rows has failed its own checksum.
-    pub fn report_broken_row(&self, group: GroupId) {
-        self.report(|reports| {
-            reports.groups.extend((reports.groups.len() < MAX_REPORTED_GROUPS).then_some(group));
-            reports.has_bad_memory = true;
         });
     }
 

@@ -160,17 +160,13 @@ impl<'a> Scrubber<'a> {
     /// read between two looks at them. Returns whether more groups wait.
     fn act_on_findings(&mut self) -> Result<bool> {
         let (parts, reports) = (self.parts, &self.parts.engine.findings.reports);
-        let (Reports { groups, tables, gaps, has_bad_blob, has_bad_memory }, has_more_groups) = {
+        let (Reports { groups, tables, gaps, has_bad_blob }, has_more_groups) = {
             let mut reports = reports.lock();
             let mut taken = std::mem::take(&mut *reports);
             reports.groups = std::mem::take(&mut taken.groups);
             taken.groups.extend(reports.groups.pop_first());
             (taken, !reports.groups.is_empty())
         };
-        if has_bad_memory {
-            // No repair replaces a cached block, and the reads of neighbouring groups would go on running into it.
-            quorate_bad_blocks::drop_cached_blocks(&parts.engine.db);
-        }
         if has_bad_blob {
             self.suspects.extend(self.bad_blobs.pause_collection(parts)?);
         }

@@ -63,7 +63,7 @@ impl Tables {
 
     /// Has the store look into a group in which a row has failed its checksum.
     pub fn report(&self, group: GroupId) {
-        self.snapshot.borrow_owner().findings.report_broken_row(group);
+        self.snapshot.borrow_owner().findings.report_read(group, "");
     }
 
     /// A way to read them.

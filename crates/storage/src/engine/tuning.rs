@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use quorate_bad_blocks::CheckedCache;
 use rocksdb::{
-    BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
-    DBRecoveryMode, LogLevel, SliceTransform,
+    BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DBRecoveryMode, LogLevel,
+    SliceTransform,
 };
 
 use crate::Result;
@@ -69,6 +70,8 @@ impl Limits {
 /// Makes the settings of the database and its families, which share one cache.
 pub(crate) struct Tuning {
     pub cache: Cache,
+    /// The only way into that cache.
+    checked: CheckedCache,
     /// Where the database reports its bad blocks.
     pub findings: Arc<Findings>,
     /// The size of a table. Write buffers have it too, but only checkpoints flush them.
@@ -77,8 +80,10 @@ pub(crate) struct Tuning {
 
 impl Tuning {
     pub fn new(options: &Options) -> Tuning {
+        let cache = Cache::new_hyper_clock_cache(options.cache_bytes.max(MIN_BLOCK_BYTES), 0);
         Tuning {
-            cache: Cache::new_hyper_clock_cache(options.cache_bytes.max(MIN_BLOCK_BYTES), 0),
+            checked: CheckedCache::new(&cache),
+            cache,
             findings: Arc::default(),
             buffer: buffer(options.cache_bytes),
         }
@@ -107,11 +112,6 @@ impl Tuning {
         let mut options = rocksdb::Options::default()
             .get_options_from_string("target_file_size_is_upper_bound=true;paranoid_file_checks=true")
             .expect("RocksDB has these settings");
-        if Family::REPAIRABLE.contains(&family) {
-            // A row's own checksum is of no use if a changed key in a cached block ends a scan before that row.
-            let protected = options.get_options_from_string("block_protection_bytes_per_key=4");
-            options = protected.expect("RocksDB has this setting");
-        }
         let mut table = self.table();
         options.set_compression_type(DBCompressionType::Lz4);
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
@@ -147,6 +147,7 @@ impl Tuning {
             }
         }
         options.set_block_based_table_factory(&table);
+        self.checked.serve(&mut options);
         quorate_bad_blocks::guard_tables(&mut options, self.findings.clone());
         options
     }
@@ -157,7 +158,6 @@ impl Tuning {
         options.set_min_blob_size(1024);
         options.set_blob_file_size(self.buffer as u64);
         options.set_blob_compression_type(DBCompressionType::Lz4);
-        options.set_blob_cache(&self.cache);
         // See `changing`.
         options.set_level_zero_file_num_compaction_trigger(2);
         options.set_max_bytes_for_level_base(self.buffer as u64 / 2);
@@ -165,14 +165,13 @@ impl Tuning {
         options.set_blob_gc_force_threshold(0.3);
     }
 
-    /// Indexes and filters are split up and live in the cache, so an idle group takes no memory.
+    /// Indexes and filters are split up and live in the cache. So an idle group takes no memory, and the pieces that a
+    /// lookup uses are small enough to be checked each time.
     fn table(&self) -> BlockBasedOptions {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.cache);
-        table.set_cache_index_and_filter_blocks(true);
         table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
         table.set_partition_filters(true);
-        table.set_pin_top_level_index_and_filter(true);
         table
     }
 }
@@ -202,16 +201,6 @@ pub fn is_mostly_garbage(space: &Space, cache_bytes: usize) -> bool {
 
 /// The settings that follow the data.
 pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
-    // Split indexes and filters cost each lookup two more searches, but a miss reads only a small
-    // piece. They usually take 3% of the tables, so they are kept whole for as long as they fit the
-    // cache with room to spare. An index of over a sixteenth of its table is never pinned.
-    let shape = if space.sizes.tables / 8 < cache_bytes as u64 {
-        "{partition_filters=false;index_type=kBinarySearch;}"
-    } else {
-        "{partition_filters=true;index_type=kTwoLevelIndexSearch;}"
-    };
-    let shaped = [Family::Groups, Family::Records, Family::Rows];
-    let shapes = shaped.map(|family| (family, "block_based_table_factory", shape.to_owned()));
     // A deleted body is seen to be garbage only when compaction brings the deletion to its
     // reference. References are small, so upper levels of the usual size would hide gigabytes.
     // They may grow with the data, though, and are then rewritten less often.
@@ -227,19 +216,15 @@ pub fn changing(space: &Space, cache_bytes: usize) -> Settings {
         false if space.sizes.garbage > live / 10 || live < 2 * buffer => 0.25,
         false => 0.0,
     };
-    let rows = [
+    vec![
         (Family::Rows, "max_bytes_for_level_base", upper.to_string()),
         (Family::Rows, "level0_file_num_compaction_trigger", first_level_files.to_string()),
         (Family::Rows, "blob_garbage_collection_age_cutoff", collected.to_string()),
-    ];
-    shapes.into_iter().chain(rows).collect()
+    ]
 }
 
 fn filter(options: &mut rocksdb::Options, table: &mut BlockBasedOptions) {
     table.set_bloom_filter(10.0, false);
-    // A sweep caches nothing, and would otherwise read a whole filter for each group.
-    table.set_unpartitioned_pinning_tier(BlockBasedTablePinningTier::All);
-    table.set_partition_pinning_tier(BlockBasedTablePinningTier::FlushAndSimilar);
     options.set_memtable_prefix_bloom_ratio(0.02);
     options.set_memtable_whole_key_filtering(true);
 }

@@ -109,7 +109,7 @@ impl View {
         };
         let view = captured.into_view(reach)?;
         if !view.record.is_sound() && !view.record.state.is_damaged {
-            parts.engine.findings.report_broken_row(group);
+            parts.engine.findings.report_read(group, "");
             return Err(seal::broken());
         }
         if let Some(tables) = read_from {

@@ -132,10 +132,7 @@ fn bits_that_flip_at_random_give_no_wrong_answer_and_are_repaired() {
         }
         (0..rng.u8(..6)).for_each(|_| write(&mut rng));
         let rows = all(&pair.peer.view(user)).unwrap();
-        // The last bit may have been in a block that this group shares, which is refused until it has been read again.
-        pair.repair(user);
-        let Ok(view) = pair.view(user) else { continue };
-        with_row(&view, rng.usize(..rows.len()), |key, value| {
+        with_row(&pair.view(user).unwrap(), rng.usize(..rows.len()), |key, value| {
             // The key is shown where it is held only if its value comes right after it.
             let is_in_place = value.as_ptr().addr().wrapping_sub(key.as_ptr_range().end.addr()) <= 2;
             let part = if is_in_place && rng.bool() { key } else { value };
@@ -204,22 +201,16 @@ fn with_changed_cached_key(bits: impl Fn(u8) -> u8) -> (Pair, Vec<Row>) {
 }
 
 #[test]
-fn a_changed_key_in_a_cached_block_does_not_end_a_scan_early_and_does_not_stay() {
+fn a_changed_key_in_a_cached_block_does_not_end_a_scan_early() {
     let (pair, rows) = with_changed_cached_key(|_| 0x80);
     let end = [&rows[4].0[..], &[0]].concat();
-    let found = pair.view(1).and_then(|view| scan(&view, &[0], &end, false, usize::MAX));
-    assert!(is_refused(found, rows[..5].to_vec(), "a scan"));
-    eventually("the block is read again, with no peer's help", || {
-        !is_refused(pair.view(1).and_then(|view| all(&view)), rows.clone(), "a scan of everything")
-    });
+    assert!(scan(&pair.view(1).unwrap(), &[0], &end, false, usize::MAX).unwrap() == rows[..5]);
 }
 
 #[test]
-#[should_panic(expected = "known issue 451:")]
-fn known_issue_451_a_changed_key_in_a_cached_block_hides_its_row_from_a_lookup() {
+fn a_changed_key_in_a_cached_block_does_not_hide_its_row_from_a_lookup() {
     let (pair, rows) = with_changed_cached_key(|byte| 1 << byte.trailing_zeros());
-    let found = pair.view(1).and_then(|view| view.get(&rows[4].0));
-    assert!(found != Ok(None), "known issue 451: a lookup has missed a row that exists");
+    assert!(pair.view(1).unwrap().get(&rows[4].0).unwrap().is_some_and(|value| value == rows[4].1));
 }
 
 /// Executes three deliveries. A bit of the second flips after its vote has been logged, so a replay executes it rightly.
