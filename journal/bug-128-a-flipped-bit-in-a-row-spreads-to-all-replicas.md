@@ -19,7 +19,7 @@ again in RocksDB's cache. Digests cover only what an entry writes.
 | One of RocksDB's cached blocks | Of the whole block, since [bug 451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) | It is read from its file again |
 
 A checksum in each value alone was not enough. A flipped bit in a *key* makes a search of the changed rows miss, and the read then
-falls through to an older value whose checksum is good. A checkpoint would make that permanent, so it checks all changed rows, and
+falls through to an older value whose checksum is good. A checkpoint would make that permanent, so it checks all changed rows once it has copied them, and
 marks a group durably before it writes a bad one. A record that has failed its check is never given a new checksum.
 
 **The tests** are in `crates/storage/tests/store/bad_memory.rs`. `bits_that_flip_at_random_give_no_wrong_answer_and_are_repaired` flips

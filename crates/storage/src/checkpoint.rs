@@ -49,7 +49,6 @@ pub fn take(parts: &Parts) -> Result<()> {
     shards.sort_unstable_by_key(|(shard, _)| **shard);
     let forgotten = Vec::from_iter(shards.iter().filter(|(_, it)| it.is_cleared).map(|(shard, _)| **shard));
     engine.write(|| {
-        mark_broken_groups(parts, &shards)?;
         for captured in frozen.iter().flat_map(|(changes, _)| &changes.to_keep_aside) {
             diverged::keep_aside(&engine.folder, captured.clone().into_view(Reach::Sweep))?;
         }
@@ -58,6 +57,8 @@ pub fn take(parts: &Parts) -> Result<()> {
         for family in Family::KEYED_BY_GROUP {
             shards.iter().for_each(|(shard, changes)| add_shard(parts, &mut batch, family, **shard, changes));
         }
+        // Only a check that comes after the copy speaks for the copy.
+        mark_broken_groups(parts, &shards)?;
         saved_metadata.update(frozen.iter().map(|(_, metadata)| metadata), &mut batch);
         batch.put(layout::CUT, layout::encode(&cut));
         Ok(engine.db.write_without_wal(batch)?)
