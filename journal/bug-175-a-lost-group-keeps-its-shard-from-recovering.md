@@ -12,6 +12,10 @@ and it compares its first copy with three peers before it fences, since one peer
 **Which test shows it.** The scripts `damage/a_lost_group_holds_up_no_recovery`, `a_lost_group_holds_up_no_move`, `a_move_looks_beyond_a_peer_that_is_behind` and `a_move_keeps_the_last_readable_copy`. The random runs require every shard to recover,
 whatever groups are lost.
 
+**What a review found.** At a node that had recovered without the group, an `EVENTUAL` read said for good that its entities did not exist. Such a read is now sent to
+another region, and fails if none can serve it (`a_lost_group_does_not_look_empty_at_a_node_that_has_recovered_without_it`). After a restart the group can still look empty until
+the node has begun to catch up with it. A replica that has an older state goes on showing that, since it is a committed prefix and may be all that is left.
+
 **What the fix cost.** One byte in each stored acceptor state, and 40 in each group in memory. A lost group delays a recovery by about four seconds, stays in memory, and costs a small fetch every
 600 ms and a rare Prepare. A replica may now be in good standing without a group whose only sound copy is in a region that is away. It fetches the group when that region returns.
 A move in a shard with damage lists seven inventories in place of four, though none of the new ones while the replica is out of use.

@@ -74,6 +74,10 @@ rules! {
     FollowEveryPredecessor,
     /// A node that moves in a second time still names the predecessor that it had the first time.
     RememberEveryPredecessor,
+    /// A disk counts as a copy only if no other node of its region is known to have been in good standing since.
+    OnlyTheLastToServeCounts,
+    /// A node that is moving in names a holder that it has displaced without knowing.
+    NameAnUnseenPredecessor,
     /// A rebuild that no operator has ordered is a move: it needs a majority in good standing, and the
     /// silent node's disk goes on counting as a copy.
     RebuildWritesNothingOff,

@@ -44,6 +44,10 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         AskThePredecessor => ("recovery/a_move_is_no_lost_disk", LOST),
         FollowEveryPredecessor => ("recovery/an_interrupted_rebuild_still_leads_to_the_votes", LOST),
         RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", LOST),
+        OnlyTheLastToServeCounts => {
+            ("recovery/a_disk_that_returns_with_a_later_incarnation_is_still_old", LOST)
+        }
+        NameAnUnseenPredecessor => ("recovery/a_late_target_waits_for_no_deleted_copy", None),
         RebuildWritesNothingOff => ("recovery/a_rebuild_does_not_write_off_the_last_copy", LOST),
         SalvageCoversOneLoss => ("recovery/salvage_covers_only_the_loss_that_was_accepted", LOST),
         ObsoleteDiskStaysOut => ("recovery/a_lost_disk_does_not_bring_back_what_was_given_up", LOST),

@@ -135,12 +135,13 @@ impl Worker {
         finish(pending.await?)
     }
 
-    /// An empty group is a committed prefix too, but hardly what a user of a blank replica expects.
+    /// An empty group is a committed prefix too, but hardly what a user of a blank replica, or of a lost group, expects.
     fn holds_data(&self, driver: &Driver, group: GroupId) -> bool {
         let shard = group.shard(self.options().protocol.shards);
-        let (status, stop) = driver.look(|host, _| (host.status(shard), host.stop(group)));
+        let (status, has_copy) =
+            driver.look(|host, _| (host.status(shard), host.stop(group).is_none() && !host.lacks(group)));
         !self.shared.failure.has_happened()
-            && stop.is_none()
+            && has_copy
             && matches!(status, Some(ReplicaStatus::Good | ReplicaStatus::Recovering { blank: false }))
     }
 }

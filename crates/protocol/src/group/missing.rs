@@ -113,6 +113,12 @@ impl Group {
         self.catch_up.missing.as_ref().map_or(RegionSet::NONE, |missing| missing.asked_in_vain)
     }
 
+    /// Whether this replica has nothing of a group of which a peer has been unable to send decided slots.
+    pub fn lacks_everything(&self) -> bool {
+        self.applied() == Slot(0)
+            && (self.catch_up.missing.is_some() || self.state.acceptor.decided.is_some())
+    }
+
     /// Takes a stranded group out of the backlog. A replica that is recovering may have voted in the missing slots, so
     /// it first records that they are decided. No leader can then fill them with anything else on its word.
     /// Scripts: damage/a_lost_group_holds_up_no_recovery, damage/a_move_keeps_the_last_readable_copy

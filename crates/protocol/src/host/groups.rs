@@ -146,6 +146,11 @@ impl Groups {
 }
 
 impl Host {
+    /// Whether the group only looks empty here, because no peer has been able to send it. That may never change.
+    pub fn lacks(&self, id: GroupId) -> bool {
+        self.groups.busy.get(&id).is_some_and(|busy| busy.group.lacks_everything())
+    }
+
     /// Hands an input to a group, which is first woken or loaded if need be. If the group is marked as stale,
     /// it learns that first.
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {

@@ -77,6 +77,23 @@ impl Replica {
         true
     }
 
+    /// Names as the predecessor a node that has been in good standing since this one named its own, and that this
+    /// one's incarnation has displaced all the same. The earlier predecessor lacks its votes, and may have deleted its copy.
+    /// Scripts: recovery/a_late_target_names_the_holder_that_it_never_saw, recovery/a_late_target_waits_for_no_deleted_copy
+    pub(super) fn follow_unseen_holder(&mut self, env: &mut Env) {
+        let region = env.me.region.index();
+        let is_unseen = |holder: &Holder| {
+            holder.node != env.me
+                && self.displaced.last().is_some_and(|named| named < holder)
+                && Some(*holder) < self.table[region]
+        };
+        if let Some(holder) = self.served[region].filter(is_unseen)
+            && !Rule::NameAnUnseenPredecessor.is_off()
+        {
+            self.follow(env, holder);
+        }
+    }
+
     /// The handover, if it names a predecessor. That outlasts a change of status, because after a crash a
     /// node may not know that it has already fenced.
     /// Script: recovery/a_crash_does_not_forget_the_predecessor
@@ -120,14 +137,14 @@ impl Replica {
         heir: NodeId,
         counted: &mut Vec<Counted>,
     ) -> Result<bool, Obstacle> {
-        let mut claim = &self.claims[&heir];
+        let (mut last, mut claim) = (heir, &self.claims[&heir]);
         let mut next = claim.predecessors().next_back();
-        if next.is_none() {
-            return Ok(claim.handover == Some(Handover::Left) && !claim.has_lost_writes);
+        if next.is_none() && claim.handover != Some(Handover::Left) {
+            return Ok(false);
         }
         while let Some(holder @ Holder { node, .. }) = next {
             let known = self.claims.get(&node).filter(|_| env.is_reachable(node));
-            claim = known.ok_or(Obstacle::SilentPredecessor)?;
+            (last, claim) = (node, known.ok_or(Obstacle::SilentPredecessor)?);
             let has_stopped =
                 matches!(claim.status, ReplicaStatus::Superseded | ReplicaStatus::Recovering { blank: true });
             if !claim.has_votes() && !has_stopped {
@@ -141,7 +158,7 @@ impl Replica {
                 .predecessors()
                 .rfind(|&earlier| earlier < holder && !Rule::FollowEveryPredecessor.is_off());
         }
-        Ok(claim.has_votes() && !claim.has_lost_writes)
+        Ok(claim.has_votes() && !claim.has_lost_writes && self.was_last_to_serve(last))
     }
 
     /// Sends this replica's claim to the predecessors that it has not heard from. A node sends its own claim

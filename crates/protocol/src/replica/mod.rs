@@ -274,6 +274,7 @@ impl Replica {
         let life = claim.life;
         let is_new = self.claims.insert(peer, claim).is_none_or(|old| old.life != life);
         self.merge(env, table);
+        self.follow_unseen_holder(env);
         if is_new {
             self.tell(env, peer, self.claim());
         }
@@ -302,6 +303,14 @@ impl Replica {
     fn has_served_since(&self, node: NodeId, known: &Table) -> bool {
         let served = self.served[node.region.index()].filter(|holder| holder.node == node);
         served > known[node.region.index()] && !Rule::PeersProveADiskOld.is_off()
+    }
+
+    /// Whether no other node of its region is known to have been in good standing after that one. The table cannot
+    /// tell, because an incarnation that nobody had heard of may turn up late, and be the highest.
+    /// Script: recovery/a_disk_that_returns_with_a_later_incarnation_is_still_old
+    fn was_last_to_serve(&self, node: NodeId) -> bool {
+        self.served[node.region.index()].is_none_or(|holder| holder.node == node)
+            || Rule::OnlyTheLastToServeCounts.is_off()
     }
 
     /// Whether this disk held the replica when it was last in use.

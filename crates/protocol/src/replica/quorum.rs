@@ -171,14 +171,17 @@ impl Replica {
         let is_blank = |status: ReplicaStatus| status == ReplicaStatus::Recovering { blank: true };
         let peers = counted.iter().filter(|peer| !peer.is_predecessor);
         let peers: Vec<NodeId> = peers.map(|peer| peer.node).collect();
-        let mut lost = usize::from(is_blank(self.status) || self.has_lost_writes);
+        let mut lost =
+            usize::from(is_blank(self.status) || self.has_lost_writes || !self.was_last_to_serve(env.me));
         for peer in peers {
             let claim = &self.claims[&peer];
             lost += usize::from(if is_blank(claim.status) {
                 !self.count_predecessors(env, peer, counted)?
             } else {
                 // The peer itself may not have heard yet that its node has served from another disk.
-                claim.has_lost_writes || self.has_served_since(peer, &claim.served)
+                claim.has_lost_writes
+                    || self.has_served_since(peer, &claim.served)
+                    || !self.was_last_to_serve(peer)
             });
         }
         Ok(lost >= MAJORITY && !Rule::RefuseThreeBlank.is_off())

@@ -179,6 +179,7 @@ impl Replica {
     pub fn vouch(&mut self, env: &mut Env) -> bool {
         let is_own = self.status == ReplicaStatus::Recovering { blank: false }
             && self.holder(env.me.region) == Some(env.me)
+            && self.was_last_to_serve(env.me)
             && !self.has_lost_writes;
         let holder = self.table[env.me.region.index()];
         if let Some((farewell, holder)) = self.farewell.as_mut().zip(holder).filter(|_| is_own) {

@@ -184,6 +184,21 @@ async fn keep_one_copy(rig: &Rig, bytes: &[u8]) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_group_does_not_look_empty_at_a_node_that_has_recovered_without_it() {
+    let rig = with_idle_groups(1, 5000, |_| {}).await;
+    let bytes = sample(&rig, 1).await;
+    keep_one_copy(&rig, &bytes).await;
+    rig.inject(Fault::Wipe { node: rig.name(UsEast) }).await;
+    rig.mend().await;
+
+    let how = || ConsistencyType::ReadConsistency(ReadConsistency::Eventual as i32);
+    let read =
+        async |group| rig.client(UsEast).lookup(how(), vec![key(&[("Idle", group), ("Part", 1)])]).await;
+    assert_eq!(read(2).await.unwrap().len(), 1);
+    assert_eq!(read(1).await.map_err(|status| status.code()), Err(tonic::Code::Unavailable));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_last_copy_of_a_group_is_served_again_once_it_can_be_read_again() {
     let rig = with_idle_groups(1, 5000, |_| {}).await;
     let (bytes, entity) = (sample(&rig, 1).await, read_part(&rig, UsEast, 1).await);

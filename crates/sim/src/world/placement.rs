@@ -242,13 +242,20 @@ impl World {
         }
     }
 
-    /// A move from a node that no longer has the replica is a replacement: it must not wait for the others.
+    /// A move from a node that no longer has the replica is a replacement: it must not wait for the others. But a
+    /// node that has finished a move, and is then fenced by a late rival, takes the replica back as the real map has it do.
     fn mandate(&self, shard: Shard, region: RegionId) -> Mandate {
         let is_holder = |node: NodeId| {
             self.host(node.into()).and_then(|host| host.status(shard)) == Some(ReplicaStatus::Good)
         };
-        let Placement { mandate, handing_over, .. } = self.placements[usize::from(shard.0)][region.index()];
+        let Placement { mandate, handing_over, mapped, last_holder, intact, .. } =
+            self.placements[usize::from(shard.0)][region.index()];
         match mandate {
+            Mandate::Move(node) | Mandate::Rebuild(node)
+                if mapped == last_holder && intact && !handing_over =>
+            {
+                Mandate::Rebuild(node)
+            }
             Mandate::Move(node) | Mandate::Rebuild(node) if !handing_over && !is_holder(node) => {
                 Mandate::Replace(node)
             }
