@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, Head, History, Holder, Instant, Landmark, LogDigest,
-    NodeId, Page, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored,
-    Table, Txn, TxnId, Vote,
+    Account, Ballot, Entry, Fork, GroupId, Handover, Head, Holder, Instant, Landmark, LogDigest, NodeId,
+    Page, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn,
+    TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -28,7 +28,7 @@ pub enum Message {
     /// The digests of groups in which the sender has just applied entries, for the listener to compare.
     Digests(Vec<SlotDigest>),
     /// Asks for the listener's history of a group, and shows the sender's.
-    AskHistory { group: GroupId, token: u64, history: History },
+    AskHistory { group: GroupId, token: u64, account: Account },
     /// Answers `AskHistory`.
     History { group: GroupId, token: u64, account: Account },
     /// An operator has chosen the sender's copy of the group, to replace the listener's.

@@ -66,6 +66,14 @@ pub struct Account {
     pub stop: Option<Stop>,
 }
 
+impl Account {
+    /// Whether this copy has been outvoted, and the other shares its mistake. No digest need differ from that other's, since
+    /// the right copies may be gone. Script: divergence/a_copy_of_an_outvoted_copy_stops_too
+    pub(super) fn condemns(&self, other: &History) -> bool {
+        matches!(self.stop, Some(Stop::Outvoted(slot, _)) if self.history.agrees_from(other, slot))
+    }
+}
+
 impl History {
     /// How many digests a history holds at most. The hottest group takes over ten seconds for so many slots.
     pub const MAX_DIGESTS: usize = 4096;

@@ -94,7 +94,7 @@ struct Round {
 #[derive(Clone, Debug)]
 pub(crate) enum Purpose {
     Ask { token: u64 },
-    Answer { peer: NodeId, token: u64, theirs: History },
+    Answer { peer: NodeId, token: u64, theirs: Account },
 }
 
 impl Dispute {
@@ -300,13 +300,13 @@ impl Env {
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {
-                    let history = account.history.clone();
-                    self.send_on(Lane::Stream, peer, Message::AskHistory { group, token, history });
+                    let account = account.clone();
+                    self.send_on(Lane::Stream, peer, Message::AskHistory { group, token, account });
                 }
                 self.on_account(replica, group, self.me, token, account);
             }
             Purpose::Answer { peer, token, theirs } => {
-                if account.history.fork(&theirs).is_some() {
+                if account.history.fork(&theirs.history).is_some() || theirs.condemns(&account.history) {
                     self.dispute(replica, group);
                 }
                 self.send(peer, Message::History { group, token, account });

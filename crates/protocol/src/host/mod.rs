@@ -168,9 +168,9 @@ impl Host {
             }
             Message::Group(group, message) => self.hear(peer, group, message),
             Message::Digests(digests) => self.on_digests(digests),
-            Message::AskHistory { group, token, history } => {
+            Message::AskHistory { group, token, account } => {
                 self.fetch_if_stale(group);
-                let purpose = Purpose::Answer { peer, token, theirs: history };
+                let purpose = Purpose::Answer { peer, token, theirs: account };
                 self.hear_dispute(peer, group, |env, _| env.start(Work::ReadHistory { group, purpose }))
             }
             Message::History { group, token, account } => self.hear_dispute(peer, group, |env, replica| {
