@@ -43,7 +43,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         MoveNeedsFourGood => ("recovery/a_move_waits_for_the_other_four", None),
         AskThePredecessor => ("recovery/a_move_is_no_lost_disk", LOST),
         FollowEveryPredecessor => ("recovery/an_interrupted_rebuild_still_leads_to_the_votes", LOST),
-        RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", LOST),
+        // Without it the recovery ends at the older copy, which `OnlyTheLastToServeCounts` refuses, and so it waits.
+        RememberEveryPredecessor => ("recovery/an_older_copy_does_not_stand_in_for_a_newer_one", None),
         OnlyTheLastToServeCounts => {
             ("recovery/a_disk_that_returns_with_a_later_incarnation_is_still_old", LOST)
         }
