@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::clock::Clock;
 use crate::peer_rpc::{ControlRequest, Service, failure};
-use crate::{Config, Error, Membership, Provenance, Router, disk, stalled};
+use crate::{Config, Error, Membership, Router, disk, stalled};
 
 /// How long a stopping node goes on taking calls. It is enough for peers to hear that the node has resigned, and for
 /// short transactions to commit.
@@ -37,7 +37,6 @@ type Handler = Arc<dyn Fn(Bytes, NodeId) -> BoxFuture<'static, Bytes> + Send + S
 pub struct Node {
     config: Arc<Config>,
     store: Arc<Store>,
-    provenance: Provenance,
     clock: Arc<Clock>,
     workers: Workers,
     routers: PerWorker<Router>,
@@ -53,25 +52,13 @@ impl Node {
     pub(crate) fn new(
         config: Arc<Config>,
         store: Arc<Store>,
-        provenance: Provenance,
         clock: Arc<Clock>,
         workers: Workers,
         routers: PerWorker<Router>,
         membership: Arc<Membership>,
     ) -> Arc<Node> {
         let (control, (handlers, is_closed)) = (Handle::current(), Default::default());
-        Arc::new(Node {
-            config,
-            store,
-            provenance,
-            clock,
-            workers,
-            routers,
-            membership,
-            control,
-            handlers,
-            is_closed,
-        })
+        Arc::new(Node { config, store, clock, workers, routers, membership, control, handlers, is_closed })
     }
 
     /// The configuration that it was started with.
@@ -243,12 +230,7 @@ impl Node {
         self.workers.on_all(has_good_replica).await.contains(&true)
     }
 
-    /// What it knew of its disk when it started.
-    pub fn provenance(&self) -> Provenance {
-        self.provenance
-    }
-
-    /// Whether the witnesses of an orderly stop have shown since then that the disk is no older copy.
+    /// Whether the witnesses of an orderly stop have shown that the disk is no older copy.
     pub async fn is_borne_out(&self) -> bool {
         self.workers.on_all(|driver| driver.look(|host, _| host.is_borne_out())).await.contains(&true)
     }

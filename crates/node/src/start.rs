@@ -16,14 +16,12 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::Clock;
-use crate::membership::{self, Home, Parts, RETIRED};
+use crate::membership::{self, Home, Parts, Provenance, RETIRED};
 use crate::reachability::Reachability;
 use crate::{ClusterConfig, Config, Membership, Node, Refused, Router, StartError, Waiting, disk, notices};
 
 /// The name under which a store records which node it belongs to.
 const OWNER: &str = "owner";
-/// The name under which a store records [`Provenance::unproven_starts`].
-const UNPROVEN_STARTS: &str = "unproven-starts";
 /// The most threads for the control plane's work that may block. Clients' requests never use these threads.
 const BLOCKING_THREADS: usize = 32;
 const MAX_WAIT_FOR_CLOCKS: Duration = Duration::from_secs(2);
@@ -66,7 +64,7 @@ impl Node {
         };
         let id = settle_identity(&store, &config, &map)?;
         membership::found_replicas(&store, &mut counter, &map, id, ticket, &mut saved)?;
-        let provenance = Provenance::record(&store, &saved)?;
+        let provenance = Provenance::load(&store, &saved)?;
         let known = membership::load_addresses(&store)?;
         let home = Home::load(&store, &config, &saved, known.1.get(&id))?;
 
@@ -96,10 +94,10 @@ impl Node {
             transport: transport.clone(),
             directory,
             reachability,
+            provenance,
             peers: peers.clone(),
         };
-        let membership = Membership::start(parts, home);
-        let node = Node::new(config, store, provenance, clock.clone(), workers, routers, membership);
+        let node = Node::new(config, store, clock.clone(), workers, routers, Membership::start(parts, home));
         let accepting = node.clone();
         tokio::spawn(
             async move { transport.listen(&listener, move |accepted| accepting.accept(accepted)).await },
@@ -110,31 +108,6 @@ impl Node {
             refused = node.membership().refused() => Err(refused.into()),
             _ = async { tokio::join!(await_confirmed_time(&clock), await_verdicts(&peers, id)) } => Ok(node.clone()),
         }
-    }
-}
-
-/// What a node knew of its disk before it spoke to any peer. A recovery brings only the replicas up to date, and so
-/// hides an older copy from whoever keeps other things on the disk.
-#[derive(Clone, Copy)]
-pub struct Provenance {
-    /// How often the node has started on this disk without the freshness counter's proof that it is current.
-    pub unproven_starts: u64,
-    /// Whether a replica was stopped in a way that keeps it out of good standing until its witnesses have answered.
-    pub has_bidden_farewell: bool,
-}
-
-impl Provenance {
-    /// Counts this start. The count is durable before any replica can recover.
-    fn record(store: &Store, saved: &[Saved]) -> Result<Provenance, StartError> {
-        let stored = store.local(UNPROVEN_STARTS)?.and_then(|bytes| bytes[..].try_into().ok());
-        let mut unproven_starts = stored.map_or(0, u64::from_le_bytes);
-        if !saved.iter().any(|saved| saved.is_fresh() && saved.stamp.life != 0) {
-            unproven_starts += 1;
-            store.set_local(UNPROVEN_STARTS, &unproven_starts.to_le_bytes())?;
-        }
-        let mut replicas = saved.iter().flat_map(|saved| &saved.replicas);
-        let has_bidden_farewell = replicas.any(|(_, replica)| replica.farewell.is_some());
-        Ok(Provenance { unproven_starts, has_bidden_farewell })
     }
 }
 

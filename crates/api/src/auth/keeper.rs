@@ -21,7 +21,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
-use quorate_node::{ClusterMap, Node, Provenance, Role, Service};
+use quorate_node::{ClusterMap, Node, Role, Service};
 use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
@@ -158,15 +158,15 @@ impl Keeper {
     /// Loads the book, and answers the other nodes' questions about it. A node that takes no tokens has
     /// nothing `configured`, and only keeps up with the others, so that tokens can be turned on one node at a time.
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
-        let Provenance { unproven_starts, has_bidden_farewell } = node.provenance();
+        let provenance = node.membership().provenance();
+        let has_bidden_farewell = provenance.has_bidden_farewell;
         let is_in_place = has_bidden_farewell || node.is_in_good_standing_anywhere().await;
         let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
             Some(stored) => postcard::from_bytes(&stored)
                 .map_err(|_| io::Error::other("cannot read the stored tokens"))?,
             None => Ledger::default(),
         };
-        let doubts =
-            unproven_starts.abs_diff(std::mem::replace(&mut ledger.unproven_starts, unproven_starts));
+        let doubts = std::mem::replace(&mut ledger.doubts, provenance.doubts()).abs_diff(ledger.doubts);
         let lost_standing = ledger.speaks_for.take_if(|_| doubts > 0 || !is_in_place);
         let known = Known::from(ledger);
         let state =
@@ -195,7 +195,7 @@ impl Keeper {
 
     /// After an orderly reboot the book counts again as soon as the replicas do, which may be with only two peers.
     async fn await_witnesses(self: &Arc<Self>, shards: BTreeSet<Shard>) {
-        while !self.is_usable() {
+        while self.known().ledger.speaks_for.is_none() {
             if self.node.is_borne_out().await {
                 let shards = shards.clone();
                 self.amend(|ledger| _ = ledger.speaks_for.get_or_insert(shards)).await;
@@ -257,7 +257,12 @@ impl Keeper {
     /// Whether the book has every revocation that this node has ever acknowledged. That is so if it is the one that
     /// the node last had, or has been confirmed since.
     pub fn is_usable(&self) -> bool {
-        self.state.load().known.ledger.speaks_for.is_some()
+        let ledger = &self.known().ledger;
+        ledger.speaks_for.is_some() && ledger.doubts == self.doubts()
+    }
+
+    fn doubts(&self) -> u64 {
+        self.node.membership().provenance().doubts()
     }
 
     /// Whether the node has just tried to have its book confirmed, and could not.
@@ -350,7 +355,7 @@ impl Keeper {
 
     /// Returns when every partner has answered or failed to, and says how they did. `confirmed` is told sooner.
     async fn ask_partners(self: &Arc<Self>, mut confirmed: Option<oneshot::Sender<()>>) -> Tally {
-        let (began, map) = (uptime(), self.node.map());
+        let (began, map, doubts) = (uptime(), self.node.map(), self.doubts());
         let question = &self.question(&map, Vec::new());
         let ask = |node| async move { Some((node, self.ask(node, question).await?.holding)) };
         let mut asking: FuturesUnordered<_> = map.contacts(question.shard).into_iter().map(ask).collect();
@@ -363,7 +368,7 @@ impl Keeper {
                 self.update(|state| state.compared_at = state.compared_at.max(Some(began)));
             }
             // The lease must not wait for a region that is dark.
-            if tally.confirms() && !has_confirmed && self.confirm(began, &map).await.is_some() {
+            if tally.confirms() && !has_confirmed && self.confirm(began, &map, doubts).await.is_some() {
                 has_confirmed = true;
                 _ = confirmed.take().map(|confirmed| confirmed.send(()));
             }
@@ -375,9 +380,14 @@ impl Keeper {
     }
 
     /// This node has now heard of every retirement and every revocation that a majority had stored when the comparison
-    /// `began`, under `map`. So it can believe its peers. The suspensions that are then left were asked for by good
+    /// `began`, under `map` and with so many `doubts`. So it can believe its peers. The suspensions that are then left were asked for by good
     /// tokens, and become revocations.
-    async fn confirm(self: &Arc<Self>, began: protocol::Instant, map: &ClusterMap) -> Option<()> {
+    async fn confirm(
+        self: &Arc<Self>,
+        began: protocol::Instant,
+        map: &ClusterMap,
+        doubts: u64,
+    ) -> Option<()> {
         let (known, held, recovery) = (self.known(), Some(self.occupied(map)), self.recovery_token());
         let due = |book: &Book| -> Vec<Token> {
             book.tokens().filter(|token| book.is_suspended(token)).map(Token::to_revoked).collect()
@@ -385,7 +395,7 @@ impl Keeper {
         let Ledger { book, speaks_for, .. } = &known.ledger;
         let has_news =
             known.ledger.hearsay().next().is_some() || recovery.iter().any(|token| book.lacks(token));
-        if has_news || *speaks_for != held || !due(book).is_empty() {
+        if has_news || *speaks_for != held || known.ledger.doubts != doubts || !due(book).is_empty() {
             let node = self.node.clone();
             let settle = move |ledger: &mut Ledger| {
                 // After a pause or a hung disk, the comparison says nothing about what has been heard since.
@@ -393,7 +403,7 @@ impl Keeper {
                     let map = node.map();
                     ledger.settle(|peer| !map.is_retired(peer));
                     ledger.book.merge(recovery.into_iter().chain(due(&ledger.book)).collect());
-                    ledger.speaks_for = held;
+                    (ledger.speaks_for, ledger.doubts) = (held, doubts);
                 }
             };
             self.amend(settle).await?;
@@ -449,7 +459,7 @@ impl Keeper {
         if question.is_urgent && !has_entered() {
             self.compare().await;
         }
-        let is_in_good_standing = self.node.is_in_good_standing_anywhere().await;
+        let is_in_good_standing = self.node.is_in_good_standing_anywhere().await && self.is_usable();
         // The order matters when a revocation meets a node that has just claimed a replica. Either the revocation is
         // answered with the map that has the claim, or that node is answered with the book that has the revocation.
         let (has_entered, map, known) = (has_entered(), self.node.map(), self.known());

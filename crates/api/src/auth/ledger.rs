@@ -22,8 +22,8 @@ pub struct Ledger {
     /// on every revocation has had to reckon with this node, so it may confirm other books as one of those shards' nodes.
     /// `None` means that the book may lack revocations which this node once acknowledged.
     pub speaks_for: Option<BTreeSet<Shard>>,
-    /// How many of the node's [unproven starts](quorate_node::Provenance) `speaks_for` takes into account.
-    pub unproven_starts: u64,
+    /// How many of the node's [doubts](quorate_node::Provenance::doubts) `speaks_for` takes into account. One more voids it.
+    pub doubts: u64,
 }
 
 impl Ledger {

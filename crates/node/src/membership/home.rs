@@ -1,6 +1,7 @@
 //! What a data folder remembers of the place where it last served, so that a copy can notice that it is one.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
@@ -110,11 +111,13 @@ impl Home {
 pub(super) struct HomeKeeper {
     node: Arc<Parts>,
     home: Mutex<Home>,
+    /// What [`HomeKeeper::note_if_doubled`] last found.
+    was_doubled: AtomicBool,
 }
 
 impl HomeKeeper {
     pub fn new(node: Arc<Parts>, home: Home) -> HomeKeeper {
-        HomeKeeper { node, home: home.into() }
+        HomeKeeper { node, home: home.into(), was_doubled: false.into() }
     }
 
     /// See [`Home::may_be_original`].
@@ -137,13 +140,16 @@ impl HomeKeeper {
 
     /// Marks the folder as old if the peers show that the node has served from another disk since.
     async fn note_if_doubled(&self) {
-        if self
-            .node
-            .workers
-            .on_all(|driver| driver.look(|host, _| host.has_been_doubled()))
-            .await
-            .contains(&true)
+        let Parts { workers, provenance, store, .. } = &*self.node;
+        let is_doubled =
+            workers.on_all(|driver| driver.look(|host, _| host.has_been_doubled())).await.contains(&true);
+        if !self.was_doubled.swap(is_doubled, Relaxed)
+            && is_doubled
+            && let Err(error) = tokio::task::block_in_place(|| provenance.doubt(store))
         {
+            tracing::warn!(%error, "cannot record that another data folder has served in this node's name");
+        }
+        if is_doubled {
             let mut home = self.home.lock();
             if !std::mem::replace(&mut home.is_old, true)
                 && let Err(error) = tokio::task::block_in_place(|| home.save(&self.node.store))

@@ -16,6 +16,7 @@ mod join;
 mod kept_stores;
 mod mover;
 mod newcomer;
+mod provenance;
 mod readiness;
 mod salvage;
 mod standby;
@@ -30,6 +31,7 @@ pub use create::{Created, create_cluster};
 pub use directory::{load_map, save_map};
 pub use home::Home;
 pub use newcomer::await_membership;
+pub use provenance::Provenance;
 use quorate_cluster::{ClusterMap, CreationAnswer, Directory};
 use quorate_entity::Catalog;
 use quorate_protocol::{GroupId, NodeId, Shard};
@@ -64,6 +66,7 @@ pub struct Parts {
     pub routers: PerWorker<Router>,
     pub directory: Arc<Directory>,
     pub reachability: Arc<Reachability>,
+    pub provenance: Provenance,
     pub transport: Arc<Transport>,
     pub peers: Arc<Peers>,
 }
@@ -136,6 +139,11 @@ impl Membership {
             if map.catalog.indexes.is_subset(&before.indexes) { Ok(()) } else { map.check_catalog() }
         };
         self.system.change_map(deadline, change_map).await
+    }
+
+    /// What this node knows of its disk's past.
+    pub fn provenance(&self) -> &Provenance {
+        &self.node.provenance
     }
 
     /// Adopts a map that a peer has sent, if it is newer than this node's.

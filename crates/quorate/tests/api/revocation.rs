@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -90,14 +91,14 @@ fn code_in_log(secure: &Secure, node: usize) -> Option<String> {
     log.split_once("add --code ").and_then(|(_, rest)| Some(rest.get(..32)?.to_owned()))
 }
 
-/// To a node, a reboot is the loss of its freshness counter.
-fn lose_counter(node: &NodeInfo) {
+/// To a node, a reboot is the loss of its freshness counter. Returns the counter's files, each with its content.
+fn lose_counter(node: &NodeInfo) -> Vec<(PathBuf, Vec<u8>)> {
     let config = quorate_node::Config::load(&node.config).unwrap();
-    for file in std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap) {
-        if file.file_name().to_string_lossy().contains(&config.name) {
-            std::fs::remove_file(file.path()).unwrap();
-        }
-    }
+    let files = std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap);
+    let own = files.filter(|file| file.file_name().to_string_lossy().contains(&config.name));
+    let counter: Vec<_> = own.map(|file| (file.path(), std::fs::read(file.path()).unwrap())).collect();
+    counter.iter().for_each(|(path, _)| std::fs::remove_file(path).unwrap());
+    counter
 }
 
 pub async fn until(holds: impl Fn() -> bool) {
@@ -480,14 +481,25 @@ async fn an_orderly_restart_and_reboot_beside_two_lost_regions_leave_the_tokens_
     until(|| try_post(secure, 1, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
 }
 
-/// Beside a dark region a node waits for two seconds before it serves, and its replicas can recover meanwhile.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_whose_replicas_recover_early_does_not_bring_a_revoked_token_back() {
+    recover_early_from_before_a_revocation(false).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_copy_has_stored_a_revocation_does_not_bring_the_token_back() {
+    recover_early_from_before_a_revocation(true).await
+}
+
+/// Beside a dark region a node waits for two seconds before it serves, and its replicas can recover meanwhile. If it
+/// `is_displaced`, a copy has served in its place, and its own freshness counter knows nothing of that.
+async fn recover_early_from_before_a_revocation(is_displaced: bool) {
     let secure = &with_few_shards().await;
     let (leaked, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
     let (name, old) = (|node: usize| nodes[node].name.clone(), nodes[0].data.with_extension("old"));
     inject(secure, Fault::Kill { node: name(0) }).await;
     assert!(Command::new("cp").arg("-a").args([&nodes[0].data, &old]).status().unwrap().success());
+    let counter = if is_displaced { lose_counter(&nodes[0]) } else { Vec::new() };
     inject(secure, Fault::Start { node: name(0) }).await;
     heal(secure).await;
     for node in [1, 2] {
@@ -499,6 +511,7 @@ async fn an_old_disk_whose_replicas_recover_early_does_not_bring_a_revoked_token
     inject(secure, Fault::Kill { node: name(0) }).await;
     std::fs::remove_dir_all(&nodes[0].data).unwrap();
     std::fs::rename(old, &nodes[0].data).unwrap();
+    counter.into_iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
     inject(secure, Fault::Dark { region: nodes[4].region }).await;
     for node in [1, 2] {
         inject(secure, Fault::Cut { a: nodes[node].region, b: nodes[3].region, one_way: false }).await;
