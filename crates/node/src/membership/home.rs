@@ -190,7 +190,10 @@ impl HomeKeeper {
             }
         };
         tokio::select! {
-            why = original_answers => return self.node.peers.expel(why),
+            // The replicas are looked at only now and then, and a node that has recovered meanwhile may have served.
+            why = original_answers => if !self.has_recovered(&readiness).await {
+                return self.node.peers.expel(why);
+            },
             () = recovered => {}
         }
         loop {

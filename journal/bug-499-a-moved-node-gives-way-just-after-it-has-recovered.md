@@ -1,0 +1,13 @@
+# Bug 499: a moved node gives way just after it has recovered
+
+**How it showed.** `an_old_machine_does_not_return_while_its_successor_may_have_the_last_copy` failed once on a loaded machine. A node had been moved, and was ready.
+Its old machine was started at once, and both processes stood by as copies.
+
+**The cause.** A moved node probes its old address once a second until it has recovered, but looked at its replicas only every 200 ms. A probe that was answered
+between the recovery and the next look stopped a node that was already serving. The peers meanwhile refused the old machine.
+
+**The fix.** The node looks at its replicas again when a probe is answered, and gives way only if it has still not recovered.
+
+**The test.** That test shows it, but only when the probe falls in that moment. The cause was read from the logs of the failed run, and no test forces the moment.
+
+**The cost.** None.
