@@ -52,10 +52,9 @@ impl Page {
         );
         self.one("requests_waiting", "Clients' calls that wait to be admitted.", waiting);
         self.one("workers", "The threads that serve requests.", node.workers().each().workers());
-        if let Some((left, _)) = crate::tls::time_left(node.config()) {
-            let help = "The time until the first certificate in this node's files expires.";
-            self.one("certificate_seconds_left", help, left.as_secs());
-        }
+        let left = crate::tls::time_left(node.config()).map_or(f64::NAN, |(left, _)| left.as_secs() as f64);
+        let help = "The time until the first certificate in this node's files expires. NaN without TLS.";
+        self.one("certificate_seconds_left", help, left);
         let sizes = node.store().sizes();
         self.by("disk_bytes", "The store's files.", "part", [("tables", sizes.tables), ("log", sizes.log)]);
         self.one("live_bytes", "An estimate of the data that is not deleted or overwritten.", sizes.live);
