@@ -11,7 +11,7 @@ node's old disk, or on the predecessor that it had named. That disk lacked the l
 for, only if it is that node's. A node that is moving in names such a holder as its predecessor once it hears of it, so the recovery finds the votes.
 The proof is missing only while every node that has heard of that holder's service, the holder included, is lost or out of reach.
 
-The simulated map used to have the displaced node write its own disk off. It now has it take the replica back by a rebuild, as the real map does.
+The simulated map used to have the displaced node write its own disk off. It now has it take the replica back by a rebuild, as the real map does, unless the rival is dead.
 
 **Which test shows it.** The scripts `recovery/a_late_target_names_the_holder_that_it_never_saw`, `a_late_target_waits_for_no_deleted_copy` and
 `a_disk_that_returns_with_a_later_incarnation_is_still_old`.

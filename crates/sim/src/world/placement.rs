@@ -248,11 +248,17 @@ impl World {
         let is_holder = |node: NodeId| {
             self.host(node.into()).and_then(|host| host.status(shard)) == Some(ReplicaStatus::Good)
         };
+        // Healing starts no such node again, so it must be written off.
+        let has_dead_rival = || {
+            let is_dead =
+                |node: Node| self.host(node).is_none() && self.disk(node).replicas.contains_key(&shard);
+            Nodes::ALL.iter().filter(|node| node.region() == region).any(is_dead)
+        };
         let Placement { mandate, handing_over, mapped, last_holder, intact, .. } =
             self.placements[usize::from(shard.0)][region.index()];
         match mandate {
             Mandate::Move(node) | Mandate::Rebuild(node)
-                if mapped == last_holder && intact && !handing_over =>
+                if mapped == last_holder && intact && !handing_over && !has_dead_rival() =>
             {
                 Mandate::Rebuild(node)
             }
