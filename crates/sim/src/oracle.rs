@@ -48,6 +48,8 @@ impl Log {
 pub struct Oracle {
     /// The groups in which some replica has executed an entry wrongly. No other group may ever be stopped.
     pub misapplied: FxHashSet<GroupId>,
+    /// Except these, in which an operator has chosen a copy. The copies that it overrules are compared anew if it is lost.
+    pub overruled: FxHashSet<GroupId>,
     /// The groups of which some copy has been damaged. No other group may ever be lost.
     pub damaged: FxHashSet<GroupId>,
     pub logs: BTreeMap<GroupId, Log>,

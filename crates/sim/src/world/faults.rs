@@ -253,6 +253,7 @@ impl World {
             }
             Fault::Overrule(node, group) => {
                 let time = self.now();
+                self.oracle.overruled.insert(names::group(group));
                 self.last_order = self.call(node, |host, now| host.overrule(now, names::group(group), time));
             }
             Fault::Compare(node, group) => {

@@ -50,8 +50,8 @@ pub struct Process {
     pub pending: BTreeMap<Ticket, Pending>,
     /// The step at which a job last changed each group's rows.
     pub changed: BTreeMap<GroupId, u64>,
-    /// The groups that an operator's order has stopped here, and that it has not served since.
-    pub overruled: BTreeSet<GroupId>,
+    /// The groups that are overruled or undecided here, and that it has not served since.
+    pub stopped: BTreeSet<GroupId>,
     /// When it was last started or resumed.
     pub awake_since: Micros,
     tick_at: Micros,
@@ -139,9 +139,9 @@ impl World {
         machine.counter.start_on(saved.stamp);
         machine.lives += 1;
         // An order that has lapsed is saved as `Undecided`, and any other such stop was judged when it was made.
-        let is_by_order = |it: &&(_, Stop)| matches!(it.1, Stop::Overruled(..) | Stop::Undecided(_));
+        let is_open = |it: &&(_, Stop)| matches!(it.1, Stop::Overruled(..) | Stop::Undecided(_));
         machine.process = Some(Process {
-            overruled: saved.stopped.iter().filter(is_by_order).map(|&(group, _)| group).collect(),
+            stopped: saved.stopped.iter().filter(is_open).map(|&(group, _)| group).collect(),
             host: Host::new(settings, node.id(), saved, seed, machine.clock.read(now)),
             paused: false,
             resigned: false,

@@ -184,16 +184,20 @@ impl World {
         // An operator may overrule any copy, so only the replicas' own rulings are judged.
         if let Notice::Stop { group, stop: Some(stop @ (Stop::Undecided(_) | Stop::Outvoted(..))) } = notice {
             // An order that lapses leaves the group stopped where it was already, until the copies have been compared.
-            let has_lapsed =
-                matches!(stop, Stop::Undecided(_)) && self.process(node).overruled.contains(&group);
+            // And a replica that needs a peer's state takes that peer's stop with it.
+            let end = self.oracle.logs.get(&group).map_or(Slot(0), |log| Slot(log.end().0));
+            let needs_state = self.disk(node).applied(group) < end || self.disk(node).is_damaged(group);
+            let has_lapsed = matches!(stop, Stop::Undecided(_))
+                && self.oracle.overruled.contains(&group)
+                && (needs_state || self.process(node).stopped.contains(&group));
             let is_at_fault = has_lapsed || self.oracle.misapplied.contains(&group);
             assert!(is_at_fault, "repair: {node} stops a group that no replica has executed wrongly");
         }
         match notice {
-            Notice::Stop { group, stop: Some(Stop::Overruled(..)) } => {
-                _ = self.process(node).overruled.insert(group)
+            Notice::Stop { group, stop: Some(Stop::Overruled(..) | Stop::Undecided(_)) } => {
+                _ = self.process(node).stopped.insert(group)
             }
-            Notice::Stop { group, stop: None } => _ = self.process(node).overruled.remove(&group),
+            Notice::Stop { group, stop: None } => _ = self.process(node).stopped.remove(&group),
             _ => {}
         }
         if let Notice::Stop { group, stop: Some(Stop::Outvoted(..)) } = notice {
