@@ -173,8 +173,10 @@ impl Host {
 
     pub(super) fn pursue_disputes(&mut self) {
         for group in self.env.disputes.due(self.env.now) {
-            self.fetch_if_stale(group);
             self.with_dispute(group, |env, replica| env.next_round(replica, group));
+            // This may answer reads, so it comes after the ruling.
+            // Script: divergence/a_ruling_comes_before_a_stale_group_catches_up
+            self.fetch_if_stale(group);
         }
     }
 
