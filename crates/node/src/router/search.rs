@@ -223,18 +223,25 @@ impl Router {
             |&region: &RegionId| search.silent.contains(region) || self.round_trip(region).is_none();
         let name = |region: RegionId| self.config.cluster.regions[region.index()].as_str();
         let silent: Vec<&str> = RegionId::ALL.into_iter().filter(is_silent).map(name).collect();
-        let why = match (search.refusal, REGIONS - silent.len()) {
-            (Some((node, rejected)), MAJORITY..) => {
-                return self.refusal_by(node, rejected, search.may_take_effect());
+        match search.refusal {
+            Some((node, rejected)) if REGIONS - silent.len() >= MAJORITY => {
+                self.refusal_by(node, rejected, search.may_take_effect())
             }
-            (_, REGIONS) => {
-                "no region could serve this group in time: `quorate status` shows what they wait for".into()
-            }
-            (_, count) => {
-                format!("only {count} of {REGIONS} regions answered (silent: {})", silent.join(", "))
-            }
-        };
-        Error::Unavailable { why, sent: search.may_take_effect() }
+            _ => Error::Unavailable { why: why_unserved(&silent), sent: search.may_take_effect() },
+        }
+    }
+}
+
+/// Why a search has failed. The silent regions are to blame only if the others are no majority.
+fn why_unserved(silent: &[&str]) -> String {
+    const TOO_SLOW: &str =
+        "no region could serve this group in time: `quorate status` shows what they wait for";
+    let count = REGIONS - silent.len();
+    let answered = format!("{count} of {REGIONS} regions answered (silent: {})", silent.join(", "));
+    match count {
+        REGIONS => TOO_SLOW.into(),
+        MAJORITY.. => format!("{answered}, which is a majority, but {TOO_SLOW}"),
+        _ => format!("only {answered}"),
     }
 }
 
@@ -246,5 +253,20 @@ impl<'a, T> Search<'a, T> {
 
     fn may_take_effect(&self) -> bool {
         self.sent || !self.running.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_blames_the_silent_regions_only_if_the_others_are_no_majority() {
+        let regions = ["a", "b", "c", "d"];
+        for silent in 0..=regions.len() {
+            let why = why_unserved(&regions[..silent]);
+            assert_eq!(why.starts_with("only"), silent > 2, "{why}");
+            assert_eq!(why.contains("in time"), silent <= 2, "{why}");
+        }
     }
 }

@@ -41,7 +41,9 @@ impl Group {
             Route::Campaign
         } else if leader.round > 0 && leader.region != cx.region() {
             self.route_to_leader(cx, is_well).unwrap_or(campaign)
-        } else if let Some(peer) = fitter() {
+        } else if let Some(peer) =
+            fitter().filter(|&peer| leader.round == 0 || !has_majority || could_take_over(cx, peer))
+        {
             Route::Via(peer)
         } else if has_majority && self.is_leading(cx) {
             Route::Propose
@@ -123,6 +125,14 @@ impl Group {
             stalled * (1 << self.proposer.attempts.min(4)) + stalled / 10 * cx.region().index() as u32;
         cx.has_waited(self.progressed, timeout)
     }
+}
+
+/// Whether that peer has the healthy witnesses that it needs to replace this leader. If not, it would hand every
+/// transaction back, until the group counted as stalled.
+/// Script: health/an_unwell_leader_goes_on_if_nobody_can_replace_it
+fn could_take_over(cx: &Cx, peer: NodeId) -> bool {
+    let is_trusted = |&witness: &NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(witness));
+    cx.replica.peers().filter(is_trusted).count() + 1 >= crate::MAJORITY
 }
 
 fn nearest(cx: &Cx, is_fit: impl Fn(NodeId) -> bool) -> Option<NodeId> {
