@@ -18,13 +18,30 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 /// Finds out whether the node is ready, and remembers the answer for a moment.
 pub(super) struct Readiness {
     node: Arc<Parts>,
-    /// What the replicas last said, and when.
-    last: tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>,
+    last: LastAnswer,
+}
+
+/// What the replicas last said, and when they were asked.
+#[derive(Default)]
+struct LastAnswer(tokio::sync::Mutex<Option<(Instant, Result<(), String>)>>);
+
+impl LastAnswer {
+    /// An answer's age is reckoned from when this caller came, and not from when its turn came. Otherwise, on a node so
+    /// busy that finding out takes longer than an answer lasts, each waiting caller would find out again.
+    async fn or_else(&self, find_out: impl Future<Output = Result<(), String>>) -> Result<(), String> {
+        let came = Instant::now();
+        let mut last = self.0.lock().await;
+        let answer = match last.take_if(|(asked, _)| came < *asked + ANSWER_LASTS) {
+            Some(recent) => recent,
+            None => (Instant::now(), find_out.await),
+        };
+        last.insert(answer).1.clone()
+    }
 }
 
 impl Readiness {
     pub fn new(node: Arc<Parts>) -> Readiness {
-        Readiness { node, last: tokio::sync::Mutex::default() }
+        Readiness { node, last: LastAnswer::default() }
     }
 
     /// `Ok` when all this node's replicas are in good standing and a majority is in reach; otherwise why not.
@@ -35,12 +52,7 @@ impl Readiness {
         if self.node.workers.is_stopping() {
             return Err("the node is stopping".into());
         }
-        let mut last = self.last.lock().await;
-        let answer = match last.take_if(|(at, _)| at.elapsed() < ANSWER_LASTS) {
-            Some(recent) => recent,
-            None => (Instant::now(), self.check_replicas().await),
-        };
-        last.insert(answer).1.clone().map_err(|why| match self.node.peers.complaint() {
+        self.last.or_else(self.check_replicas()).await.map_err(|why| match self.node.peers.complaint() {
             Some(complaint) => format!("{why}; {complaint}"),
             None => why,
         })
@@ -87,5 +99,34 @@ impl Readiness {
                 || self.node.reachability.round_trip(region).is_some()
         };
         self.node.id.region.others().filter(is_heard).count() + 1 >= MAJORITY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn callers_that_wait_together_share_an_answer_however_long_it_takes() {
+        let (last, times) = (LastAnswer::default(), Cell::new(0));
+        let find_out = async || {
+            times.update(|times| times + 1);
+            tokio::time::sleep(2 * ANSWER_LASTS).await;
+            Ok(())
+        };
+        // All callers join the queue before the first of them may find out.
+        let mut callers: Vec<_> = (0..20).map(|_| Box::pin(last.or_else(find_out()))).collect();
+        let turn = last.0.lock().await;
+        for caller in &mut callers {
+            assert!(futures_util::FutureExt::now_or_never(caller).is_none());
+        }
+        drop(turn);
+        futures_util::future::try_join_all(callers).await.unwrap();
+        assert_eq!(times.get(), 1);
+
+        last.or_else(find_out()).await.unwrap();
+        assert_eq!(times.get(), 2, "a later caller must not get an old answer");
     }
 }
