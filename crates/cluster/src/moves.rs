@@ -33,9 +33,11 @@ pub enum Step {
 }
 
 /// Whether a node may delete its copy of a shard, given the state of the node that the map names instead.
+/// If that node lacks a group, this copy may be the last that can be read.
 pub fn has_been_succeeded(own: &ReplicaState, holder: &ReplicaState) -> bool {
     holder.is_confirmed
         && holder.occupant >= own.occupant
+        && !(holder.has_damage && own.handover.is_some_and(|handover| handover.has_votes()))
         && (holder.salvage == own.salvage || own.handover.is_none())
 }
 
@@ -171,10 +173,20 @@ mod tests {
 
     use super::*;
     use crate::Command;
-    use crate::testing::{cluster, enrol, name};
+    use crate::testing::{cluster, enrol, healthy_but_for, name};
 
     fn incoming(map: &ClusterMap, shard: Shard) -> usize {
         RegionId::ALL.into_iter().filter(|&region| map.place(shard, region).incoming.is_some()).count()
+    }
+
+    #[test]
+    fn a_copy_is_kept_while_its_successor_lacks_a_group() {
+        let me = NodeId { region: RegionId::ALL[0], number: 0 };
+        let whole = *healthy_but_for(&cluster(1, 1), &[]).replica(me, Shard(0)).unwrap();
+        let handover = Some(quorate_protocol::Handover::Left);
+        let left = ReplicaState { status: ReplicaStatus::Superseded, handover, ..whole };
+        assert!(has_been_succeeded(&left, &whole));
+        assert!(!has_been_succeeded(&left, &ReplicaState { has_damage: true, ..whole }));
     }
 
     /// Ranges are aligned, so all five regions want to move the same shard. If they did so together,

@@ -114,10 +114,15 @@ impl World {
         self.is_contested(shard, region) || (is_moving && self.is_vacant(shard, region))
     }
 
-    /// A real node deletes its copy only if the holder knows of every incarnation that it knows of itself.
+    /// A real node deletes its copy only if the holder knows of every incarnation that it knows of itself, and lacks
+    /// no group that the copy may have.
     fn has_been_succeeded(&self, shard: Shard, node: Node) -> bool {
         let occupant = |node: Node| self.host(node).and_then(|host| host.replica(shard)?.occupant);
+        let replica = |node: Node| self.host(node).and_then(|host| host.replica(shard));
+        let may_be_needed = replica(self.node_for(shard, node.region())).is_some_and(|it| it.has_damage)
+            && replica(node).and_then(|it| it.handover).is_some_and(|it| it.has_votes());
         self.is_settled(shard, node.region())
+            && !may_be_needed
             && occupant(self.node_for(shard, node.region())) >= occupant(node)
     }
 
@@ -248,14 +253,20 @@ impl World {
         let is_holder = |node: NodeId| {
             self.host(node.into()).and_then(|host| host.status(shard)) == Some(ReplicaStatus::Good)
         };
+        let Placement { mandate, handing_over, mapped, last_holder, intact, announced, .. } =
+            self.placements[usize::from(shard.0)][region.index()];
         // Healing starts no such node again, so it must be written off.
         let has_dead_rival = || {
-            let is_dead =
-                |node: Node| self.host(node).is_none() && self.disk(node).replicas.contains_key(&shard);
-            Nodes::ALL.iter().filter(|node| node.region() == region).any(is_dead)
+            let is_rival = |node: &Node| {
+                [Some(announced.node), mandate.displaces()].contains(&Some(node.id()))
+                    || self.disk(*node).replicas.contains_key(&shard)
+            };
+            Nodes::ALL
+                .iter()
+                .filter(|node| node.region() == region)
+                .filter(is_rival)
+                .any(|node| self.host(node).is_none())
         };
-        let Placement { mandate, handing_over, mapped, last_holder, intact, .. } =
-            self.placements[usize::from(shard.0)][region.index()];
         match mandate {
             Mandate::Move(node) | Mandate::Rebuild(node)
                 if mapped == last_holder && intact && !handing_over && !has_dead_rival() =>
