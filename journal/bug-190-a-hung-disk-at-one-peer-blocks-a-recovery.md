@@ -9,4 +9,7 @@ The time doubles for a peer each time, so a recovery among slow peers still ends
 
 **Which test shows it.** The script `recovery/a_peer_whose_disk_hangs_is_passed_over`. A third of the random runs require a replica to recover while the fifth region is broken, slow or hung.
 
+**What a review found.** A node that had to take a farewell back chose the same hung witness again and again (seed 23092622). It now makes an ordinary recovery if the other three
+peers are in good standing (`recovery/a_witness_whose_disk_hangs_is_passed_over`).
+
 **What the fix cost.** A new attempt lists the shard's groups again, though it fetches nothing twice. A peer that is only slow can cause that a few times.

@@ -246,7 +246,10 @@ impl Replica {
         let copied = recovery.inventories.iter().all(Pull::is_done) && !self.has_stale_groups(env);
         match recovery.step {
             Step::Gathering if env.writer.synced() < recovery.begins_after => {}
-            Step::Gathering if let Some(witnesses) = self.choose_to_take_back_from(env) => {
+            Step::Gathering
+                if let Some(witnesses) = self.choose_to_take_back_from(env)
+                    && !self.passes_over(env, recovery, &witnesses) =>
+            {
                 for peer in &witnesses {
                     self.tell(env, peer.node, ShardMessage::TakeBack { token: recovery.token });
                 }
@@ -278,6 +281,13 @@ impl Replica {
             }
             _ => {}
         }
+    }
+
+    /// Whether one of these witnesses has held an attempt up, and an ordinary recovery can do without it.
+    /// Script: recovery/a_witness_whose_disk_hangs_is_passed_over
+    fn passes_over(&self, env: &Env, recovery: &Recovery, witnesses: &[Counted]) -> bool {
+        witnesses.iter().any(|peer| recovery.stalls[peer.node.region.index()] > 0)
+            && self.candidates(env).iter().filter(|peer| peer.good).count() > MAJORITY
     }
 
     fn begin_warming(&mut self, env: &mut Env, recovery: &mut Recovery) {
