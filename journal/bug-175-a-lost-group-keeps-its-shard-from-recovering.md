@@ -18,7 +18,7 @@ the node has begun to catch up with it. A replica that has an older state goes o
 
 It also found that a move which had fenced before the other copies were damaged ended without the group, and that the old node then deleted the last readable copy. That node now keeps
 the shard while its successor lacks any group (`a_copy_is_kept_while_its_successor_lacks_a_group`, and the script `damage/the_old_node_keeps_what_a_move_has_left_behind`). The group is refused
-until the replica is moved back, and with a group that is lost for good, a move frees no space on the old node.
+until the replica is moved back, and with a group that is lost for good, a move frees no space on the old node, which also goes on reporting the groups that it had stopped.
 
 **What the fix cost.** One byte in each stored acceptor state, and 40 in each group in memory. A lost group delays a recovery by about four seconds, stays in memory, and costs a small fetch every
 600 ms and a rare Prepare. A replica may now be in good standing without a group whose only sound copy is in a region that is away. It fetches the group when that region returns.

@@ -388,8 +388,16 @@ fn behind(world: &World, groups: &[GroupId]) -> Option<String> {
 }
 
 fn stopped(world: &World, groups: &[GroupId]) -> Option<String> {
-    let has_stopped = |host: &Host| groups.iter().any(|&group| host.stop(group).is_some());
-    let node = world.mapped().iter().find(|&node| world.host(node).is_some_and(has_stopped))?;
+    // A superseded copy is never repaired, and it stays for as long as its successor lacks a group.
+    let is_kept = |node: Node, host: &Host, shard: Shard| {
+        let successor = world.host(world.node_for(shard, node.region())).and_then(|it| it.replica(shard));
+        host.status(shard) == Some(ReplicaStatus::Superseded) && successor.is_some_and(|it| it.has_damage)
+    };
+    let has_stopped = |node: Node, host: &Host| {
+        groups.iter().any(|&group| host.stop(group).is_some() && !is_kept(node, host, world.shard_of(group)))
+    };
+    let node =
+        world.mapped().iter().find(|&node| world.host(node).is_some_and(|host| has_stopped(node, host)))?;
     Some(format!("{node} has stopped a group"))
 }
 
