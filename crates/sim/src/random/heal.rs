@@ -208,7 +208,12 @@ impl Healing<'_> {
                     is_readable(old)
                         && self.world.disk(old).applied(group) > self.world.disk(new).applied(group)
                 });
-                last.into_iter().for_each(|old| _ = self.world.inject(Fault::Wipe(old)));
+                if let Some(old) = last
+                    && self.world.inject(Fault::Wipe(old))
+                {
+                    // It may still hold other shards.
+                    self.world.inject(Fault::Start(self.world.mapped() & old.into()));
+                }
                 continue;
             }
             let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
