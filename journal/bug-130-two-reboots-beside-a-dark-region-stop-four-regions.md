@@ -9,14 +9,14 @@ both disks then been rolled back. Two old disks are allowed, so they must wait.
 hold it prove the disk current. But let A and B stop, have snapshots taken, and restart *without* a reboot while the other two regions are cut off. Their counters let
 them vote at once, and they choose a write with E. After a rollback and a reboot the two holders still have both stamps, and the write is lost.
 
-**The fix, for orderly stops.** A replica that is stopped while a region is away leaves a token with its peers, and a disk with that token recovers from two of them, once.
-Every other way back, a mere restart too, first passes one of any two of those peers. [protocol.md](../docs/protocol.md#an-orderly-stop-replicafarewellrs) has the rules. We
+**The fix, for orderly stops.** The second replica that is stopped beside a dark region leaves a token with its two peers, and a disk with that token recovers from them, once. The first then has three peers.
+Every other way back, a mere restart too, first passes one of those peers. [protocol.md](../docs/protocol.md#an-orderly-stop-replicafarewellrs) has the rules. We
 wrote a model of them, with snapshots and a second machine, and it finds a lost vote if either rule is left out. The simulator's stops now draw farewells and snapshots too.
 
-**What remains.** A power cut leaves no token. Nor does a stop before the region went dark: a token at every stop would make every restart need three peers. With
+**What remains.** A power cut of either machine leaves no token. Nor does a stop before the region went dark: a token at every stop would make every restart need three peers. With
 `durable_counter_dir` (see bug 261) neither case has to recover.
 
-**The tests.** `orderly_reboots_beside_dark_regions_need_no_operator_and_let_no_snapshot_in`, the script `two_orderly_reboots_beside_a_dark_region`, and
+**The tests.** `orderly_reboots_beside_a_dark_region_need_no_operator_and_let_no_snapshot_in`, the script `two_orderly_reboots_beside_a_dark_region`, and
 `with_durable_counters_a_reboot_beside_dark_regions_needs_no_operator`. What remains is `known_issue_130_two_power_cuts_beside_a_dark_region_need_no_operator`.
 
-**The cost.** While a region is away, a stop and a restart each take one more round trip. And there is [bug 460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md).
+**The cost.** That second stop and its restart each take one more round trip. And there is [bug 460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md).

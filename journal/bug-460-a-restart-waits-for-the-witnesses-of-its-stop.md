@@ -1,12 +1,18 @@
 # Bug 460: a restart waits for the witnesses of its stop
 
-**How it shows.** A node is stopped in an orderly way while one or two regions are away. Before it is started again those regions return, and two others go dark. The node has
-a majority and a fresh disk, but it waits until one of the two is back in good standing, or both are back in any state. Vouching does not end the wait.
+**How it showed.** Two regions were cut off, and a third node was stopped in an orderly way. The two regions that saw it stop were destroyed, and the cut healed.
+Three sound disks then served nothing, and vouching did not help.
 
-**The cause.** It is the price of the fix for bugs 130 and 261. The dark regions hold the node's farewell, and would bear out a snapshot from the moment of the stop. If the
-node voted without telling them, that snapshot could later vote without having caught up.
+**The cause.** The first fix for bugs 130 and 261 left a farewell at every stop beside a dark region. The witnesses would bear out a snapshot from the moment of the stop.
+If the node voted without telling them, that snapshot could later vote without having caught up. For the same reason an operator's word cannot stand in for them.
 
-**Why it stays.** The two histories cannot both be served (see bug 130). We kept the fix because this one needs the set of dark regions to change while the node is down,
-and the other needs only planned reboots during an outage. No farewell is given while every region is there, or has itself been stopped in order.
+**The fix.** That was worse than bug 261, which vouching ends, so a stop beside two dark regions leaves no farewell any more. Nor does the first stop beside one dark region:
+it is enough that the second node comes back from its witnesses, because the first then has three peers.
 
-**The test.** `known_issue_460_a_restart_needs_no_witness_of_its_stop`.
+**What remains.** One region is dark, two nodes are stopped, and then the last two regions go dark too. When the first three return, the second node waits until a witness is back in
+good standing, or both are back in any state, even with empty disks. Were it to vote, the two nodes could be rolled back to their stops, and the witnesses would see exactly bug 130.
+So only one of the two histories can be served. We kept the fix for 130, because that bug needs only two planned reboots during an outage, and this one needs all five regions to be out.
+
+**The tests.** `a_restart_needs_no_witness_of_a_single_stop`, as a script and with processes. What remains is `known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness`.
+
+**The cost.** Bug 261 is open for orderly stops too, unless `durable_counter_dir` is set.

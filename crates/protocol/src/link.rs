@@ -22,7 +22,7 @@ const TOLERATED_ONE_IN: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Link {
-    /// Whether the peer's last ping said that it is stopping.
+    /// Whether the peer's last ping said that it is stopping. Such a link is not forgotten.
     pub has_resigned: bool,
     /// When the session began, if there is one.
     pub since: Option<Instant>,
@@ -343,7 +343,9 @@ impl Env {
                 link.lease.seen_unhealthy(now);
             }
         }
-        self.links.all.retain(|link| link.since.is_some() || !link.lease.can_be_forgotten(now));
+        self.links
+            .all
+            .retain(|link| link.since.is_some() || link.has_resigned || !link.lease.can_be_forgotten(now));
     }
 }
 

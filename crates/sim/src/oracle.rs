@@ -23,6 +23,8 @@ pub struct Log {
     newest_sent: Micros,
     /// The acknowledged writes that the last salvage could give up, each with the time of its acknowledgement.
     given_up: Vec<(Write, Micros)>,
+    /// Whether a salvage was ever allowed to give up a part of this log.
+    pub was_cut: bool,
 }
 
 impl Log {
@@ -146,6 +148,7 @@ impl Oracle {
     pub fn give_up(&mut self, group: GroupId, kept: Slot) {
         let log = self.logs.entry(group).or_default();
         log.entries.truncate(kept.0 as usize);
+        log.was_cut = true;
         log.head = log.entries.iter().fold(Head::default(), |head, (entry, _)| head.after(entry));
         let rest = log.rows.0.split_off(log.rows.as_of(kept).len()).into_iter();
         log.given_up =

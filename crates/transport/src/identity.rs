@@ -39,6 +39,8 @@ pub struct Arrival {
     pub time: u64,
     /// The places that it was in before, the latest first.
     pub former: [Option<u64>; FORMER_PLACES],
+    /// A random number that is drawn at every start without the freshness counter's proof. A copy never keeps it.
+    pub disk: u64,
 }
 
 impl Arrival {
@@ -51,7 +53,7 @@ impl Arrival {
         let mut former =
             [self.place].into_iter().chain(self.former.into_iter().flatten()).filter(|&it| it != place);
         let former = std::array::from_fn(|_| former.next());
-        Arrival { place, time: now.max(self.time.saturating_add(1)), former }
+        Arrival { place, time: now.max(self.time.saturating_add(1)), former, ..self }
     }
 
     /// Whether the node has been started in another place since `earlier`.

@@ -104,12 +104,21 @@ impl Peers {
     ///
     /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
     /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
+    /// If nodes of three regions have moved, only one region may be left to report it, and then that one is enough.
     pub fn hear_of_arrivals(&self, me: RegionId, witness: RegionId, arrivals: &Arrivals) {
-        for (id, peer) in self.peers.lock().iter_mut().filter(|(id, _)| ![me, id.region].contains(&witness)) {
-            let Some(&arrival) = arrivals.get(id) else { continue };
+        let mut peers = self.peers.lock();
+        let is_reported = |id: NodeId| ![me, id.region].contains(&witness);
+        let has_moved = |id: NodeId, peer: &Peer| {
+            arrivals.get(&id).zip(peer.arrived).is_some_and(|(arrival, known)| arrival.is_move_from(known))
+        };
+        let moved =
+            peers.iter().filter(|&(&id, peer)| is_reported(id) && id.region != me && has_moved(id, peer));
+        let moved: RegionSet = moved.map(|(id, _)| id.region).collect();
+        for (&id, peer) in peers.iter_mut().filter(|(id, _)| is_reported(**id)) {
+            let Some(&arrival) = arrivals.get(&id) else { continue };
             peer.reported.insert(witness, arrival);
             let witnesses = peer.reported.values().filter(|&&reported| reported == arrival).count();
-            if witnesses + 1 >= MAJORITY && peer.arrived.is_some_and(|known| arrival.is_move_from(known)) {
+            if (witnesses + 1 >= MAJORITY || moved.count() >= MAJORITY) && has_moved(id, peer) {
                 peer.arrived = Some(arrival);
             }
         }

@@ -64,6 +64,9 @@ impl Home {
         let first = known.copied().unwrap_or(Arrival { place, time: now, ..Arrival::default() });
         let mut home = stored.clone().unwrap_or_else(|| Home::here(config, first));
         home.arrival = home.arrival.at(place, now);
+        if stored.is_none() || !saved.iter().all(Saved::is_fresh) {
+            home.arrival.disk = rand::random();
+        }
         let is_ahead = |it: &Saved| it.counter.is_some_and(|counter| counter.seq > it.stamp.seq);
         home.is_old |= saved.iter().any(|it| it.is_old || is_ahead(it));
         if stored.as_ref() != Some(&home) {

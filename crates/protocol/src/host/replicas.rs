@@ -120,7 +120,7 @@ impl Host {
         is_quiet
     }
 
-    /// The last step of an orderly stop, after [`Host::resign`]. In shards that lack a region, the replica votes no more,
+    /// The last step of an orderly stop, after [`Host::resign`]. In shards that lack two regions, of which one is dark, the replica votes no more,
     /// and leaves a token with its peers that lets it come back from a reboot without that region.
     pub fn bid_farewell(&mut self, now: Instant) {
         self.begin(now);

@@ -1,8 +1,8 @@
 //! Coming back from an orderly reboot while a region is away.
 //!
 //! A rebooted replica needs three peers in good standing, because its disk may be an older copy. With one region dark, two
-//! that reboot together have only two each. So a replica that is stopped while a region is away casts its last vote, saves a
-//! token, and gives the token to the two or three peers that it has. They are its *witnesses*.
+//! that reboot together have only two each. So the second of them to be stopped casts its last vote, saves a
+//! token, and gives the token to its two peers. They are its *witnesses*. Once it is back, the first has three peers.
 //!
 //! A disk with that token has every vote, unless the region has voted since. There are three ways to vote again, and each
 //! passes one of any two witnesses:
@@ -12,7 +12,8 @@
 //! - A disk that is known to be fresh goes on under its old incarnation, once all witnesses but one have forgotten the token.
 //!
 //! The last is the price. A node that has only been restarted must now wait for those witnesses, which matters if they go
-//! dark while it is down. That is why there is no farewell while every region is there, or has itself been stopped.
+//! dark while it is down. That is why there is a farewell only in this one case. Beside two dark regions it would keep the
+//! three from serving that are left when the witnesses are destroyed.
 //! `sim/src/model/farewell.rs` checks these rules exhaustively.
 
 use super::Replica;
@@ -35,8 +36,10 @@ impl Replica {
         let has_resigned = |node: NodeId| env.links.get(node).is_some_and(|link| link.has_resigned);
         let peers = Vec::from_iter(self.peers().filter(|&peer| !has_resigned(peer)));
         let witnesses: RegionSet = peers.iter().map(|peer| peer.region).collect();
-        let is_away = |region| !witnesses.contains(region) && !self.holder(region).is_some_and(has_resigned);
-        let is_of_use = self.is_good() && peers.len() >= QUORUM && env.me.region.others().any(is_away);
+        let is_dark = |region| !self.holder(region).is_some_and(|it| has_resigned(it) || self.knows(it));
+        let dark = env.me.region.others().filter(|&region| is_dark(region)).count();
+        // Script: recovery/a_restart_needs_no_witness_of_a_single_stop
+        let is_of_use = self.is_good() && peers.len() == QUORUM && dark == 1;
         let Some(holder) = self.table[env.me.region.index()].filter(|_| is_of_use) else { return };
 
         let token = env.random.draw();

@@ -455,30 +455,28 @@ async fn with_few_shards() -> Secure {
     Secure::start_with(|options| (options.shards, options.partitions) = (Some(2), Some(1))).await
 }
 
-/// Each of the three nodes that are left is needed for the majority, and has bidden farewell to the other two.
+/// The second node that is stopped bids farewell. The first stays off, so each of the other three is needed for the majority.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_orderly_restart_and_reboot_beside_two_lost_regions_leave_the_tokens_confirmed() {
     use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
-    let secure = &with_few_shards().await;
-    let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
-    for node in &nodes[3..] {
-        inject(secure, Fault::Kill { node: node.name.clone() }).await;
-    }
-    for (node, is_rebooted) in [(0, false), (1, true)] {
-        until(|| {
-            (0..3).all(|node| try_post(secure, node, operator, "/admin/tokens", NEW_ADMIN) == Some(200))
-        })
-        .await;
-        let pid = Pid::from_raw(nodes[node].pid.unwrap() as i32).unwrap();
-        kill_process(pid, Signal::TERM).unwrap();
-        until(|| test_kill_process(pid).is_err()).await;
-        if is_rebooted {
-            lose_counter(&nodes[node]);
+    for is_rebooted in [false, true] {
+        let secure = &with_few_shards().await;
+        let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+        let is_confirmed = |node| try_post(secure, node, operator, "/admin/tokens", NEW_ADMIN) == Some(200);
+        inject(secure, Fault::Kill { node: nodes[4].name.clone() }).await;
+        until(|| (0..4).all(is_confirmed)).await;
+        for node in [3, 0] {
+            let pid = Pid::from_raw(nodes[node].pid.unwrap() as i32).unwrap();
+            kill_process(pid, Signal::TERM).unwrap();
+            until(|| test_kill_process(pid).is_err()).await;
         }
-        inject(secure, Fault::Start { node: nodes[node].name.clone() }).await;
+        if is_rebooted {
+            lose_counter(&nodes[0]);
+        }
+        inject(secure, Fault::Start { node: nodes[0].name.clone() }).await;
+        until(|| (0..3).all(is_confirmed)).await;
     }
-    until(|| try_post(secure, 1, operator, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,7 @@ use crate::machines::{
 use crate::rig::eventually;
 
 const REFUSED: &str = "the cluster has refused this node";
+const FORKED: &str = "which has served apart from the other's";
 const LOST: &str = "three of the five are empty or have lost writes";
 
 fn signal(nodes: &[Machine], signal: Signal) {
@@ -160,7 +161,7 @@ async fn a_cluster_of_snapshots_stays_apart_from_live_nodes_that_were_wiped_or_h
     for index in [1, 2] {
         copies[0].seeds = vec![nodes[index].peer()];
         copies[0].start();
-        copies[0].complains("which has served apart from the other's").await;
+        copies[0].complains(FORKED).await;
         copies[0].kill().await;
     }
     nodes[0].start();
@@ -261,27 +262,23 @@ async fn a_reboot_needs_no_operator(mut nodes: Vec<Machine>, rebooted: usize, of
     !ends_up_saying(&nodes[0], &format!("{} answer, 2 in good standing", 4 - off)).await
 }
 
-/// Bugs 130 and 261. A snapshot from the moment of the stop has the mark of an orderly stop too.
+/// Bug 130. A snapshot from the moment of the stop has the mark of an orderly stop too.
 #[tokio::test]
-async fn orderly_reboots_beside_dark_regions_need_no_operator_and_let_no_snapshot_in() {
+async fn orderly_reboots_beside_a_dark_region_need_no_operator_and_let_no_snapshot_in() {
     let mut nodes = cluster().await;
     nodes[4].kill().await;
     for node in &mut nodes[..2] {
         node.shut_down().await;
     }
+    let snapshot = nodes[1].duplicate();
     start(&mut nodes[..2]);
     all_become_ready(&nodes[..4]).await;
+    mark(&nodes[1], 2).await;
 
-    nodes[3].kill().await;
-    nodes[0].shut_down().await;
-    let snapshot = nodes[0].duplicate();
-    nodes[0].start();
-    mark(&nodes[0], 2).await;
-
-    nodes[0].power_off().await;
-    nodes[0].put_back(&snapshot).await;
-    nodes[0].start();
-    assert!(ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await);
+    power_off(&mut nodes[..2]).await;
+    nodes[1].put_back(&snapshot).await;
+    nodes[1].start();
+    assert!(ends_up_saying(&nodes[1], "2 answer, 2 in good standing").await);
 }
 
 async fn cluster_with_durable_counters() -> Vec<Machine> {
@@ -311,7 +308,7 @@ async fn known_issue_130_two_power_cuts_beside_a_dark_region_need_no_operator() 
 
 #[tokio::test]
 #[should_panic(expected = "known issue 261:")]
-async fn known_issue_261_a_power_cut_beside_two_dark_regions_needs_no_operator() {
+async fn known_issue_261_a_reboot_beside_two_dark_regions_needs_no_operator() {
     assert!(a_reboot_needs_no_operator(cluster().await, 1, 2).await, "known issue 261: three regions wait");
 }
 
@@ -322,16 +319,128 @@ async fn known_issue_262_three_rollbacks_with_a_reboot_are_noticed() {
     assert!(is_noticed, "known issue 262: the nodes recover without the write");
 }
 
+/// Bug 460. The two regions that saw the node stop are lost.
 #[tokio::test]
-#[should_panic(expected = "known issue 460:")]
-async fn known_issue_460_a_restart_needs_no_witness_of_its_stop() {
+async fn a_restart_needs_no_witness_of_a_single_stop() {
     let mut nodes = cluster().await;
     kill(&mut nodes[3..]).await;
     nodes[0].stop().await;
     kill(&mut nodes[1..3]).await;
     start(&mut nodes[3..]);
     nodes[0].start();
-    assert!(!ends_up_saying(&nodes[0], "2 answer, 2 in good standing").await, "known issue 460: it waits");
+    mark(&nodes[0], 2).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 460:")]
+async fn known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness() {
+    let mut nodes = cluster().await;
+    nodes[4].kill().await;
+    for node in &mut nodes[..2] {
+        node.stop().await;
+    }
+    kill(&mut nodes[2..4]).await;
+    for index in [0, 1, 4] {
+        nodes[index].start();
+    }
+    assert!(!ends_up_saying(&nodes[1], "2 answer, 2 in good standing").await, "known issue 460: it waits");
+}
+
+/// The first node is off while the next ones move, and while a clone stands in for it. Then it is started again.
+async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec<Machine> {
+    let mut nodes = cluster().await;
+    // A node that joins saves the places of its peers before it is ready.
+    nodes[0].wipe().await;
+    nodes[0].start();
+    all_become_ready(&nodes).await;
+    kill(&mut nodes).await;
+    for node in &mut nodes[1..=moved] {
+        node.host = new_host();
+        if are_rebooted {
+            node.power_off().await;
+        }
+    }
+    list_as_founders(&mut nodes);
+    let mut clone = nodes[0].duplicate();
+    start(&mut nodes[1..]);
+    stand_in(&mut clone, &nodes[1..]).await;
+    clone.becomes_ready().await;
+    all_become_ready(&nodes[1..]).await;
+    mark(&clone, 2).await;
+    // A node learns the clone's place only by calling it, which it does when it starts.
+    kill(&mut nodes[1..]).await;
+    start(&mut nodes[1..]);
+    all_become_ready(&nodes[1..]).await;
+    for node in &nodes[1..] {
+        mark(node, 2).await;
+    }
+    clone.kill().await;
+    nodes[0].start();
+    nodes
+}
+
+/// Bug 462.
+#[tokio::test]
+async fn a_node_returns_after_its_clone_although_all_the_others_have_new_addresses() {
+    let nodes = return_after_a_clone_and_moves(4, false).await;
+    all_become_ready(&nodes).await;
+    assert!(nodes[0].count(1).await >= 2);
+}
+
+/// Bug 462.
+#[tokio::test]
+async fn a_node_returns_after_its_clone_although_three_others_have_new_machines() {
+    let nodes = return_after_a_clone_and_moves(3, true).await;
+    all_become_ready(&nodes).await;
+    assert!(nodes[0].count(1).await >= 2);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 462:")]
+async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
+    let nodes = return_after_a_clone_and_moves(4, true).await;
+    assert!(!ends_up_saying(&nodes[0], FORKED).await, "known issue 462: it is taken for a fork");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 463:")]
+async fn known_issue_463_old_machines_that_reach_only_each_other_serve_nothing_stale() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes[..3]).await;
+    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
+    let mut old: Vec<Machine> = nodes.splice(..3, moved).collect();
+    list_as_founders(&mut nodes);
+    start(&mut nodes[..3]);
+    all_become_ready(&nodes).await;
+    mark(&nodes[0], 2).await;
+    kill(&mut nodes).await;
+
+    start(&mut old);
+    let is_stale = !ends_up_saying(&old[0], REFUSED).await && old[0].count(1).await < 2;
+    assert!(!is_stale, "known issue 463: the old machines serve a stale read");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 464:")]
+async fn known_issue_464_a_node_that_joined_after_the_snapshots_keeps_their_cluster_out() {
+    let mut nodes = cluster().await;
+    let mut copies = snapshots(&mut nodes).await;
+    list_as_founders(&mut copies);
+    kill(&mut nodes).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    kill(&mut copies).await;
+
+    start(&mut nodes);
+    let mut added = newcomer("us-east-2", &nodes);
+    added.start();
+    added.becomes_ready().await;
+    nodes[1].kill().await;
+    copies[1].seeds = vec![added.peer()];
+    copies[1].start();
+    copies[1].complains(FORKED).await;
+    let is_taken = added.log().contains(&format!("address={:?}", copies[1].peer()));
+    assert!(!is_taken, "known issue 464: the new node takes the copy for the member");
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

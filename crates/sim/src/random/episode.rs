@@ -91,7 +91,7 @@ impl Episode {
                 vec![(start, Trim(all, random.usize(..3))), (end, Trim(all, 0)), (end, Expire(victims))]
             }
             Kind::Restart => between(Crash(running), Start(running)),
-            Kind::Stop => stop(random, node, some, start, end),
+            Kind::Stop => stop(random, node, start, end),
             Kind::Reboot => {
                 let mut faults = between(PowerOff(running), Start(running));
                 faults.extend(
@@ -114,16 +114,22 @@ impl Episode {
     }
 }
 
-/// An orderly stop, often while other regions are away. The node comes back on its own disk, and may then be given a copy
-/// from the moment of the stop.
-fn stop(random: &mut Rng, node: Node, away: Nodes, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
+/// An orderly stop, often while one region is dark and another is stopping too. The node comes back on its own disk, and may
+/// then be given a copy from the moment of the stop.
+fn stop(random: &mut Rng, node: Node, start: Micros, end: Micros) -> Vec<(Micros, Fault)> {
     use Fault::*;
     let (one, back) = (Nodes::from(node), end + end / 4);
     let mut faults = vec![(start, Resign(one)), (end, Crash(one)), (back, Start(one))];
     if random.percent(70) {
         faults.extend([((start + end) / 2, BidFarewell(one)), (end, Backup(one))]);
         faults.extend(random.bool().then_some((end, PowerOff(one))));
-        if random.bool() {
+        if random.percent(75) {
+            let others = node.region().others().map(|region| Nodes::of_regions(RegionSet::NONE.with(region)));
+            let mut others = Vec::from_iter(others);
+            random.shuffle(&mut others);
+            let (away, first) = (others[0], others[1]);
+            faults.extend([(start, Resign(first)), (end, Crash(first)), (back, Start(first))]);
+            faults.extend(random.bool().then_some((end, PowerOff(first))));
             faults.extend([
                 (0, Isolate(away)),
                 (0, Reset(away, !away)),

@@ -346,11 +346,12 @@ impl World {
         })
     }
 
-    /// Whether the shard has had a salvage that this disk will never be part of. Until the node hears of that, it may
+    /// Whether the shard has had a lossy salvage that this disk will never be part of. Until the node hears of that, it may
     /// go on with the history that was given up.
     pub(super) fn is_left_behind(&self, node: Node, group: GroupId) -> bool {
         let record = |node| self.disk(node).replicas.get(&self.shard_of(group));
-        record(node).filter(|own| own.enlisted.is_empty()).is_some_and(|own| {
+        let was_cut = self.oracle.logs.get(&group).is_some_and(|log| log.was_cut);
+        record(node).filter(|own| was_cut && own.enlisted.is_empty()).is_some_and(|own| {
             let number = |record: &ReplicaRecord| record.salvage.map(|salvage| salvage.number);
             Nodes::ALL.iter().filter_map(record).any(|other| number(other) > number(own))
         })

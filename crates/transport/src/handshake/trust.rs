@@ -45,7 +45,7 @@ impl Transport {
     /// Copies of all the disks that cannot reach their originals look like a cluster that has moved, so they
     /// serve. Should a copy meet an original later, each knows the other's name from another place. That also
     /// happens when both have moved, or both return after clones have stood in for them, but then the places lie on
-    /// one path. Otherwise the two have had different histories.
+    /// one path. Nor is a disk a copy if its freshness counter has come along. Otherwise the two have had different histories.
     pub(super) fn check_lineage(
         &self,
         callee: &Identity,
@@ -59,7 +59,9 @@ impl Transport {
             let (we, they) = (ours.arrival, theirs.arrival);
             let have_moved = we.has_come_from(us) && they.has_come_from(them);
             let have_returned = us.has_come_from(we) && them.has_come_from(they);
-            we.place != us.place && they.place != them.place && !have_moved && !have_returned
+            let may_be_another =
+                |now: Arrival, known: Arrival| now.place != known.place && now.disk != known.disk;
+            may_be_another(we, us) && may_be_another(they, them) && !have_moved && !have_returned
         });
         let refusal = match theirs.cluster == ours.cluster {
             false => Refusal::OtherCreation,

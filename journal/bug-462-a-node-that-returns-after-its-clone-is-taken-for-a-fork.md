@@ -1,0 +1,18 @@
+# Bug 462: a node that returned after its clone was taken for a fork
+
+**How it showed.** In a run of `quorate-check`, a clone stood in for a node while nodes of three other regions got new addresses. The original came back, and was refused for good
+as a copy of the cluster's disks.
+
+**The cause.** It knew its peers from their old places, and they knew it from the clone's. That is just what a live node and a cluster of snapshots know of each other.
+It would have believed two regions that reported the moves, but only one was left that it could talk to.
+
+**The fix.** A folder keeps a random number for as long as the freshness counter proves it, so a node that has only changed its address is known to be no copy.
+And one region's report is enough if it tells of moves in three others.
+
+**What remains.** If all four peers have moved without their counters, the node sees what it would see had it been off while snapshots of all five formed a cluster, whose copy of it has since stopped.
+It must not join that cluster, so it is refused, and the operator must empty its folder.
+
+**The tests.** `a_node_returns_after_its_clone_although_all_the_others_have_new_addresses` and `a_node_returns_after_its_clone_although_three_others_have_new_machines`. What remains is
+`known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`.
+
+**The cost.** Some bytes in the handshake, and one small write at a start after a reboot.
