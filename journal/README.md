@@ -117,3 +117,171 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
 | [the-new-node-on-virtual-machines](the-new-node-on-virtual-machines.md) | Why workers and the vote log saved no CPU there, and why catching up is slow |
 | [a-cheaper-load-generator](a-cheaper-load-generator.md) | Why the load generator has an HTTP/2 client of its own, and what that saves |
+
+## Bugs
+
+Each file says how a bug showed, what caused it, how it was fixed and what that cost. The README lists [those that are open](../README.md#known-issues).
+
+| | |
+|---|---|
+| [13](bug-13-a-lookup-shows-part-of-a-transaction.md) | A lookup shows part of a transaction |
+| [44](bug-44-certificates-expire-without-warning.md) | Certificates expire without a warning |
+| [46](bug-46-deleted-groups-stay-for-good.md) | Deleted groups stay for good |
+| [48](bug-48-a-busy-large-group-never-catches-up.md) | A busy, large group never catches up |
+| [100](bug-100-a-second-commit-is-acknowledged-and-never-written.md) | A second commit is acknowledged and never written |
+| [101](bug-101-optimistic-reads-answer-stale.md) | Optimistic reads answer stale in a dark region |
+| [102](bug-102-a-transactions-reads-outlast-their-limit.md) | A transaction's reads outlast their limit |
+| [120](bug-120-deferred-keys-escape-their-transaction.md) | Deferred keys escape their transaction |
+| [121](bug-121-a-failed-write-undoes-a-later-one.md) | A failed write returns and undoes a later one |
+| [122](bug-122-a-query-shows-part-of-a-transaction.md) | A query shows part of a transaction |
+| [123](bug-123-a-committed-transaction-is-rolled-back.md) | A committed transaction is rolled back |
+| [124](bug-124-a-commit-is-forgotten-within-ten-minutes.md) | A commit is forgotten within ten minutes |
+| [125](bug-125-clocks-that-were-fast-close-groups.md) | Clocks that were fast close groups and the map |
+| [126](bug-126-slow-clocks-fail-new-writes.md) | Slow clocks fail new writes with `UNKNOWN` |
+| [127](bug-127-one-replica-acknowledges-what-the-others-abort.md) | One replica acknowledges what the others abort |
+| [128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md) | A flipped bit in a row spreads to all replicas |
+| [129](bug-129-rollback-fails-for-good-when-a-region-is-dark.md) | Rollback fails for good when a region is dark |
+| [130](bug-130-two-reboots-beside-a-dark-region-stop-four-regions.md) | Two reboots beside a dark region stop four regions |
+| [131](bug-131-a-large-lookup-silently-lacks-entities.md) | A large lookup silently lacks entities |
+| [132](bug-132-a-region-never-gets-through-its-own-redials.md) | A region never gets through its own redials |
+| [133](bug-133-an-old-vote-undoes-a-later-write.md) | An old vote undoes a later write |
+| [134](bug-134-a-paused-node-executes-a-call-that-timed-out.md) | A paused node executes a call that has timed out |
+| [135](bug-135-one-put-delivers-a-message-twice.md) | One put delivers a message twice |
+| [136](bug-136-busy-cores-starve-large-requests.md) | Busy cores starve large requests |
+| [150](bug-150-cached-queries-take-gigabytes.md) | Cached queries take gigabytes |
+| [151](bug-151-deleted-rows-stop-the-workers.md) | Deleted rows stop the workers |
+| [152](bug-152-deleted-rows-block-all-cold-reads.md) | Deleted rows block all cold reads |
+| [153](bug-153-long-keys-stay-in-memory.md) | Long keys stayed in memory for good |
+| [170](bug-170-a-restored-store-lacks-rows.md) | A restored store lacked rows and said nothing |
+| [171](bug-171-bad-blocks-destroy-groups-that-they-never-held.md) | Bad blocks destroyed groups that they never held |
+| [172](bug-172-three-bad-blocks-stop-the-cluster.md) | Three bad blocks stopped the cluster |
+| [173](bug-173-a-refused-call-makes-the-sound-copies-useless.md) | A refused call makes the sound copies useless |
+| [174](bug-174-one-bad-block-and-a-power-cut-stop-a-shard.md) | One bad block and a power cut stop a shard |
+| [175](bug-175-a-lost-group-keeps-its-shard-from-recovering.md) | A lost group keeps its shard from recovering |
+| [176](bug-176-failed-syncs-of-the-folder-destroy-the-store.md) | Failed syncs of the folder destroyed the store |
+| [177](bug-177-a-missing-segment-passes-for-a-power-cut.md) | A missing segment passed for a power cut |
+| [178](bug-178-a-restore-gives-up-readable-writes.md) | A restore gave up writes that could be read |
+| [179](bug-179-a-bad-record-hides-entries-that-the-log-still-has.md) | A bad record hides entries that the log still has |
+| [180](bug-180-a-second-start-erases-the-proof-that-a-disk-is-old.md) | A second start erased the proof that a disk was old |
+| [181](bug-181-replace-writes-off-the-last-sound-copy.md) | `replace` writes off the last sound copy |
+| [182](bug-182-two-tests-assume-that-applies-are-durable.md) | Two tests assumed that applies are durable |
+| [183](bug-183-three-good-regions-cannot-decide-a-damaged-slot-again.md) | Three good regions cannot decide a damaged slot again |
+| [184](bug-184-a-bad-sector-in-the-old-log-costs-the-disk.md) | A bad sector in the old log cost the disk |
+| [190](bug-190-a-hung-disk-at-one-peer-blocks-a-recovery.md) | A hung disk at one peer blocks a recovery |
+| [191](bug-191-recovery-waits-for-a-slot-that-nobody-can-decide.md) | Recovery waits for a slot that nobody can decide |
+| [192](bug-192-one-projects-backlog-stops-the-votes-of-others.md) | One project's backlog stops the votes on another's commits |
+| [193](bug-193-a-slow-neighbour-stops-a-group.md) | A slow neighbour stops a group |
+| [194](bug-194-a-stopped-copy-never-catches-up.md) | A stopped copy never catches up |
+| [210](bug-210-a-commit-that-did-nothing-is-applied.md) | A commit that "did nothing" is applied |
+| [211](bug-211-open-transactions-take-gigabytes.md) | A projection makes open transactions take gigabytes |
+| [212](bug-212-a-dark-region-blocks-anothers-large-reads.md) | A dark region blocks another's large reads |
+| [213](bug-213-a-forwarded-commit-outlives-its-token.md) | A forwarded commit outlives its token |
+| [214](bug-214-wide-lookups-of-small-entities-take-gigabytes.md) | Wide lookups of small entities take gigabytes |
+| [215](bug-215-callers-that-hang-up-fill-the-table-of-transactions.md) | Callers that hang up fill the table of transactions |
+| [216](bug-216-a-burst-of-dear-commits-stops-a-projects-writes.md) | A burst of expensive commits stops a project's writes |
+| [217](bug-217-cancelled-calls-use-up-all-ids.md) | Cancelled calls use up all ids |
+| [218](bug-218-unread-replies-deny-other-projects-large-calls.md) | One project's unread replies deny all others their large calls |
+| [230](bug-230-a-key-value-moves-to-another-database.md) | A key value moves to another database |
+| [231](bug-231-an-in-filter-repeats-projected-results.md) | An IN filter repeats projected results |
+| [232](bug-232-a-count-differs-from-its-querys-results.md) | A count differs from its query's results |
+| [233](bug-233-open-transactions-take-gigabytes.md) | Wide queries make open transactions take gigabytes |
+| [234](bug-234-a-long-cursor-is-copied-thirty-times.md) | A long cursor is copied thirty times |
+| [235](bug-235-deferred-keys-overflow-a-lookups-reply.md) | Deferred keys overflow a lookup's reply |
+| [236](bug-236-deleted-rows-hold-up-the-workers.md) | Deleted rows hold up the workers |
+| [237](bug-237-deleted-rows-stop-all-cold-reads.md) | Deleted rows stop all cold reads |
+| [250](bug-250-a-retired-nodes-files-give-an-admin-token.md) | A retired node's files give a lasting admin token |
+| [251](bug-251-a-planted-token-cannot-be-revoked.md) | A planted token cannot be revoked |
+| [252](bug-252-a-change-of-authority-cuts-clients-off.md) | A change of authority cuts clients off |
+| [253](bug-253-a-displaced-node-waits-for-an-operator.md) | A displaced node waited for an operator |
+| [254](bug-254-a-wiped-node-honours-a-revoked-token.md) | A wiped node honours a revoked token |
+| [255](bug-255-after-a-salvage-a-write-follows-a-gap.md) | After a salvage a write follows a gap |
+| [256](bug-256-a-disk-from-before-a-salvage-undoes-later-writes.md) | A disk from before a salvage undid later writes |
+| [257](bug-257-old-machines-of-moved-nodes-form-a-second-majority.md) | The old machines of three moved nodes formed a second majority |
+| [258](bug-258-snapshots-on-running-machines-lose-a-write-silently.md) | Snapshots on running machines lost a write without a warning |
+| [259](bug-259-vouch-accepts-a-copy-of-a-node-that-is-being-drained.md) | `vouch` accepted a moved folder of a node that was being drained |
+| [260](bug-260-a-wrong-number-of-partitions-erases-the-counter.md) | A wrong number of partitions erased the freshness counter |
+| [261](bug-261-a-reboot-beside-two-dark-regions-waits-for-an-operator.md) | A reboot beside two dark regions waits for an operator |
+| [262](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md) | Three disks that are rolled back with a reboot lose a write without a warning |
+| [263](bug-263-a-revoked-token-works-after-a-move.md) | A revoked token works after a move |
+| [264](bug-264-one-handshake-closes-the-peer-port.md) | One handshake from a stranger closes the peer port |
+| [265](bug-265-a-restart-lets-vouch-accept-a-displaced-disk.md) | A restart let `vouch` accept a displaced disk |
+| [266](bug-266-the-remedy-for-a-stolen-key-misses-a-token.md) | The remedy for a stolen key misses a token |
+| [267](bug-267-strangers-health-checks-take-gigabytes.md) | Strangers' health checks take gigabytes |
+| [268](bug-268-after-a-salvage-ids-are-allocated-twice.md) | After a salvage, ids were allocated twice |
+| [269](bug-269-a-salvage-ignores-and-deletes-a-copy-that-it-lists.md) | A salvage ignored a copy that it had listed, and the copy was deleted |
+| [270](bug-270-a-copy-of-the-cluster-overwrites-the-live-one.md) | A copy of the cluster overwrote the live one |
+| [271](bug-271-with-tokens-a-salvage-after-a-replacement-is-impossible.md) | With tokens, a salvage after a replacement is impossible |
+| [272](bug-272-two-regions-keep-a-copy-and-two-the-original.md) | Two regions kept a copy, and two the original |
+| [280](bug-280-a-stalled-upload-is-not-retryable.md) | A stalled upload gets an error that is not retryable |
+| [300](bug-300-nodes-second-batch-replaces-its-transaction.md) | Node's second batch replaces its transaction |
+| [301](bug-301-pythons-first-query-is-outside-its-transaction.md) | Python's first query is outside its transaction |
+| [302](bug-302-two-first-reads-begin-two-transactions.md) | Two first reads begin two transactions |
+| [303](bug-303-a-query-runs-past-its-end-cursor.md) | A query runs past its end cursor |
+| [304](bug-304-ndb-applies-a-transaction-twice.md) | ndb applies a transaction twice |
+| [305](bug-305-java-applies-a-transaction-twice.md) | Java applies a transaction twice |
+| [306](bug-306-java-reports-a-committed-transaction-as-refused.md) | Java reports a committed transaction as refused |
+| [307](bug-307-an-insert-that-applied-is-told-already-exists.md) | An insert that applied is told ALREADY_EXISTS |
+| [308](bug-308-a-commits-reply-is-too-large-for-its-client.md) | A commit's reply is too large for its client |
+| [309](bug-309-ndb-counts-for-ever.md) | ndb counts for ever |
+| [320](bug-320-long-keys-make-a-table-unreadable.md) | Long keys made a table unreadable |
+| [321](bug-321-a-forward-waits-at-a-paused-leader.md) | A forward waits at a paused leader |
+| [322](bug-322-a-read-error-of-a-moment-loses-a-group.md) | A read error of a moment lost a group |
+| [323](bug-323-restore-store-takes-the-older-store.md) | `restore-store` took the older of two kept stores |
+| [324](bug-324-a-lost-target-of-a-move-stops-its-shard.md) | A lost target of a move stopped its shard |
+| [325](bug-325-a-repair-costs-a-vote.md) | A repair costs a vote |
+| [326](bug-326-a-replica-that-is-short-of-memory-votes-once-a-second.md) | A replica that is short of memory votes once a second |
+| [327](bug-327-dark-bulk-connections-stall-a-recovery.md) | Dark bulk connections stall a recovery |
+| [328](bug-328-drain-ends-at-once-behind-a-balancer.md) | `cluster drain` ended at once behind a balancer |
+| [329](bug-329-declared-indexes-fill-the-map.md) | Declared indexes filled the map |
+| [330](bug-330-a-forward-waits-for-a-hung-disk.md) | A forward waits for a hung disk |
+| [331](bug-331-one-shards-stuck-groups-block-anothers-recovery.md) | One shard's stuck groups block another's recovery |
+| [332](bug-332-restoring-one-store-gets-two-others-deleted.md) | Restoring one store got two others deleted |
+| [333](bug-333-clocks-that-were-fast-close-the-counter-of-ids.md) | Clocks that were fast close the counter of ids |
+| [334](bug-334-blob-files-use-up-the-open-files.md) | Blob files used up the open files |
+| [335](bug-335-a-stranger-fails-a-waiting-nodes-liveness.md) | A stranger fails a waiting node's liveness |
+| [336](bug-336-a-node-whose-clock-says-1970-does-not-start.md) | A node whose clock says 1970 does not start |
+| [340](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md) | A restart erases a wrong copy before it is saved |
+| [341](bug-341-a-disk-that-hangs-on-reads-slows-every-regions-writes.md) | A disk that hangs on reads slows every region's writes |
+| [342](bug-342-a-read-that-hangs-fills-the-nodes-memory.md) | A read that hangs fills the node's memory |
+| [343](bug-343-a-slow-region-keeps-serving-its-wrong-copy.md) | A slow region keeps serving its wrong copy |
+| [344](bug-344-verify-passes-a-wrong-index.md) | `verify` passes a wrong index |
+| [345](bug-345-two-keeps-stop-a-group-in-all-regions.md) | Two keeps stop a group in all regions |
+| [346](bug-346-keep-claims-to-have-told-a-dark-region.md) | `keep` claims to have told a dark region |
+| [347](bug-347-a-second-of-silence-restarts-a-repair.md) | A second of silence restarts a repair |
+| [348](bug-348-a-restart-during-a-repair-condemns-the-right-copies.md) | A restart during a repair condemns the right copies |
+| [349](bug-349-a-transaction-reads-the-wrong-copy-after-its-repair.md) | A transaction reads the wrong copy after its repair |
+| [400](bug-400-a-commit-that-wrote-some-groups-says-it-did-nothing.md) | A commit that wrote some groups says that it did nothing |
+| [401](bug-401-a-commit-is-sent-again-with-a-revoked-token.md) | A commit is sent again with a revoked token |
+| [402](bug-402-rollback-fails-although-a-majority-can-tell.md) | Rollback fails although a majority can tell |
+| [403](bug-403-rollback-fails-under-an-overload-that-lasts.md) | Rollback fails under an overload that lasts |
+| [410](bug-410-a-masked-write-drops-out-of-the-indexes.md) | A masked write drops out of the indexes |
+| [411](bug-411-a-base-version-passes-after-a-delete.md) | A base version passes after a delete in the same commit |
+| [412](bug-412-a-commit-of-the-most-mutations-is-refused.md) | A commit of exactly 100,000 mutations is refused |
+| [413](bug-413-a-batch-with-long-positions-overflows-its-reply.md) | A batch with long positions overflows its reply |
+| [414](bug-414-ndb-hides-a-whole-batch.md) | ndb hides a whole batch, and its query then shows two states |
+| [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md) | A stored cursor is taken for a continuation |
+| [420](bug-420-a-salvage-that-succeeds-reports-a-failure.md) | A salvage that succeeds reports a failure |
+| [430](bug-430-garbage-is-subtracted-twice.md) | Garbage was subtracted twice from the live data |
+| [431](bug-431-a-restore-drops-rows-that-it-can-read.md) | A restore dropped rows that it could read |
+| [440](bug-440-a-distant-replica-is-never-asked-again.md) | A distant replica is never asked again |
+| [441](bug-441-a-late-incarnation-hides-the-holder-that-served.md) | A late incarnation hides the holder that served |
+| [442](bug-442-a-copy-of-an-outvoted-copy-is-served.md) | A copy of an outvoted copy is served |
+| [450](bug-450-one-replica-acknowledges-a-wrong-execution.md) | One replica acknowledges a wrong execution |
+| [451](bug-451-a-flipped-bit-in-a-cached-key-hides-a-row.md) | A flipped bit in a cached key hides a row |
+| [452](bug-452-a-read-is-answered-in-the-instant-of-a-stop.md) | A read is answered in the instant of a stop |
+| [460](bug-460-a-restart-waits-for-the-witnesses-of-its-stop.md) | A restart waits for the witnesses of its stop |
+| [461](bug-461-a-salvage-reaches-only-some-replicas.md) | A salvage reached only some replicas |
+| [462](bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) | A node that returned after its clone was taken for a fork |
+| [463](bug-463-old-machines-that-reach-only-each-other-serve.md) | Old machines that reach only each other serve |
+| [464](bug-464-a-node-that-joined-later-cannot-recognise-a-fork.md) | A node that joined later cannot recognise a fork |
+| [470](bug-470-an-early-recovery-hides-an-old-list-of-tokens.md) | An early recovery hides an old list of tokens |
+| [471](bug-471-an-orderly-stop-leaves-the-tokens-unconfirmed.md) | An orderly stop beside a dark region leaves the tokens unconfirmed |
+| [480](bug-480-a-page-that-waits-for-half-an-hour-stops-the-node.md) | A page that waits for half an hour stops the node |
+| [481](bug-481-a-vote-far-beyond-the-log-exhausts-the-next-leader.md) | A vote far beyond the log makes the next leader run out of memory |
+| [482](bug-482-a-condemned-copy-withholds-its-log.md) | A condemned copy withholds its log from a replica that has nothing |
+| [483](bug-483-a-group-waits-for-a-long-copy.md) | A group waits for a long copy |
+| [484](bug-484-a-group-never-reaches-a-distant-vote.md) | A group never reaches a distant vote |
+| [485](bug-485-writes-go-back-and-forth-at-an-unwell-leader.md) | Writes go back and forth at a leader that is not well |
+| [486](bug-486-health-checks-queue-up-on-a-busy-node.md) | Health checks queue up on a busy node |
+| [490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) | A read at a node that is starting outlasts its limit |
+| [499](bug-499-a-moved-node-gives-way-just-after-it-has-recovered.md) | A moved node gives way just after it has recovered |

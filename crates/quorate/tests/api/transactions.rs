@@ -341,3 +341,25 @@ async fn rollbacks_wait_for_room_instead_of_leaving_their_clients_in_doubt() {
         assert!(!failure.message().contains("refused this call"), "{failure}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 403:")]
+async fn known_issue_403_every_rollback_succeeds_under_an_overload_that_lasts() {
+    let running = Running::start(|options| {
+        (options.partitions, options.settings) = (Some(1), vec!["max_requests=16".into()]);
+    })
+    .await;
+    let (home, other) = (Client::plain(&running.nodes[0]), Client::plain(&running.nodes[1]));
+    let mut transactions = Vec::new();
+    for _ in 0..6000 {
+        transactions.push(home.begin().await.unwrap());
+    }
+    running.demo.inject(Fault::Kill { node: running.nodes[0].name.clone() }).await.unwrap();
+    running.demo.inject(Fault::Slow { region: running.nodes[1].region, ms: 200 }).await.unwrap();
+    let mut rollbacks = tokio::task::JoinSet::new();
+    for (transaction, other) in transactions.into_iter().zip(std::iter::repeat(other)) {
+        rollbacks.spawn(async move { code(other.rollback(&transaction).await) });
+    }
+    let in_doubt = rollbacks.join_all().await.into_iter().filter(|&code| code == Code::Unknown).count();
+    assert_eq!(in_doubt, 0, "known issue 403: a majority could have told");
+}

@@ -42,9 +42,13 @@ fn cost(disk: Fixture, users: i64, family: &str, place: impl Fn(&Path) -> u64) -
     let table = smallest_table(dir.path(), family);
     flip(&table, place(&table));
     let disk = Fixture::open_with(dir, &ROOMY);
-    let fails = |id| disk.store.view(id, Reach::Sweep).and_then(|view| view.checksum()).is_err();
+    let error = |id| disk.store.view(id, Reach::Sweep).and_then(|view| view.checksum()).err();
     // A view that is taken just before the block is given up is refused too, but the next one must not be.
-    let is_refused = |&id: &GroupId| fails(id) && fails(id);
+    let is_refused = |&id: &GroupId| {
+        error(id).is_some_and(|it| {
+            !it.to_string().contains("since this snapshot was taken") || error(id).is_some()
+        })
+    };
     let mut cost = BTreeSet::from_iter((1..=users).map(group).filter(is_refused));
     disk.store.scrub_every(OFTEN);
     eventually("the table has been replaced", || {
