@@ -55,6 +55,9 @@ fn save(
     name: &str,
     fill: impl FnOnce(&mut dyn FnMut(&[u8]) -> io::Result<()>) -> Result<()>,
 ) -> Result<PathBuf> {
+    // A repair and a checkpoint may save the same copy, and the later would empty the draft that the earlier has synced.
+    static SAVING: Mutex<()> = Mutex::new(());
+    let _alone = SAVING.lock();
     let folder = data.0.join(FOLDER);
     let (path, partial) = (folder.join(format!("{name}.entities")), folder.join(format!("{name}.partial")));
     fs::create_dir_all(&folder)?;
@@ -120,5 +123,32 @@ impl Unrepeated {
             tracing::error!(%group, file = %path.display(), "executing a group's log again gave another result than before; `quorate diverged show` prints the writes in question");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::channel;
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn a_second_attempt_to_save_a_copy_does_not_spoil_the_first() {
+        let dir = tempfile::tempdir().unwrap();
+        let (data, (ended, has_ended)) = (&Folder(dir.path().into()), channel());
+        let entity = vec![7; 1 << 16];
+        let saved = std::thread::scope(|scope| {
+            save(data, "copy", |put| {
+                put(&entity)?;
+                let fail =
+                    |_: &mut dyn FnMut(&[u8]) -> io::Result<()>| Err(Error::Io("a failed write".into()));
+                scope.spawn(move || ended.send(save(data, "copy", fail).is_err()));
+                // The second attempt must wait for this one, so it ends here only if it has not.
+                _ = has_ended.recv_timeout(Duration::from_millis(500));
+                Ok(())
+            })
+        });
+        assert!(fs::read(saved.unwrap()).unwrap().ends_with(&entity));
     }
 }
