@@ -332,7 +332,7 @@ impl Keeper {
         let asked =
             stream::iter(members).map(|node| async move { Some((node, self.ask(node, question).await?)) });
         let answers: BTreeMap<NodeId, Answer> =
-            asked.buffer_unordered(NODES_AT_ONCE).filter_map(async |answer| answer).collect().await;
+            asked.buffer_unordered(NODES_AT_ONCE).filter_map(std::future::ready).collect().await;
 
         let map = self.node.map();
         let (retired, members): (Vec<_>, Vec<_>) = map.members().partition(|it| it.role == Role::Retired);
