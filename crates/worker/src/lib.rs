@@ -45,6 +45,7 @@ mod workers;
 pub use admission::{Admission, Permit, count_refusal, in_own_task};
 pub use batch_window::wake_for;
 pub use counter::Counter;
+pub use cpu::thread_time;
 pub use driver::Driver;
 pub use evaluate::LARGE_REPLY;
 pub use failure::Failure;
