@@ -285,4 +285,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [486](bug-486-health-checks-queue-up-on-a-busy-node.md) | Health checks queue up on a busy node |
 | [490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) | A read at a node that is starting outlasts its limit |
 | [499](bug-499-a-moved-node-gives-way-just-after-it-has-recovered.md) | A moved node gives way just after it has recovered |
+| [550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md) | A busy machine makes an honest newcomer a stranger |
+| [551](bug-551-a-deadline-hides-that-there-is-no-majority.md) | A deadline hides that there is no majority |
 | [491](bug-491-two-attempts-to-keep-a-copy-aside-leave-an-empty-file.md) | Two attempts to keep a copy aside leave an empty file |

@@ -138,7 +138,8 @@ impl Router {
                 () = sleep_until(give_up.min(Instant::now() + wait).into()) => {}
             }
         }
-        Err(if give_up < deadline {
+        // A busy node may itself have cut the deadline short, and its client must still hear that there is no majority.
+        Err(if give_up < deadline || REGIONS - self.silent(&search).len() < MAJORITY {
             self.unavailable(&search)
         } else {
             Error::Deadline { sent: search.may_take_effect() }
@@ -218,11 +219,16 @@ impl Router {
         Ok(())
     }
 
-    fn unavailable<T>(&self, search: &Search<T>) -> Error {
+    /// The names of the regions that have not answered.
+    fn silent<T>(&self, search: &Search<T>) -> Vec<&str> {
         let is_silent =
             |&region: &RegionId| search.silent.contains(region) || self.round_trip(region).is_none();
         let name = |region: RegionId| self.config.cluster.regions[region.index()].as_str();
-        let silent: Vec<&str> = RegionId::ALL.into_iter().filter(is_silent).map(name).collect();
+        RegionId::ALL.into_iter().filter(is_silent).map(name).collect()
+    }
+
+    fn unavailable<T>(&self, search: &Search<T>) -> Error {
+        let silent = self.silent(search);
         match search.refusal {
             Some((node, rejected)) if REGIONS - silent.len() >= MAJORITY => {
                 self.refusal_by(node, rejected, search.may_take_effect())

@@ -2,13 +2,15 @@
 
 use std::time::Instant;
 
+use prost::Message;
 use quorate_lab::Region::{EuEast, EuWest, UsCentral, UsEast, UsWest};
 use quorate_lab::{Fault, Region};
 use tokio::task::JoinSet;
+use tonic::codegen::http;
 use tonic::{Code, Status};
 
 use crate::client::pb::read_options::ReadConsistency;
-use crate::client::put_noise;
+use crate::client::{pb, put_noise};
 use crate::load::Load;
 use crate::rig::{Rig, eventually};
 
@@ -140,6 +142,39 @@ async fn with_three_dark_a_large_commit_that_finds_no_room_is_told_that_there_is
         assert!(says_why, "{refusal}");
         assert_refused(&refusal);
     }
+}
+
+/// Commits with a deadline that only the node keeps, as when the node itself has cut a commit's time short.
+async fn refusal_of_a_commit_within(endpoint: &str, timeout: &str) -> Status {
+    let socket = tokio::net::TcpStream::connect(endpoint).await.unwrap();
+    let (mut client, connection) = h2::client::handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    let head = http::Request::post(format!("http://{endpoint}/google.datastore.v1.Datastore/Commit"))
+        .header("content-type", "application/grpc")
+        .header("grpc-timeout", timeout);
+    let (answer, mut body) = client.send_request(head.body(()).unwrap(), false).unwrap();
+    let (mode, mutations) = (pb::commit_request::Mode::NonTransactional.into(), vec![put_noise(1, 1, 1)]);
+    let commit = pb::CommitRequest { project_id: "test".into(), mode, mutations, ..Default::default() };
+    let length = (commit.encoded_len() as u32).to_be_bytes();
+    body.send_data([&[0], &length[..], &commit.encode_to_vec()].concat().into(), true).unwrap();
+    Status::from_header_map(answer.await.unwrap().headers()).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_three_dark_a_commit_that_has_little_time_is_told_that_there_is_no_majority() {
+    let rig = Rig::start().await;
+    rig.client(UsEast).mark(QUIET, 1).await.unwrap();
+    for region in [UsCentral, UsWest, EuWest] {
+        rig.inject(dark(&rig, region)).await;
+    }
+    eventually("the node knows that it is cut off", async || {
+        let answer = quorate_lab::get(&rig.node(UsEast).endpoint, "/readyz").await;
+        answer.is_err_and(|why| why.to_string().contains("majority"))
+    })
+    .await;
+    let refusal = refusal_of_a_commit_within(&rig.node(UsEast).endpoint, "4S").await;
+    assert!(refusal.message().contains("regions answered"), "{refusal}");
+    assert_refused(&refusal);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
