@@ -11,7 +11,7 @@ well-formed lie. That is outside the fault model, but a node should not die of i
 |---|---|---|
 | A pong that answers a ping from the future | A lease without end, and a loop of resends | Ignored; a test in `link.rs` |
 | An incarnation counter at its highest value | An overflow, and so a panic | The seat stays in recovery; `fuzz/regressions` |
-| A vote, or a promise, that names a slot far beyond the log's end | The next leader fills every slot up to it, and runs out of memory | The slots are [filled in steps](bug-481-a-vote-far-beyond-the-log-exhausts-the-next-leader.md), so only that group waits. The target still withholds this lie |
+| A vote, or a promise, that names a slot far beyond the log's end | The next leader fills every slot up to it, and runs out of memory | The slots are [filled in steps](bug-481-a-vote-far-beyond-the-log-exhausts-the-next-leader.md), so only that group waits |
 
 A wrong guess on the way: after the last of these was withheld, the same input still ran out of memory, and we
 widened the filter without looking. The second cause was the pong.

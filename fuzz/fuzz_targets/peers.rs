@@ -10,10 +10,9 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 use libfuzzer_sys::fuzz_target;
 use quorate_protocol::{
-    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId,
-    GroupMessage, Head, History, Host, Instant, Items, Message, NodeId, Page, Record, RegionId,
-    ReplicaRecord, Saved, Settings, Shard, ShardMessage, Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId,
-    Vote,
+    AcceptorState, Advance, Advanced, Digest, Disk, Effort, Entry, Footprint, Freshness, GroupId, Head,
+    History, Host, Instant, Message, NodeId, Page, Record, RegionId, ReplicaRecord, Saved, Settings, Shard,
+    Slot, Stamp, Stored, Tenant, Ticket, Txn, TxnId,
 };
 
 fuzz_target!(|data: &[u8]| {
@@ -106,9 +105,7 @@ impl Cluster {
     fn deliver(&mut self, most: usize) {
         for _ in 0..most {
             let Some((from, to, message)) = self.wire.pop_front() else { return };
-            if let Some(message) =
-                postcard::from_bytes(&message).ok().filter(|message| !claims_far_slot(message))
-            {
+            if let Ok(message) = postcard::from_bytes(&message) {
                 self.hosts[to].0.receive(self.now, node(from), message);
                 self.drain(to);
             }
@@ -133,23 +130,6 @@ impl Cluster {
             messages
                 .map(|(to, _, message)| (place, to.region.index(), postcard::to_stdvec(&message).unwrap())),
         );
-    }
-}
-
-/// A new leader must fill every slot below the highest that it is told of, and cannot tell that
-/// one is made up. It does so in steps, but a run would never see the end of them.
-fn claims_far_slot(message: &Message) -> bool {
-    const FAR: Slot = Slot(2000);
-    let any_far = |votes: &[Vote]| votes.iter().any(|vote| vote.slot > FAR);
-    match message {
-        Message::Group(_, GroupMessage::Vote { slot, .. } | GroupMessage::Accept { slot, .. }) => *slot > FAR,
-        Message::Group(_, GroupMessage::Promise { head, votes, .. }) => {
-            head.applied > FAR || votes.iter().any(|vote| vote.slot > FAR)
-        }
-        Message::Shard(_, ShardMessage::Listing { items: Items::Inventory(groups), .. }) => {
-            groups.iter().any(|(_, stored)| stored.acceptor.highest > FAR || any_far(&stored.votes))
-        }
-        _ => false,
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use quorate_protocol::Settings;
 use quorate_sim::script::Script;
 
 fn play(folder: &str) {
@@ -11,7 +12,16 @@ fn play(folder: &str) {
         let path = script.expect("the folder can be read").path();
         println!("{}", path.display());
         goldenscript::run(&mut Script::default(), &path).expect("the script is valid");
+        play_with_idle_pings(&fs::read_to_string(&path).expect("the script can be read"));
     }
+}
+
+/// Idle nodes ping less often than those of a script. That may change who leads and the order of the answers, but all
+/// that the script waits for must still happen, and no promise may break.
+fn play_with_idle_pings(script: &str) {
+    let cluster = format!("\ncluster idle_ping_factor={}", Settings::default().idle_ping_factor);
+    assert!(script.contains("\ncluster"), "a script has its claim first, and then `cluster`");
+    Script::play(&script.replace("\ncluster", &cluster)).expect("the script holds with slower idle pings");
 }
 
 macro_rules! folders {

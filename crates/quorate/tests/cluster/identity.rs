@@ -236,9 +236,9 @@ async fn an_old_disk_is_not_taken_for_a_fork_after_wipes_and_moves() {
     assert_eq!(nodes[0].count(1).await, 2);
 }
 
+/// A cluster whose first node is off. A copy has stood in for it and is gone, and the second node has moved meanwhile.
 /// Each of the two has a view of the other that looks like half of a fork.
-#[tokio::test]
-async fn a_node_that_returns_after_a_stand_in_accepts_a_peer_that_moved_meanwhile() {
+async fn cluster_after_a_stand_in_and_a_move() -> Vec<Machine> {
     let mut nodes = cluster().await;
     // A node saves what it knows of its peers a few times a second.
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -253,7 +253,22 @@ async fn a_node_that_returns_after_a_stand_in_accepts_a_peer_that_moved_meanwhil
     nodes[1].becomes_ready().await;
     tokio::time::sleep(Duration::from_secs(1)).await;
     copy.kill().await;
+    nodes
+}
 
+#[tokio::test]
+async fn a_node_that_returns_after_a_stand_in_recovers_from_a_peer_that_moved_meanwhile() {
+    let mut nodes = cluster_after_a_stand_in_and_a_move().await;
+    // This recovery needs all four peers.
+    nodes[2].power_off().await;
+    nodes[3].power_off().await;
+    [0, 2, 3].into_iter().for_each(|index| nodes[index].start());
+    all_become_ready(&nodes).await;
+}
+
+#[tokio::test]
+async fn a_node_that_returns_after_a_stand_in_accepts_a_peer_that_moved_meanwhile() {
+    let mut nodes = cluster_after_a_stand_in_and_a_move().await;
     let links = nodes[0].log().matches("link up peer=\"us-central-1\"").count();
     nodes[0].start();
     nodes[0].becomes_ready().await;

@@ -140,7 +140,9 @@ impl goldenscript::Runner for Script {
 
 fn setup(options: &[(String, String)], base: Option<Settings>) -> Result<Setup, Box<dyn Error>> {
     // Many scripts rest on when pings are sent, which must not depend on how long they have been idle.
-    let mut settings = Settings { shards: 1, idle_ping_factor: 1, ..base.unwrap_or_default() };
+    // Settings that were drawn for a shaken script keep the slower idle pings that nodes use.
+    let steady = Settings { idle_ping_factor: 1, ..Settings::default() };
+    let mut settings = Settings { shards: 1, ..base.unwrap_or(steady) };
     for (name, value) in options {
         match (name.as_str(), value.as_str()) {
             ("readers", "all") => settings.lease_policy = LeasePolicy::All,

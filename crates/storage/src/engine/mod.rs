@@ -241,3 +241,32 @@ impl Engine {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Options, open};
+
+    /// The segments before a cut are recycled once this wait is over, so the tables must really hold the cut by then.
+    #[test]
+    fn a_checkpoint_that_overlaps_another_flush_is_in_the_tables_when_it_ends() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, options) =
+            (Folder(dir.path().into()), Options { shards: 1, partitions: 1, cache_bytes: 0 });
+        let parts = open::open(&folder, &Tuning::new(&options), &options).unwrap().0;
+        let (engine, mut value) = (&parts.engine, vec![0; 16 << 20]);
+        fastrand::fill(&mut value);
+        for position in 1..=3 {
+            let cut = Cut { position, ..Cut::default() };
+            // The first write fills a write buffer, so the second begins a flush that leaves it out.
+            let mut batches = [(); 2].map(|()| WriteBatch::default());
+            batches[0].put_cf(engine.family(Family::Records), [0; layout::GROUP_LEN], &value);
+            batches[1].put(layout::CUT, layout::encode(&cut));
+            batches.into_iter().for_each(|batch| engine.db.write_without_wal(batch).unwrap());
+            engine.flush_through(cut).unwrap();
+            let mut in_tables = ReadOptions::default();
+            in_tables.set_read_tier(ReadTier::Persisted);
+            assert_eq!(engine.db.get_opt(layout::CUT, &in_tables).unwrap(), Some(layout::encode(&cut)));
+        }
+    }
+}

@@ -136,16 +136,15 @@ fn a_read_from_memory_is_right_or_says_that_it_would_block() {
 
 #[test]
 fn forgetting_a_shard_frees_its_space_and_spares_what_comes_later() {
-    forget_a_shard(false, 10);
+    forget_a_shard(false);
 }
 
 #[test]
 fn forgetting_a_shard_frees_its_space_in_files_that_it_shares_with_other_shards() {
-    forget_a_shard(true, 3);
+    forget_a_shard(true);
 }
 
-/// The store must shrink by at least that factor.
-fn forget_a_shard(shares_files: bool, factor: u64) {
+fn forget_a_shard(shares_files: bool) {
     let disk = Fixture::new();
     let shard = group(1).shard(OPTIONS.shards);
     let (inside, outside): (Vec<_>, Vec<_>) =
@@ -163,7 +162,7 @@ fn forget_a_shard(shares_files: bool, factor: u64) {
     disk.write(2, vec![Record::Forget(shard)]);
     assert_eq!(scan(&disk.store, shard.bounds(OPTIONS.shards), usize::MAX), []);
     disk.apply(1, delivery(1, 2, 10));
-    eventually("the space is free", || disk.store.sizes().tables < before / factor);
+    eventually("the space is free", || disk.store.sizes().tables < before / 10);
 
     let disk = disk.reopen();
     assert_eq!(disk.saved.unsettled, []);
