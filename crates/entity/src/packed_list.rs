@@ -21,11 +21,6 @@ fn take_item<'a>(rest: &mut &'a [u8]) -> Option<Item<'a>> {
 }
 
 impl PackedList {
-    /// Whether it has no items.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     /// The items, in the order in which they were added.
     pub fn iter(&self) -> impl Iterator<Item = Item<'_>> + Clone {
         let mut rest = &self.0[..];
@@ -66,15 +61,6 @@ impl PackedList {
             start = end;
         }
     }
-
-    /// Removes the first `count` items, and returns them.
-    pub fn take_first(&mut self, count: usize) -> PackedList {
-        let mut rest = &self.0[..];
-        (0..count).for_each(|_| _ = take_item(&mut rest));
-        let length = self.0.len() - rest.len();
-        let rest = self.0.split_off(length);
-        PackedList(std::mem::replace(&mut self.0, rest))
-    }
 }
 
 impl Serialize for PackedList {
@@ -112,10 +98,6 @@ mod tests {
                     let unwanted = rng.usize(..3);
                     list.retain(|(_, bytes)| bytes.len() % 3 != unwanted);
                     model.retain(|(_, bytes)| bytes.len() % 3 != unwanted);
-                }
-                1 => {
-                    let count = rng.usize(..=model.len());
-                    assert_eq!(items(&list.take_first(count)), Vec::from_iter(model.drain(..count)));
                 }
                 2 => list = postcard::from_bytes(&postcard::to_stdvec(&list).unwrap()).unwrap(),
                 _ => {

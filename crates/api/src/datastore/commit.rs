@@ -391,8 +391,8 @@ async fn may_send_again(pass: Option<&Pass>, deadline: Instant) -> bool {
 }
 
 /// Also returns, for each mutation, the key that it was given if its own was incomplete.
-fn sort(mutations: Vec<Mutation>) -> (Destination, Vec<Option<pb::Key>>) {
-    let allocated = mutations.iter().map(|mutation| mutation.allocated.clone()).collect();
+fn sort(mut mutations: Vec<Mutation>) -> (Destination, Vec<Option<pb::Key>>) {
+    let allocated = mutations.iter_mut().map(|mutation| mutation.allocated.take()).collect();
     let first = mutations.first().map(|mutation| mutation.group);
     if mutations.iter().all(|mutation| Some(mutation.group) == first) {
         return (Destination::One(first, mutations), allocated);

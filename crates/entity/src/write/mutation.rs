@@ -276,7 +276,9 @@ impl Mutation {
 
     /// About how many bytes it holds.
     pub fn size(&self) -> usize {
-        size_of::<Mutation>() + self.change.row.len() + self.change.size()
+        let decoded = |key: &pb::Key| key.encoded_len() + size_of_val(&key.path[..]);
+        let allocated = self.allocated.as_ref().map_or(0, decoded);
+        size_of::<Mutation>() + self.change.row.len() + self.change.size() + allocated
     }
 
     /// The most bytes that its result can take in the reply to a commit.

@@ -72,9 +72,7 @@ impl RecentChanges {
         if self.newer.pages == 0 {
             self.newer.began = now;
         }
-        while !self.inline.is_empty() {
-            self.write_page(changes);
-        }
+        self.write_pages(changes);
     }
 
     /// Every change in a later slot than this is in the record.
@@ -121,19 +119,21 @@ impl RecentChanges {
         inline.unwrap_or(self.floor.max(self.older.last_slot).max(self.newer.last_slot))
     }
 
-    /// Moves the oldest of the inline changes to a page.
-    fn write_page(&mut self, changes: &mut Changes) {
-        let mut bytes = 0;
-        let fits = |change: &Item| {
-            bytes += size(*change);
-            bytes <= MAX_PAGE_BYTES
-        };
-        let count = self.inline.iter().take_while(fits).count().max(1);
-        let page = self.inline.take_first(count);
-        changes.insert(layout::recent_row(self.next_page()), Some(codec::encode(FORMAT, &page)));
-        self.newer.pages += 1;
-        self.newer.changes += count;
-        self.newer.last_slot = page.iter().last().map_or(self.newer.last_slot, |(slot, _)| Slot(slot));
+    /// Moves the inline changes to pages, the oldest first.
+    fn write_pages(&mut self, changes: &mut Changes) {
+        let inline = std::mem::take(&mut self.inline);
+        let mut rest = inline.iter().peekable();
+        while rest.peek().is_some() {
+            let (mut page, mut bytes) = (PackedList::default(), 0);
+            while let Some((slot, row)) = rest.next_if(|&it| bytes == 0 || bytes + size(it) <= MAX_PAGE_BYTES)
+            {
+                page.push(slot, &[row]);
+                bytes += size((slot, row));
+                (self.newer.changes, self.newer.last_slot) = (self.newer.changes + 1, Slot(slot));
+            }
+            changes.insert(layout::recent_row(self.next_page()), Some(codec::encode(FORMAT, &page)));
+            self.newer.pages += 1;
+        }
     }
 
     fn forget_older_generation(&mut self, changes: &mut Changes) {

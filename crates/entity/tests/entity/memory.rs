@@ -1,9 +1,9 @@
-//! What a transaction has read holds no more memory than is counted for it.
+//! What a transaction has read or will write holds no more memory than is counted for it.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 
-use quorate_entity::{Read, ReadSet, pb};
+use quorate_entity::{Mutation, Read, ReadSet, pb};
 
 use crate::build::*;
 use crate::replica::{Replica, listing, lookup};
@@ -11,6 +11,8 @@ use crate::replica::{Replica, listing, lookup};
 thread_local! {
     /// The bytes that this thread has allocated, less those that it has freed.
     static HELD: Cell<isize> = const { Cell::new(0) };
+    /// The bytes that it has ever allocated.
+    static TAKEN: Cell<usize> = const { Cell::new(0) };
 }
 
 struct Counting;
@@ -23,6 +25,7 @@ static ALLOCATOR: Counting = Counting;
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HELD.set(HELD.get() + layout.size() as isize);
+        TAKEN.set(TAKEN.get() + layout.size());
         unsafe { System.alloc(layout) }
     }
 
@@ -64,4 +67,28 @@ fn lookups_hold_what_is_counted() {
         let reads = (1..=count).map(|number| lookup(&[&format!("U/1/M/{name}{number}")]));
         assert_counted(&Replica::default(), reads);
     }
+}
+
+#[test]
+fn a_mutation_with_an_allocated_key_holds_about_what_is_counted() {
+    let mut given = upsert(&["U/1"; 100].join("/"), &[]);
+    let Some(pb::mutation::Operation::Upsert(entity)) = &mut given.operation else { unreachable!() };
+    entity.key.as_mut().unwrap().path.last_mut().unwrap().id_type = None;
+    let mutation = Mutation::new(scope(), given, || 7).unwrap();
+    let (counted, before) = (mutation.size() as isize, HELD.get());
+    drop(mutation);
+    let held = before - HELD.get();
+    assert!(held <= counted * 5 / 4, "it holds {held} bytes, and counts as {counted}");
+}
+
+/// Bug 565. The keys fill hundreds of pages of the record of recent changes.
+#[test]
+fn a_commit_of_many_long_keys_copies_them_only_a_few_times() {
+    let name = "n".repeat(1400);
+    let deliver = |number| upsert(&format!("U/1/M/{name}/M/{name}/M/{name}{number}"), &[]);
+    let (mut replica, mutations) = (Replica::default(), Vec::from_iter((0..1024).map(deliver)));
+    let before = TAKEN.get();
+    replica.write(mutations);
+    let copies = (TAKEN.get() - before) / (1024 * 3 * name.len());
+    assert!(copies < 50, "it has allocated {copies} times the size of its keys");
 }
