@@ -58,14 +58,24 @@ fn save(
     // A repair and a checkpoint may save the same copy, and the later would empty the draft that the earlier has synced.
     static SAVING: Mutex<()> = Mutex::new(());
     let _alone = SAVING.lock();
-    let folder = data.0.join(FOLDER);
-    let (path, partial) = (folder.join(format!("{name}.entities")), folder.join(format!("{name}.partial")));
-    fs::create_dir_all(&folder)?;
-    let mut file = BufWriter::new(File::create(&partial)?);
-    fill(&mut |entity| {
-        file.write_all(&(entity.len() as u32).to_be_bytes()).and_then(|()| file.write_all(entity))
+    let create = |folder: PathBuf, name: String| {
+        fs::create_dir_all(&folder)?;
+        let partial = folder.join(format!("{name}.partial"));
+        io::Result::Ok((File::create(&partial)?, partial, folder))
+    };
+    // An error here stops all of the node's replicas, which a folder with the wrong owner must not do.
+    let (file, partial, folder) = create(data.0.join(FOLDER), name.into()).or_else(|error| {
+        tracing::warn!(%error, "cannot write to the folder `{FOLDER}`, so a copy of a group is saved beside it");
+        create(data.0.clone(), format!("{FOLDER}-{name}"))
     })?;
-    file.into_inner().map_err(io::IntoInnerError::into_error)?.sync_all()?;
+    let (path, mut file) = (partial.with_extension("entities"), BufWriter::new(file));
+    let filled = fill(&mut |entity| {
+        file.write_all(&(entity.len() as u32).to_be_bytes()).and_then(|()| file.write_all(entity))
+    });
+    let synced =
+        filled.and_then(|()| Ok(file.into_inner().map_err(io::IntoInnerError::into_error)?.sync_all()?));
+    // The draft may be what has filled the disk, and the node waits for room before it restarts.
+    synced.inspect_err(|_| _ = fs::remove_file(&partial))?;
     fs::rename(&partial, &path)?;
     for folder in [&folder, &data.0] {
         File::open(folder)?.sync_all()?;
@@ -150,5 +160,25 @@ mod tests {
             })
         });
         assert!(fs::read(saved.unwrap()).unwrap().ends_with(&entity));
+    }
+
+    #[test]
+    fn a_copy_is_saved_although_its_folder_cannot_be_written() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(FOLDER), "in the way").unwrap();
+        let saved = save(&Folder(dir.path().into()), "copy", |put| Ok(put(b"entity")?));
+        assert!(fs::read(saved.unwrap()).unwrap().ends_with(b"entity"));
+    }
+
+    #[test]
+    fn a_copy_that_could_not_be_saved_takes_no_room() {
+        let dir = tempfile::tempdir().unwrap();
+        let saved = save(&Folder(dir.path().into()), "copy", |put| {
+            put(&[7; 1 << 16])?;
+            Err(Error::Io("No space left on device".into()))
+        });
+        assert!(saved.is_err());
+        let count = |folder: PathBuf| fs::read_dir(folder).unwrap().count();
+        assert_eq!([dir.path().into(), dir.path().join(FOLDER)].map(count), [1, 0]);
     }
 }
