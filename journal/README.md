@@ -288,3 +288,12 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md) | A busy machine makes an honest newcomer a stranger |
 | [551](bug-551-a-deadline-hides-that-there-is-no-majority.md) | A deadline hides that there is no majority |
 | [491](bug-491-two-attempts-to-keep-a-copy-aside-leave-an-empty-file.md) | Two attempts to keep a copy aside leave an empty file |
+| [560](bug-560-two-retired-nodes-files-plant-a-token.md) | Two retired nodes' files plant a token |
+| [561](bug-561-hearsay-lifts-a-provisional-revocation.md) | Hearsay lifts a provisional revocation |
+| [562](bug-562-a-second-start-after-an-orderly-stop-leaves-the-tokens-unconfirmed.md) | A second start after an orderly stop leaves the tokens unconfirmed |
+| [564](bug-564-a-folder-that-cannot-be-written-stops-the-node.md) | A folder `diverged` that cannot be written stops the node |
+| [565](bug-565-a-commit-of-many-long-keys-takes-seconds.md) | A commit of many long keys takes seconds at every replica |
+| [566](bug-566-allocated-keys-are-not-counted.md) | A commit's allocated keys are not counted as memory |
+| [567](bug-567-a-missing-entity-has-a-false-conflict.md) | A missing entity has a false conflict |
+| [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token |
+| [581](bug-581-a-new-token-is-called-unknown.md) | A new token is called unknown at a node that has just been cut off |

@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use axum::extract::State;
 use axum::{Extension, Json};
 use http::StatusCode;
-use quorate_node::{ClusterMap, Command, Damage, Error, LostShard, Member, Node, Progress};
-use quorate_protocol::{MAJORITY, NodeId};
+use quorate_node::{Command, Damage, Error, LostShard, Member, Node, Progress};
 
 use super::Refusal;
 use crate::auth::{Keeper, Pass};
@@ -37,7 +36,7 @@ pub async fn order(
 /// would believe whatever it says about tokens.
 async fn announce_retirement(keeper: &Arc<Keeper>, retiree: &Member) -> Result<(), Refusal> {
     let (spread, map) = (keeper.spread(Vec::new()).await, keeper.node.map());
-    if !could_make_a_majority(&map, retiree.id, &spread.unconfirmed) {
+    if !keeper.awareness().could_be_deceived(&map, retiree.id, &spread.unconfirmed) {
         return Ok(());
     }
     let why = format!(
@@ -47,16 +46,6 @@ async fn announce_retirement(keeper: &Arc<Keeper>, retiree: &Member) -> Result<(
         spread.unconfirmed.join(", ")
     );
     Err((StatusCode::SERVICE_UNAVAILABLE, why))
-}
-
-/// Whether the silent nodes could confirm a list of tokens with the nodes of any shard. Their maps are old, and may give the
-/// retired node shards that it has since handed over.
-fn could_make_a_majority(map: &ClusterMap, retiree: NodeId, silent: &[String]) -> bool {
-    let is_silent = |node| map.member(node).is_some_and(|it| silent.contains(&it.name));
-    map.shards().any(|shard| {
-        let unaware = retiree.region.others().filter(|&region| map.occupants(shard, region).any(is_silent));
-        unaware.count() + 1 >= MAJORITY
-    })
 }
 
 /// Says which shards need a salvage, and changes nothing.
@@ -79,23 +68,5 @@ fn refusal(error: Error) -> Refusal {
             let why = format!("{error}. The order may have been taken; giving it again is safe.");
             (StatusCode::SERVICE_UNAVAILABLE, why)
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use quorate_cluster::testing::{cluster, name};
-    use quorate_protocol::RegionId;
-
-    use super::*;
-
-    #[test]
-    fn a_retirement_is_incomplete_while_any_shard_has_too_many_nodes_that_have_not_heard() {
-        // The second node of each region holds none of the shards of the first.
-        let (map, retiree) = (cluster(2, 2), NodeId { region: RegionId::ALL[0], number: 0 });
-        let silent = RegionId::ALL.map(|region| name(region, 1));
-        assert!(could_make_a_majority(&map, retiree, &silent[2..]));
-        assert!(could_make_a_majority(&map, retiree, &silent[3..]));
-        assert!(!could_make_a_majority(&map, retiree, &silent[..2]));
     }
 }

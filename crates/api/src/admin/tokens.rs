@@ -135,6 +135,8 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
         );
         return Err((StatusCode::SERVICE_UNAVAILABLE, why));
     }
+    // Until its lease ends, a node that has not heard would call the token unknown, and its clients would give up.
+    tokio::time::sleep(spread.lease_left.mul_f64(1.1)).await;
     Ok(Json(ChangedToken { id: hash.id(), token: Some(secret), provisional: false, spread }))
 }
 

@@ -21,12 +21,14 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
+use parking_lot::{Mutex, MutexGuard};
 use quorate_node::{ClusterMap, Node, Role, Service};
 use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
+use super::awareness::Awareness;
 use super::book::Book;
 use super::ledger::Ledger;
 use super::{Grant, Hash, Token};
@@ -58,6 +60,13 @@ struct Question {
     map: Option<Bytes>,
 }
 
+impl Question {
+    /// The answering node's map, if the asker needs it.
+    fn newer(&self, map: &ClusterMap) -> Option<Bytes> {
+        (map.version > self.map_version).then(|| map.encode())
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Answer {
     /// The answering node's whole book, or `None` if that is the same as the asker's.
@@ -68,6 +77,8 @@ struct Answer {
     map_version: u64,
     /// The answering node's map, if it is newer than the question's.
     map: Option<Bytes>,
+    /// For an urgent question: the nodes whose leases may rest on earlier answers, each with the time that it has left.
+    leases: Vec<(NodeId, Duration)>,
 }
 
 fn encode(message: &impl Serialize) -> Bytes {
@@ -75,7 +86,7 @@ fn encode(message: &impl Serialize) -> Bytes {
 }
 
 /// How far a change has got.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Spread {
     /// How many nodes have stored it.
     pub stored_at: usize,
@@ -86,6 +97,9 @@ pub struct Spread {
     /// The nodes that have it in their books, and so pass it on.
     #[serde(skip)]
     entered_at: BTreeSet<NodeId>,
+    /// For how much longer one of the unconfirmed nodes is known to take its book for confirmed.
+    #[serde(skip)]
+    pub(crate) lease_left: Duration,
 }
 
 impl Spread {
@@ -120,6 +134,9 @@ pub struct Keeper {
     state: ArcSwap<State>,
     /// The shard whose nodes this one compares its book with.
     partners: AtomicU16,
+    awareness: Mutex<Awareness>,
+    /// When each peer last compared its book with this one.
+    askers: Mutex<BTreeMap<NodeId, protocol::Instant>>,
     /// A secret that the node writes only to its log, so that whoever knows it has access to the machine.
     pub(super) machine_code: String,
 }
@@ -159,7 +176,7 @@ impl Keeper {
     /// nothing `configured`, and only keeps up with the others, so that tokens can be turned on one node at a time.
     pub async fn start(node: Arc<Node>, configured: Option<Configured>) -> io::Result<Arc<Keeper>> {
         let provenance = node.membership().provenance();
-        let has_bidden_farewell = provenance.has_bidden_farewell;
+        let has_bidden_farewell = !provenance.farewells.is_empty();
         let is_in_place = has_bidden_farewell || node.is_in_good_standing_anywhere().await;
         let mut ledger = match node.store().local(STORED_AS).map_err(io::Error::other)? {
             Some(stored) => postcard::from_bytes(&stored)
@@ -168,18 +185,27 @@ impl Keeper {
         };
         let doubts = std::mem::replace(&mut ledger.doubts, provenance.doubts()).abs_diff(ledger.doubts);
         let lost_standing = ledger.speaks_for.take_if(|_| doubts > 0 || !is_in_place);
+        ledger
+            .at_farewell
+            .take_if(|(_, marks)| !has_bidden_farewell || !provenance.farewells.is_subset(marks));
+        // The witnesses say nothing about the doubts that came before the farewell.
+        if has_bidden_farewell && provenance.has_started_in_doubt && doubts == 1 {
+            let marked = lost_standing.clone().map(|shards| (shards, provenance.farewells.clone()));
+            ledger.at_farewell = marked.or(ledger.at_farewell);
+        }
+        let at_farewell = ledger.at_farewell.clone();
         let known = Known::from(ledger);
         let state =
             ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
         let machine_code = format!("{:032x}", rand::random::<u128>());
-        let keeper = Arc::new(Keeper { node, configured, state, partners: 0.into(), machine_code });
-        if let Some(shards) = lost_standing {
+        let (partners, awareness, askers) = Default::default();
+        let keeper = Arc::new(Keeper { node, configured, state, partners, awareness, askers, machine_code });
+        if lost_standing.is_some() || at_farewell.is_some() {
             let keeper = keeper.clone();
             tokio::spawn(async move {
                 // Otherwise a recovery and a restart would make an old book pass for a good one.
                 keeper.amend(|_| {}).await;
-                // The witnesses say nothing about the starts that came before the farewell.
-                if has_bidden_farewell && doubts == 1 {
+                if let Some((shards, _)) = at_farewell {
                     keeper.await_witnesses(shards).await;
                 }
             });
@@ -338,7 +364,10 @@ impl Keeper {
         let (retired, members): (Vec<_>, Vec<_>) = map.members().partition(|it| it.role == Role::Retired);
         let (reached, silent): (Vec<_>, Vec<_>) =
             members.into_iter().partition(|it| answers.contains_key(&it.id));
+        let leases = answers.values().flat_map(|answer| &answer.leases);
+        let leases = leases.filter(|(node, _)| !answers.contains_key(node));
         Spread {
+            lease_left: leases.map(|&(_, left)| left).max().unwrap_or_default(),
             stored_at: reached.len(),
             unconfirmed: silent.iter().map(|member| member.name.clone()).collect(),
             retired: retired.iter().map(|member| member.name.clone()).collect(),
@@ -412,7 +441,13 @@ impl Keeper {
             .then(|| self.update(|state| state.confirmed_at = state.confirmed_at.max(Some(began))))
     }
 
+    /// Which retirements the other nodes are known to have heard of.
+    pub(crate) fn awareness(&self) -> MutexGuard<'_, Awareness> {
+        self.awareness.lock()
+    }
+
     fn question(&self, map: &ClusterMap, tokens: Vec<Token>) -> Question {
+        self.awareness().note_map(map);
         let (digest, shard) = (self.known().digest, Shard(self.partners.load(Relaxed)));
         Question { tokens, is_urgent: false, digest, shard, map_version: map.version, map: None }
     }
@@ -420,22 +455,17 @@ impl Keeper {
     /// Returns a node's answer, once this node has heard all that is in it, and has a map that is as new.
     async fn ask(self: &Arc<Self>, node: NodeId, question: &Question) -> Option<Answer> {
         let deadline = Instant::now() + if question.is_urgent { CHANGE_TIMEOUT } else { QUESTION_TIMEOUT };
-        let call = async |question: &Question| {
-            let answer = self.node.call(node, Service::Tokens, encode(question), deadline).await.ok()?;
+        let call = |question| async move {
+            let answer = self.node.call(node, Service::Tokens, question, deadline).await.ok()?;
             postcard::from_bytes::<Answer>(&answer).ok()
         };
-        let mut answer = call(question).await?;
-        if answer.map_version < question.map_version {
-            answer = call(&Question { map: Some(self.node.map().encode()), ..question.clone() }).await?;
-        }
-        if let Some(map) = answer.map.take() {
-            self.node.membership().offer_map(&map).await;
-        }
+        let (mut answer, is_in_step) = ask_in_step(&*self.node, question, call).await?;
+        self.awareness().note_peer(node, answer.map_version);
         if let Some(tokens) = answer.tokens.take() {
             self.hear(node, &tokens).await?;
             self.tell(node, self.known().ledger.book.news_for(&tokens));
         }
-        (question.map_version..=self.node.map().version).contains(&answer.map_version).then_some(answer)
+        is_in_step.then_some(answer)
     }
 
     /// Sends a node what it lacks, without waiting. Nobody asks a node that holds no shard, so what only
@@ -451,9 +481,10 @@ impl Keeper {
 
     async fn answer(self: &Arc<Self>, from: NodeId, question: &[u8]) -> Option<Answer> {
         let question: Question = postcard::from_bytes(question).ok()?;
-        if let Some(map) = &question.map {
-            self.node.membership().offer_map(map).await;
+        if !question.is_urgent {
+            self.askers.lock().insert(from, uptime());
         }
+        self.node.adopt(&question.map).await;
         self.hear(from, &question.tokens).await?;
         let has_entered = || !question.tokens.iter().any(|token| self.known().ledger.book.lacks(token));
         if question.is_urgent && !has_entered() {
@@ -469,9 +500,51 @@ impl Keeper {
             holding: Holding::of(&known.ledger, question.shard, is_in_good_standing),
             has_entered,
             map_version: map.version,
-            map: (map.version > question.map_version).then(|| map.encode()),
+            map: question.newer(&map),
+            leases: if question.is_urgent { self.leases() } else { Vec::new() },
         })
     }
+
+    fn leases(&self) -> Vec<(NodeId, Duration)> {
+        let left = |(&node, &asked)| Some((node, LEASE.checked_sub(uptime().since(asked))?));
+        self.askers.lock().iter().filter_map(left).collect()
+    }
+}
+
+/// One node's copy of the map.
+trait HasMap {
+    fn current(&self) -> Arc<ClusterMap>;
+
+    /// Takes the map that a message has brought, if there is one and it is newer.
+    async fn adopt(&self, encoded: &Option<Bytes>);
+}
+
+impl HasMap for Node {
+    fn current(&self) -> Arc<ClusterMap> {
+        self.map()
+    }
+
+    async fn adopt(&self, encoded: &Option<Bytes>) {
+        if let Some(encoded) = encoded {
+            self.membership().offer_map(encoded).await;
+        }
+    }
+}
+
+/// Asks a question through `call`, and brings the older of the two nodes' maps up to date. The answer counts only if
+/// that has worked, which the second result says.
+async fn ask_in_step<F: Future<Output = Option<Answer>>>(
+    asker: &impl HasMap,
+    question: &Question,
+    call: impl Fn(Bytes) -> F,
+) -> Option<(Answer, bool)> {
+    let mut answer = call(encode(question)).await?;
+    if answer.map_version < question.map_version {
+        answer = call(encode(&Question { map: Some(asker.current().encode()), ..question.clone() })).await?;
+    }
+    asker.adopt(&answer.map.take()).await;
+    let is_in_step = (question.map_version..=asker.current().version).contains(&answer.map_version);
+    Some((answer, is_in_step))
 }
 
 /// What a node's book holds.
@@ -553,6 +626,8 @@ async fn follow(keeper: Arc<Keeper>) {
 
 #[cfg(test)]
 mod tests {
+    use futures_util::FutureExt;
+
     use super::*;
 
     #[test]
@@ -560,8 +635,7 @@ mod tests {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
         let entered_at = holders[..MAJORITY].iter().copied().collect();
-        let mut spread =
-            Spread { stored_at: MAJORITY, unconfirmed: Vec::new(), retired: Vec::new(), entered_at };
+        let mut spread = Spread { entered_at, ..Spread::default() };
         assert!(spread.has_reached_majorities(&map));
 
         let target = NodeId { number: 1, ..holders[0] };
@@ -588,5 +662,51 @@ mod tests {
         assert!(Tally::of(&map, Shard(0), &answers).confirms());
         map.place_mut(Shard(0), holders[0].region).holder = 1;
         assert!(!Tally::of(&map, Shard(0), &answers).confirms());
+    }
+
+    /// A node's map. Unless it `is_able`, it cannot take a newer one.
+    struct MapCopy {
+        map: ArcSwap<ClusterMap>,
+        is_able: bool,
+    }
+
+    impl HasMap for MapCopy {
+        fn current(&self) -> Arc<ClusterMap> {
+            self.map.load_full()
+        }
+
+        async fn adopt(&self, encoded: &Option<Bytes>) {
+            let maps = encoded.iter().filter(|_| self.is_able).map(|it| ClusterMap::decode(it, 1).unwrap());
+            maps.filter(|it| it.version > self.current().version).for_each(|it| self.map.store(it.into()));
+        }
+    }
+
+    /// Returns the versions of the asker's and the answering node's maps after a question, and whether its answer counts.
+    fn exchange(versions: [u64; 2], is_able: bool) -> ([u64; 2], bool) {
+        let [asker, peer] = &versions.map(|version| {
+            let mut map = quorate_cluster::testing::cluster(1, 1);
+            map.version = version;
+            MapCopy { map: ArcSwap::from_pointee(map), is_able }
+        });
+        let (tokens, digest, map_version) = (Vec::new(), Hash::of(b""), versions[0]);
+        let question = Question { tokens, is_urgent: false, digest, shard: Shard(0), map_version, map: None };
+        let answer = |question: Bytes| async move {
+            let question: Question = postcard::from_bytes(&question).unwrap();
+            peer.adopt(&question.map).await;
+            let (map_version, map) = (peer.current().version, question.newer(&peer.current()));
+            let (holding, leases) = (Holding::Reliable, Vec::new());
+            Some(Answer { tokens: None, holding, has_entered: true, map_version, map, leases })
+        };
+        let (_, counts) = ask_in_step(asker, &question, answer).now_or_never().unwrap().unwrap();
+        ([asker, peer].map(|node| node.current().version), counts)
+    }
+
+    #[test]
+    fn an_answer_about_tokens_counts_only_once_both_nodes_have_the_newer_map() {
+        for versions in [[7, 9], [9, 7]] {
+            assert_eq!(exchange(versions, true), ([9, 9], true));
+            assert_eq!(exchange(versions, false), (versions, false));
+        }
+        assert_eq!(exchange([7, 7], false), ([7, 7], true));
     }
 }

@@ -24,6 +24,9 @@ pub struct Ledger {
     pub speaks_for: Option<BTreeSet<Shard>>,
     /// How many of the node's [doubts](quorate_node::Provenance::doubts) `speaks_for` takes into account. One more voids it.
     pub doubts: u64,
+    /// What `speaks_for` was at an orderly stop, and the marks of that stop's farewells. It counts again once their
+    /// witnesses have borne the disk out, however many starts that takes.
+    pub at_farewell: Option<(BTreeSet<Shard>, BTreeSet<u64>)>,
 }
 
 impl Ledger {
@@ -73,6 +76,10 @@ impl Ledger {
         let refusals = self.hearsay().filter(|token| token.revoked || self.book.get(token.hash).is_some());
         let mut book = self.book.clone();
         book.merge(refusals.cloned().collect());
+        // Hearsay that revokes the author of a suspension would otherwise lift it.
+        book.merge(
+            self.book.tokens().filter(|it| self.book.is_suspended(it)).map(Token::to_revoked).collect(),
+        );
         book
     }
 }
@@ -112,5 +119,19 @@ mod tests {
         ledger.settle(|_| false);
         ledger.book.merge(vec![leaked.to_revoked()]);
         assert!(ledger.in_force().grant(honest.hash).is_some());
+    }
+
+    #[test]
+    fn hearsay_does_not_lift_a_provisional_revocation() {
+        let [operator, leaked] = [(); 2].map(|()| Token::new(Hash::draw().1, "", Grant::EVERYTHING, None));
+        let mut ledger = Ledger::default();
+        ledger.book.merge(vec![operator.clone(), leaked.clone()]);
+        ledger.book.merge(ledger.revocations(&leaked.hash.id(), Some(operator.hash)));
+        ledger.hear(NodeId { region: RegionId::ALL[0], number: 0 }, vec![operator.to_revoked()]);
+        assert!(ledger.in_force().grant(leaked.hash).is_none());
+
+        // If a member has said it, the suspension lapses.
+        ledger.settle(|_| true);
+        assert!(ledger.in_force().grant(leaked.hash).is_some());
     }
 }

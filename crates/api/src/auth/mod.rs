@@ -1,5 +1,6 @@
 //! Who may do what. See journal/tokens.md.
 
+mod awareness;
 mod book;
 mod guard;
 mod keeper;

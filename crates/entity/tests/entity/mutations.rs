@@ -204,6 +204,16 @@ fn a_base_version_does_not_pass_after_the_same_commit_has_deleted_the_entity() {
 }
 
 #[test]
+#[should_panic(expected = "known issue 567:")]
+fn known_issue_567_the_version_of_a_missing_entity_outlasts_the_deletion_of_another() {
+    let (mut replica, missing) = (Replica::default(), format!("{ADA}/Message/1"));
+    let version = replica.write([upsert(ADA, &[])]).version as i64;
+    replica.write([delete(ADA)]);
+    let results = replica.write([based_on(version, upsert(&missing, &[]))]).results();
+    assert!(!results[0].conflict_detected, "known issue 567: an entity that has not changed has a conflict");
+}
+
+#[test]
 fn an_embedded_entity_that_replaces_an_unindexed_value_is_indexed() {
     let masked =
         pb::Mutation { property_mask: mask(&["e.x"]), ..upsert(ADA, &[("e", embedded(&[("x", int(1))]))]) };

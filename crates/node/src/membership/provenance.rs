@@ -3,6 +3,7 @@
 //! A recovery brings only the replicas up to date, and so hides an older copy from whoever keeps other things on the
 //! disk. Each doubt is therefore counted, durably, before the recovery can end.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use quorate_protocol::Saved;
@@ -13,21 +14,24 @@ const STORED_AS: &str = "doubts";
 /// What a node knows of its disk's past.
 pub struct Provenance {
     doubts: AtomicU64,
-    /// Whether the process before this one was stopped in a way that keeps a replica out of good standing until its
-    /// witnesses have answered.
-    pub has_bidden_farewell: bool,
+    /// Whether this start has added a doubt.
+    pub has_started_in_doubt: bool,
+    /// The random mark of each farewell that was open at this start. An orderly stop can leave one, which keeps its
+    /// replica out of good standing until the witnesses have answered.
+    pub farewells: BTreeSet<u64>,
 }
 
 impl Provenance {
     /// Reads the count, and adds this start unless the freshness counter proves the disk current.
     pub(crate) fn load(store: &Store, saved: &[Saved]) -> Result<Provenance> {
         let stored = store.local(STORED_AS)?.and_then(|bytes| bytes[..].try_into().ok());
-        let mut replicas = saved.iter().flat_map(|saved| &saved.replicas);
+        let replicas = saved.iter().flat_map(|saved| &saved.replicas);
         let provenance = Provenance {
             doubts: stored.map_or(0, u64::from_le_bytes).into(),
-            has_bidden_farewell: replicas.any(|(_, replica)| replica.farewell.is_some()),
+            has_started_in_doubt: !saved.iter().any(|saved| saved.is_fresh() && saved.stamp.life != 0),
+            farewells: replicas.filter_map(|(_, replica)| Some(replica.farewell?.token)).collect(),
         };
-        if !saved.iter().any(|saved| saved.is_fresh() && saved.stamp.life != 0) {
+        if provenance.has_started_in_doubt {
             provenance.doubt(store)?;
         }
         Ok(provenance)

@@ -451,32 +451,96 @@ async fn a_commit_in_doubt_is_not_sent_again_after_its_token_is_revoked() {
     assert!(code != Code::Ok && took < Duration::from_secs(10), "it got {code:?} after {took:?}");
 }
 
-async fn with_few_shards() -> Secure {
+pub async fn with_few_shards() -> Secure {
     Secure::start_with(|options| (options.shards, options.partitions) = (Some(2), Some(1))).await
 }
 
-/// The second node that is stopped bids farewell. The first stays off, so each of the other three is needed for the majority.
-#[tokio::test(flavor = "multi_thread")]
-async fn an_orderly_restart_and_reboot_beside_two_lost_regions_leave_the_tokens_confirmed() {
+fn is_confirmed(secure: &Secure, node: usize, operator: &str) -> bool {
+    try_post(secure, node, operator, "/admin/tokens", NEW_ADMIN) == Some(200)
+}
+
+/// Kills the last node, and stops the fourth and then the first in order, so that the first bids farewell. Each of the
+/// first three is then needed for the majority.
+async fn bid_farewell(secure: &Secure, operator: &str) {
     use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 
+    let nodes = &secure.running.nodes;
+    inject(secure, Fault::Kill { node: nodes[4].name.clone() }).await;
+    until(|| (0..4).all(|node| is_confirmed(secure, node, operator))).await;
+    for node in [3, 0] {
+        let pid = Pid::from_raw(nodes[node].pid.unwrap() as i32).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        until(|| test_kill_process(pid).is_err()).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_orderly_restart_and_reboot_beside_two_lost_regions_leave_the_tokens_confirmed() {
     for is_rebooted in [false, true] {
         let secure = &with_few_shards().await;
         let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
-        let is_confirmed = |node| try_post(secure, node, operator, "/admin/tokens", NEW_ADMIN) == Some(200);
-        inject(secure, Fault::Kill { node: nodes[4].name.clone() }).await;
-        until(|| (0..4).all(is_confirmed)).await;
-        for node in [3, 0] {
-            let pid = Pid::from_raw(nodes[node].pid.unwrap() as i32).unwrap();
-            kill_process(pid, Signal::TERM).unwrap();
-            until(|| test_kill_process(pid).is_err()).await;
-        }
+        bid_farewell(secure, operator).await;
         if is_rebooted {
             lose_counter(&nodes[0]);
         }
         inject(secure, Fault::Start { node: nodes[0].name.clone() }).await;
-        until(|| (0..3).all(is_confirmed)).await;
+        until(|| (0..3).all(|node| is_confirmed(secure, node, operator))).await;
     }
+}
+
+/// Bug 562. The node is rebooted twice and then restarted, all before its network is up.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_witnesses_of_an_orderly_stop_bear_out_the_tokens_after_several_starts() {
+    let secure = &with_few_shards().await;
+    let (operator, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
+    bid_farewell(secure, operator).await;
+    inject(secure, Fault::Dark { region: node.region }).await;
+    for _ in 0..2 {
+        lose_counter(node);
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+        until(|| try_post(secure, 0, operator, REVOKE, &id_of(operator)) == Some(503)).await;
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    inject(secure, Fault::Start { node: node.name.clone() }).await;
+    inject(secure, Fault::Heal).await;
+    until(|| (0..3).all(|node| is_confirmed(secure, node, operator))).await;
+}
+
+/// Bug 581. Clients give up after `UNAUTHENTICATED`, and the node's list counts as confirmed for five seconds more.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {
+    let secure = &with_few_shards().await;
+    let operator = &secure.token(ADMIN);
+    until(|| is_confirmed(secure, 4, operator)).await;
+    inject(secure, Fault::Dark { region: secure.running.nodes[4].region }).await;
+    assert_eq!(post(secure, 4, &secure.token(ADMIN), "/admin/tokens", NEW_ADMIN), 503);
+}
+
+/// The copy answers under the original's name, so the command takes that node for told.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 568:")]
+async fn known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_token() {
+    let secure = &with_few_shards().await;
+    let (leaked, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
+    let (name, original) = (|| node.name.clone(), node.data.with_extension("original"));
+    inject(secure, Fault::Kill { node: name() }).await;
+    assert!(Command::new("cp").arg("-a").args([&node.data, &original]).status().unwrap().success());
+    let counter = lose_counter(node);
+    inject(secure, Fault::Start { node: name() }).await;
+    heal(secure).await;
+    let revoke = || secure.running.command(&format!("token revoke {leaked} --json"));
+    until(|| serde_json::from_str::<serde_json::Value>(&revoke()).unwrap()["stored_at"] == 5).await;
+
+    inject(secure, Fault::Kill { node: name() }).await;
+    std::fs::remove_dir_all(&node.data).unwrap();
+    std::fs::rename(original, &node.data).unwrap();
+    counter.into_iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    inject(secure, Fault::Dark { region: node.region }).await;
+    inject(secure, Fault::Start { node: name() }).await;
+    until(|| try_post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN).is_some()).await;
+    assert_ne!(post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN), 200);
+    let status = secure.status("GET", "/admin/cluster", Some(leaked), None);
+    assert_ne!(status, 200, "known issue 568: a node that the command did not name has served the token");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,16 +1,24 @@
 //! What a thief can do with a node's files, and the remedy in docs/security.md.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use quorate_api::Hash;
 use quorate_api::admin::ListedToken;
 use quorate_lab::{Fault, NodeInfo};
 use quorate_storage::{Options, Store};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tonic::Code;
 
 use crate::BINARY;
-use crate::revocation::{NEW_ADMIN, heal, inject, try_post, until};
+use crate::calls::add;
+use crate::revocation::{NEW_ADMIN, heal, inject, try_post, until, with_few_shards};
 use crate::security::Secure;
 
 async fn kill(secure: &Secure, node: &NodeInfo) {
@@ -53,14 +61,16 @@ fn certify(secure: &Secure, dir: &Path, flags: &[&str]) {
     assert!(command.arg(dir).args(flags).output().unwrap().status.success());
 }
 
+/// A thief needs a stored list of tokens whose secret it knows, and takes that from a cluster of its own.
+async fn forge_list() -> (String, Vec<u8>) {
+    let private = with_few_shards().await;
+    kill(&private, &private.running.nodes[0]).await;
+    (root_token(&private), open_store(&private.running.nodes[0]).local("tokens").unwrap().unwrap())
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_retired_nodes_files_plant_no_token_through_a_node_that_missed_the_retirement() {
-    // The thief needs a list of tokens whose secret it knows, and takes that from a cluster of its own.
-    let (thiefs_token, thiefs_list) = {
-        let private = Secure::start().await;
-        kill(&private, &private.running.nodes[0]).await;
-        (root_token(&private), open_store(&private.running.nodes[0]).local("tokens").unwrap().unwrap())
-    };
+    let (thiefs_token, thiefs_list) = forge_list().await;
     let secure = &Secure::start().await;
     let (america, [missed, stolen]) = secure.running.nodes.split_last_chunk().unwrap();
     let heir = &secure.running.demo.add_node(stolen.region).await.unwrap();
@@ -91,6 +101,31 @@ async fn a_retired_nodes_files_plant_no_token_through_a_node_that_missed_the_ret
         assert_eq!(verdict(secure, node, operator).await, 200);
         assert_eq!(verdict(secure, node, &thiefs_token).await, 401);
     }
+}
+
+/// Bug 560. The files of two retired nodes make a majority with one node that has missed both retirements.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_retirement_is_incomplete_while_a_node_has_missed_both() {
+    let secure = &with_few_shards().await;
+    let [.., missed, first, second] = &secure.running.nodes[..] else { unreachable!() };
+    let mut orders = Vec::new();
+    for stolen in [first, second] {
+        let heir = secure.running.demo.add_node(stolen.region).await.unwrap();
+        orders.push(format!("cluster replace {} --with {}", stolen.name, heir.name));
+    }
+    heal(secure).await;
+    kill(secure, missed).await;
+    kill(secure, first).await;
+    succeeds(secure, &orders[0]).await;
+    kill(secure, second).await;
+    until(|| {
+        let output = secure.running.try_command(&orders[1]);
+        assert!(!output.status.success(), "the retirement was called complete");
+        String::from_utf8_lossy(&output.stderr).contains(&format!("have not heard of that: {}", missed.name))
+    })
+    .await;
+    start(secure, missed).await;
+    succeeds(secure, &orders[1]).await;
 }
 
 /// Whether the fourth node lists the token.
@@ -168,4 +203,128 @@ async fn a_certificate_that_expires_soon_shows_in_the_status() {
     let name = &secure.running.nodes[0].name;
     certify(secure, &secure.running.dir.path().join("certs"), &[name, "--days", "30"]);
     until(|| secure.running.command("status").contains(&format!("{name}.pem expires within 30 days"))).await;
+}
+
+/// Whether a node's peer port lets the holder of a certificate through the TLS handshake.
+fn accepts(node: &NodeInfo, authorities: &[u8], [cert, key]: &[Vec<u8>; 2]) -> bool {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(authorities).map(Result::unwrap));
+    #[allow(deprecated, reason = "this is the provider that the nodes use")]
+    let config = ClientConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
+    let (cert, key) = (CertificateDer::from_pem_slice(cert), PrivateKeyDer::from_pem_slice(key));
+    let config = config.with_client_auth_cert(vec![cert.unwrap()], key.unwrap()).unwrap();
+    let tls = ClientConnection::new(config.into(), "localhost".try_into().unwrap()).unwrap();
+    let mut stream = StreamOwned::new(tls, TcpStream::connect(&node.peer).unwrap());
+    // In TLS 1.3 a caller hears of a refusal only when it reads. A node that accepts it hangs up on these words instead.
+    _ = stream.write_all(&[0xff; 64]);
+    let error = stream.read_to_end(&mut Vec::new()).err();
+    match error.as_ref().and_then(|error| error.get_ref()?.downcast_ref::<rustls::Error>()) {
+        Some(rustls::Error::AlertReceived(_)) => false,
+        Some(error) => panic!("the handshake has failed at the caller: {error}"),
+        None => true,
+    }
+}
+
+/// All six steps of "If a key was stolen", with a node that is down until the last.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_the_remedy_for_a_stolen_key_no_node_accepts_the_thiefs_token_or_certificate() {
+    let secure = &mut with_few_shards().await;
+    let heir = secure.running.demo.add_node(secure.running.nodes[4].region).await.unwrap();
+    secure.running.nodes.push(heir);
+    heal(secure).await;
+    let (nodes, dir) = (secure.running.nodes.clone(), secure.running.dir.path().to_owned());
+    let (certs, new) = (dir.join("certs"), dir.join("new"));
+    let ([missed, stolen, heir], present) = ([&nodes[3], &nodes[4], &nodes[5]], [0, 1, 2, 5]);
+    let files = |node: &NodeInfo| ["pem", "key"].map(|kind| format!("{}.{kind}", node.name));
+    let credentials = |node| files(node).map(|file| fs::read(certs.join(file)).unwrap());
+
+    // The thief has the node's files, and as a member it brings in a token of its own.
+    let (thiefs_certificate, (thiefs_token, hash)) = (credentials(stolen), Hash::draw());
+    kill(secure, stolen).await;
+    let line = format!("recovery_token_hash = {:?}\nroot_token_hash", hash.to_hex());
+    let config = fs::read_to_string(&stolen.config).unwrap().replace("root_token_hash", &line);
+    fs::write(&stolen.config, config).unwrap();
+    start(secure, stolen).await;
+    heal(secure).await;
+    until(|| try_post(secure, 3, &thiefs_token, "/admin/tokens", NEW_ADMIN) == Some(200)).await;
+    assert!(accepts(missed, &secure.ca, &thiefs_certificate));
+    kill(secure, missed).await;
+
+    // A client writes at each running node after every step. It repeats only what a node has refused as unavailable.
+    let operator = &root_token(secure);
+    let serve = async |secure: &Secure, running: &[usize]| {
+        for &node in running {
+            let (client, began) = (secure.client(node, "mail", Some(operator)), Instant::now());
+            while let Err(error) = client.commit(None, &[add("a", 1)]).await {
+                let may_pass = [Code::Unavailable, Code::DeadlineExceeded].contains(&error.code());
+                assert!(may_pass && began.elapsed().as_secs() < 60, "node {node}: {error:?}");
+                assert!(!format!("{error:?}").contains("InvalidCertificate"), "node {node}: {error:?}");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    };
+    let restart_in_turn = async |secure: &Secure, meanwhile: &dyn Fn(&NodeInfo)| {
+        for node in present {
+            kill(secure, &nodes[node]).await;
+            meanwhile(&nodes[node]);
+            serve(secure, &Vec::from_iter(present.into_iter().filter(|&other| other != node))).await;
+            start(secure, &nodes[node]).await;
+            serve(secure, &[node]).await;
+        }
+    };
+    let renew = |node: &NodeInfo| {
+        files(node).iter().for_each(|file| _ = fs::copy(new.join(file), certs.join(file)).unwrap())
+    };
+    // In a demo, the nodes and the command line share one file of authorities.
+    let trust = |secure: &mut Secure, authorities: &[u8]| {
+        fs::write(certs.join("draft"), authorities).unwrap();
+        fs::rename(certs.join("draft"), certs.join("ca.pem")).unwrap();
+        secure.ca = authorities.into();
+    };
+
+    // Step 1.
+    kill(secure, stolen).await;
+    succeeds(secure, &format!("cluster replace {} --with {}", stolen.name, heir.name)).await;
+    serve(secure, &present).await;
+    // Step 2.
+    let others = nodes.iter().filter(|node| *node != stolen).map(|node| node.name.as_str());
+    certify(secure, &new, &Vec::from_iter(["--new-authority"].into_iter().chain(others)));
+    fs::copy(new.join("ca.key"), certs.join("ca.key")).unwrap();
+    let new_authority = &fs::read(new.join("ca.pem")).unwrap();
+    // Step 3.
+    let both = &[&secure.ca[..], new_authority].concat();
+    trust(secure, both);
+    serve(secure, &present).await;
+    // Step 4.
+    restart_in_turn(secure, &renew).await;
+    renew(missed);
+    // Step 5.
+    trust(secure, new_authority);
+    restart_in_turn(secure, &|_| {}).await;
+    // Step 6.
+    let listed = secure.running.try_command("token list --json");
+    assert!(String::from_utf8_lossy(&listed.stderr).contains(&missed.name));
+    let unknown = serde_json::from_slice::<Vec<ListedToken>>(&listed.stdout).unwrap();
+    for token in unknown.iter().filter(|token| token.name != "root") {
+        until(|| {
+            let said = secure.running.command(&format!("token revoke {} --json", token.id));
+            serde_json::from_str::<serde_json::Value>(&said).unwrap()["provisional"] == false
+        })
+        .await;
+    }
+    // Even while it knows nothing of the retirement, the node that was down refuses the certificate.
+    inject(secure, Fault::Wipe { node: missed.name.clone() }).await;
+    inject(secure, Fault::Dark { region: missed.region }).await;
+    start(secure, missed).await;
+    until(|| TcpStream::connect(&missed.peer).is_ok()).await;
+    assert!(!accepts(missed, both, &thiefs_certificate));
+    inject(secure, Fault::Heal).await;
+
+    for node in [0, 1, 2, 3, 5] {
+        serve(secure, &[node]).await;
+        assert_eq!(verdict(secure, node, &thiefs_token).await, 401);
+        assert!(accepts(&nodes[node], both, &credentials(heir)));
+        assert!(!accepts(&nodes[node], both, &thiefs_certificate));
+    }
 }

@@ -1,0 +1,12 @@
+# Bug 568: a displaced node that is cut off serves a revoked token
+
+**How it showed.** A copy of a node stood in for it, and stored a revocation, so `quorate token revoke` named no node. The original then ran again, on its own machine and without a reboot, and reached no peer.
+It served the revoked token a `GET` request, and by the same rule it would serve `EVENTUAL` reads of its old data. It refused to make a token.
+
+**The cause.** A node whose freshness counter proves its disk current trusts its list for such requests, so that they work without a majority. The copy answers under the original's name.
+
+**Why it is open.** The original has the same disk and hears the same, which is nothing, whether it has been displaced or is merely cut off. Its peers cannot tell whether it still runs, since a move looks the same to them.
+So it could refuse the token only if every node that is cut off refused all tokens, and snapshot reads would then need a majority. A retired node that was never told is in the same position.
+Switch off the old machine of a node that has moved, or that a copy has replaced.
+
+**The test** is `known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_token`, which is expected to fail.
