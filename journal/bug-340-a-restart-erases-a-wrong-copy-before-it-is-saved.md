@@ -15,7 +15,7 @@ another digest, and could not tell for the last slot.
 
 Marking such a copy as damaged would have been simpler. But if all five replicas replayed differently, as after an upgrade that changed an outcome, it would leave no readable copy.
 
-A kill between the answer and the next sync still leaves no trace of the first execution. That is part of [bug 450](bug-450-one-replica-acknowledges-a-wrong-execution.md).
+A kill between the answer and the next sync still leaves no trace of the first execution. Since the fix for [bug 450](bug-450-one-replica-acknowledges-a-wrong-execution.md), no answer rests on that execution.
 
 **The tests** are `a_restart_that_undoes_a_wrong_execution_saves_its_writes_and_stops_the_group` for the store, and
 `a_repair_ends_and_keeps_the_wrong_copy_whenever_a_replica_restarts` in the simulator, whose fault `glitch` is a mistake that a replay does not repeat.

@@ -1,18 +1,41 @@
 # Bug 450: one replica acknowledges a wrong execution
 
-**This bug is open.**
+**How it showed.** A replica executed an entry wrongly, for a reason that no checksum sees: a bad processor, a bug that depends on the replica, or a flipped bit in the memory
+that the execution works in. It answered its client from that execution alone, and served reads from it, until the digests were compared a second or two later. The repair then
+took the majority's copy, so a transaction that only this replica had committed was acknowledged and lost. A transaction could also read the wrong state, and write it to all regions.
 
-**How it shows.** A replica executes an entry wrongly, for a reason that no checksum sees: a bad processor, a bug that depends on the replica, or a flipped bit in the entry,
-in the memory that the execution works in, or in the few words of state that a record holds in memory beside its rows. It answers its client from that execution alone, and may serve wrong reads, until the digests are compared a second or two later. The repair then
-takes the majority's copy, so a transaction that only this replica committed is acknowledged and lost. That breaks promises 1, 3, 4 and 11.
+**The cause.** Paxos made the replicas agree on entries before anybody was answered, but on outcomes only afterwards.
 
-Memory that is in use for only a moment has no checksum either: a request or a reply on its way through a node, and the keys of a checkpoint until RocksDB has flushed them.
-A key that changes there can hide its row from lookups until a scan finds it. RocksDB's `memtable_protection_bytes_per_key` would fail the flush, and so stop the node. It has not been tried.
+**The fix.** Each replica tells its peers the digest of every slot as it applies it. No outcome and no read leaves a replica until a majority has the same digest, of which two replicas executed
+the slot themselves. [The protocol](../docs/protocol.md#no-answer-rests-on-one-execution-groupconfirmrs) has the rule and its argument.
 
-The write is saved in `diverged/` and an alert is raised, with two exceptions. The node may be killed before its next sync ([bug 340](bug-340-a-restart-erases-a-wrong-copy-before-it-is-saved.md)).
-Or it may fall behind the trimmed logs, and take a peer's state before any difference is known.
+| Option | Why not |
+|---|---|
+| Three independent executions | A replica that installs a state can never execute the slots before it. With three regions left, one such replica would stop the group for good |
+| Three copies, whoever executed them | Two replicas that install a wrong state would confirm it |
+| One agreeing execution for reads | It seldom comes sooner than two, and it would be a second rule |
+| A read waits until the head is confirmed | The head of a hot group never is. A read is evaluated first, and then waits only for what it has seen |
+| Confirmations only in memory | The first read of every cold group would take a round trip |
+| The store keeps each group's last confirmed state beside its newest | Reads would not wait, but every write would pin old rows, and a restart would lose them anyway |
 
-**What was tried.** Nothing yet, beyond [checksums for rows](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md). The known fix is that an answer waits until a majority has reported
-the same digest for its slot. That adds up to a round trip to every commit, and reads under a lease would have to wait for it too.
+**What the simulator found in the fix.** A damaged replica puts its repair off while the group needs its vote. With only one sound copy those writes could never be confirmed, and their
+clients' retries kept the repairs from beginning again. Such repairs are no longer put off.
 
-**The test** is `known_issue_450_one_replica_acknowledges_a_wrong_execution`.
+**The tests** are the scripts in `confirm/`, `a_wrong_execution_is_not_acknowledged` and `a_wrong_execution_is_not_read`. In the simulator a wrong copy now gives wrong outcomes, and
+every answer from one fails the run, unless an operator has chosen that copy or all five regions have taken it.
+
+**The cost.** These are the simulator's times, with the round trips of [the benchmarks](../docs/benchmarks.md).
+
+| | Before | After |
+|---|---|---|
+| A commit at its leader in us-east | 65 ms | 67 ms |
+| The same with one of the two European regions dark, while all five are lease regions | 70 ms | 130 ms |
+| A commit from us-central to that leader | 70 ms | 100 ms |
+| A commit with two regions dark and a third copy damaged | 70 ms | up to 350 ms |
+| A commit whose followers hear only their leader | 70 ms | 410 ms |
+| A read of a quiet group in its lease region | local | local |
+| A read of a state that has just been applied, of any kind and any keys | local | until the state is confirmed |
+
+Each slot takes twenty more small messages, and one more small record in each replica's log. Answers now wait for peers' applies too, so a group stalls if the applies of three regions do.
+
+What remains is [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md), [501](bug-501-a-group-waits-for-a-second-execution.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md).

@@ -37,7 +37,7 @@ impl Disk for Heads {
 
     fn load(&self, group: GroupId) -> Result<Stored, Infallible> {
         let (acceptor, head) = self.groups.borrow().get(&group).copied().unwrap_or_default();
-        Ok(Stored { acceptor, head, votes: Vec::new() })
+        Ok(Stored { acceptor, head, votes: Vec::new(), provenance: Some(<_>::default()) })
     }
 
     fn scan(
@@ -60,6 +60,7 @@ impl Disk for Heads {
         Ok(Advanced {
             head: advance.head,
             digest: Digest::default(),
+            digests_before: vec![Digest::default(); advance.entries.len()],
             outcomes: outcomes.collect(),
             is_damaged: false,
         })

@@ -122,6 +122,12 @@ impl Cx<'_> {
         self.reachable().count() >= MAJORITY
     }
 
+    /// Whether no majority can be heard, with this replica or, if it is not in good standing, without it.
+    pub fn is_alone(&self) -> bool {
+        let others = self.replica.good_claimants().filter(|&peer| self.env.is_reachable(peer)).count();
+        others + usize::from(self.replica.is_good()) < MAJORITY
+    }
+
     /// Whether this replica is one of a bare majority: of the replicas that can be heard, or of those that are healthy.
     pub fn has_none_to_spare(&self) -> bool {
         let healthy = self.replica.peers().filter(|&peer| self.env.is_healthy(peer)).count();

@@ -4,6 +4,7 @@
 //! [`Disk::install`] are visible when they return, and need no sync of their own. All of them are
 //! atomic, and a crash may lose only a suffix of them, in the order in which they became visible.
 
+use std::cmp::Ordering;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
@@ -29,6 +30,27 @@ pub struct AcceptorState {
     /// The log is decided up to here, although this replica may have neither applied those slots nor kept its votes
     /// in them. It is set by a recovery that no peer could send them to, and stands in for the votes as a head does.
     pub decided: Option<Landmark>,
+    /// How far other replicas have confirmed this one's copy. It is saved lazily, and may speak of a copy that has
+    /// been replaced since, so only [`Stored::confirmed`] says what it is worth.
+    pub confirmed: Confirmed,
+}
+
+/// The last slot up to which answers may rest on a copy, and the copy's digest after it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Confirmed {
+    /// That slot.
+    pub slot: Slot,
+    /// That digest.
+    pub digest: Digest,
+}
+
+/// How a replica's readable copy of a group came to be.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Provenance {
+    /// The digest after the last slot that has been applied.
+    pub digest: Digest,
+    /// As in [`History::installed`].
+    pub installed: Slot,
 }
 
 impl AcceptorState {
@@ -116,7 +138,7 @@ pub struct Vote {
 }
 
 /// Everything that a replica holds of one group, except its rows.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stored {
     /// The replica's promise, and what it knows of its own votes.
     pub acceptor: AcceptorState,
@@ -124,9 +146,33 @@ pub struct Stored {
     pub head: Head,
     /// The replica's votes in the slots after `head.applied`, in order.
     pub votes: Vec<Vote>,
+    /// It is `None` if the rows are damaged. Peers have no use for it.
+    #[serde(skip)]
+    pub provenance: Option<Provenance>,
+}
+
+/// A group of which nothing is stored is empty, and not damaged.
+impl Default for Stored {
+    fn default() -> Stored {
+        let (acceptor, head, votes, provenance) = Default::default();
+        Stored { acceptor, head, votes, provenance: Some(provenance) }
+    }
 }
 
 impl Stored {
+    /// How far this very copy has been confirmed. An install leaves the acceptor state as it is, but never lowers the
+    /// head. So a confirmed slot that is later than the last install cannot be an earlier copy's.
+    pub fn confirmed(&self) -> Confirmed {
+        let confirmed = self.acceptor.confirmed;
+        let holds = |copy: Provenance| match confirmed.slot.cmp(&self.head.applied) {
+            Ordering::Less => copy.installed < confirmed.slot,
+            Ordering::Equal => copy.digest == confirmed.digest,
+            Ordering::Greater => false,
+        };
+        let holds = self.provenance.is_some_and(holds) || Rule::ConfirmationEndsWithItsCopy.is_off();
+        if holds { confirmed } else { Confirmed::default() }
+    }
+
     /// The last slot that the replica knows to be decided, and in which it may therefore have no vote.
     pub fn decided(&self) -> Slot {
         self.acceptor.decided_beyond(self.head).applied
@@ -389,12 +435,14 @@ pub struct Advanced {
     pub head: Head,
     /// The group's digest after the slot `head.applied`.
     pub digest: Digest,
+    /// The group's digest before each of the entries that have been applied.
+    pub digests_before: Vec<Digest>,
     /// The outcome of each transaction of the applied entries, in order. It is `None` for a transaction that
     /// was postponed, because its entry had done enough work or was not [admitted](Head::admits). That one has had
     /// no effect, and is decided if it comes up in the log again.
     pub outcomes: Vec<Option<Bytes>>,
     /// The group's rows are damaged, so the entries were logged and the head has moved, but nothing was
-    /// executed. The digest and the outcomes mean nothing.
+    /// executed. The digests and the outcomes mean nothing.
     pub is_damaged: bool,
 }
 

@@ -12,8 +12,8 @@ use crate::listing::{drop_known, list};
 use crate::rules::Rule;
 use crate::{
     Advance, Advanced, Digest, Disk, Effort, Entry, FetchItem, Fetched, GroupId, Head, History, Instant,
-    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, RegionSet, Shard, ShardMessage, Slot,
-    SlotDigest, Stored, Tenant, TxnId,
+    Items, Landmark, ListGroups, LogDigest, Need, NodeId, Page, Provenance, RegionSet, Shard, ShardMessage,
+    Slot, SlotDigest, Stored, Tenant, Testimony, TxnId,
 };
 
 /// A reply to a fetch, or a page of a list of groups, ends with the item that takes it past this many bytes.
@@ -43,7 +43,7 @@ pub(crate) enum Work {
     },
     Apply {
         advance: Advance,
-        /// No request waits for the apply, and none is likely to, because this region is not one of the
+        /// No client of this node waits for the apply, and none is likely to, because this region is not one of the
         /// group's lease regions.
         can_wait: bool,
     },
@@ -64,6 +64,8 @@ pub(crate) enum Work {
         group: GroupId,
         purpose: Purpose,
     },
+    /// Finds out how a copy that the disk has mended came to be.
+    Examine(GroupId),
     /// Finds out whether these entries, in the slots that follow `after`, give the log that digest.
     Prove {
         group: GroupId,
@@ -111,6 +113,7 @@ pub(crate) enum Finished {
         purpose: Purpose,
         history: History,
     },
+    Examined(GroupId, Slot, Option<Provenance>),
     /// Has the entries that have proved to be the chosen ones, which may be none.
     Proved {
         group: GroupId,
@@ -147,37 +150,33 @@ pub(crate) struct Written {
 #[derive(Clone, Debug)]
 pub(crate) enum Change {
     /// It has applied some entries, or none if the next one needs a long apply.
-    Applied {
-        head: Head,
-        digest: Digest,
-        outcomes: Vec<(TxnId, Option<Bytes>)>,
-    },
+    Applied { head: Head, digest: Digest, digests_before: Vec<Digest>, outcomes: Vec<(TxnId, Option<Bytes>)> },
     /// It has moved the head of a damaged group past the entries with these transactions.
-    Passed {
-        head: Head,
-        txns: Vec<TxnId>,
-    },
+    Passed { head: Head, txns: Vec<TxnId> },
     /// It has stored a page that was not the last.
     Staged,
-    Installed(Head),
+    /// It has installed a state with that digest, or without one if the state is damaged.
+    Installed(Head, Option<Digest>),
 }
 
 impl Written {
-    fn applied(advance: &Advance, Advanced { head, digest, outcomes, is_damaged }: Advanced) -> Written {
+    fn applied(advance: &Advance, advanced: Advanced) -> Written {
+        let Advanced { head, digest, digests_before, outcomes, is_damaged } = advanced;
         let ids = advance.entries.iter().flat_map(|entry| entry.txns.iter()).map(|txn| txn.id);
         let change = if is_damaged && !Rule::DamagedCopyDecidesNothing.is_off() {
             Change::Passed { head, txns: ids.take(outcomes.len()).collect() }
         } else {
-            Change::Applied { head, digest, outcomes: ids.zip(outcomes).collect() }
+            Change::Applied { head, digest, digests_before, outcomes: ids.zip(outcomes).collect() }
         };
         Written { group: advance.group, change }
     }
 
-    fn installed(group: GroupId, page: &Page) -> Written {
-        Written {
-            group,
-            change: if page.next.is_none() { Change::Installed(page.head) } else { Change::Staged },
-        }
+    fn installed<D: Disk>(disk: &D, group: GroupId, page: &Page) -> Result<Written, D::Error> {
+        let change = match page.next {
+            None => Change::Installed(page.head, disk.digest(group, page.head.applied)?),
+            Some(_) => Change::Staged,
+        };
+        Ok(Written { group, change })
     }
 }
 
@@ -296,13 +295,13 @@ impl Job {
             | Work::FetchReply { background, .. } => background,
             Work::Apply { .. } => false,
             Work::Replace { .. } | Work::Compare(_) | Work::ReadHistory { .. } => true,
-            Work::Prove { .. } => true,
+            Work::Prove { .. } | Work::Examine(_) => true,
             Work::ApplyInBulk(_) | Work::ListGroups { .. } | Work::DropKnown { .. } => true,
         }
     }
 
-    /// Whether the job can be held back for a few milliseconds, to be run with others, at no cost to any
-    /// client.
+    /// Whether the job can be held back for a few milliseconds, to be run with others, at no cost to this
+    /// node's clients. A peer's client may wait that much longer for a confirmation.
     pub fn can_wait(&self) -> bool {
         matches!(self.0, Work::Apply { can_wait: true, .. } | Work::Install { background: true, .. })
     }
@@ -337,7 +336,8 @@ impl Job {
             disk.install_in_bulk(&pages)?;
         }
         let applied = advances.iter().zip(outcomes).map(|(advance, it)| Written::applied(advance, it));
-        let installed = pages.into_iter().map(|(group, page)| Written::installed(group, page));
+        let installed = pages.into_iter().map(|(group, page)| Written::installed(disk, group, page));
+        let installed = installed.collect::<Result<Vec<_>, _>>()?;
         done.extend(applied.chain(installed).map(|written| Done(Finished::Written(written))));
         Ok(done)
     }
@@ -384,11 +384,15 @@ impl Job {
             Work::Replace { group, page } => {
                 disk.keep_aside(group)?;
                 disk.install(group, &page)?;
-                Finished::WrittenAtLength(Written::installed(group, &page))
+                Finished::WrittenAtLength(Written::installed(disk, group, &page)?)
             }
             Work::Compare(digests) => Finished::Compared(compare(disk, digests)?),
             Work::ReadHistory { group, purpose } => {
                 Finished::HistoryRead { group, purpose, history: disk.history(group)? }
+            }
+            Work::Examine(group) => {
+                let Stored { head, provenance, .. } = disk.load(group)?;
+                Finished::Examined(group, head.applied, provenance)
             }
             Work::Prove { group, after, mut entries, hash } => {
                 if disk.log_digest(group, after, &entries)? != Some(hash)
@@ -406,7 +410,7 @@ impl Job {
             }
             Work::Install { group, page, .. } => {
                 disk.install(group, &page)?;
-                Finished::Written(Written::installed(group, &page))
+                Finished::Written(Written::installed(disk, group, &page)?)
             }
             Work::FetchReply { peer, items, background } => {
                 let needs = items.iter().map(|item| (item.need, item.after)).collect();
@@ -447,7 +451,9 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
 /// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
-    let Stored { acceptor, head, .. } = disk.load(item.group)?;
+    let stored = disk.load(item.group)?;
+    let (Stored { acceptor, head, provenance, .. }, confirmed) = (&stored, stored.confirmed().slot);
+    let (head, testimony) = (*head, provenance.map(|it| Testimony::new(head.applied, it, confirmed)));
     let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {
@@ -470,15 +476,18 @@ fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
             after: item.after,
             entries,
             is_partial,
+            testimony,
         }))
     };
-    if (item.after > Slot(0) || item.need == Need::MoreEntries)
+    // A state that is not confirmed needs more executions, and no more copies.
+    // Script: confirm/a_replica_that_has_nothing_executes_what_is_not_confirmed
+    if (item.after > Slot(0) || item.need == Need::MoreEntries || confirmed < applied)
         && let Some(entries) = entries()?
     {
         return Ok(entries);
     }
     match disk.export(item.group, item.page.as_ref())? {
-        Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None }),
+        Some(page) => Ok(Fetched::Page { promise, page: Box::new(page), disputed: None, testimony }),
         None => match entries()? {
             Some(entries) => Ok(entries),
             None if takes_entries => report_missing(disk, item, head, decided),

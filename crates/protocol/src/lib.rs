@@ -22,7 +22,8 @@
 //! 3. Each replica saves a vote, and sends it to all the others. There is no commit message: everybody counts.
 //! 4. The slot is *released* once a majority has voted for it, and each of the group's *lease regions* has either
 //!    voted too or lost its lease. Only released slots may be applied.
-//! 5. Each replica applies the entry to its own rows, and the caller gets [`Answer::Decided`] with the outcome.
+//! 5. Each replica applies the entry to its own rows, and tells the others the digest of what that did.
+//! 6. Once a majority agrees on it, the slot is *confirmed*, and the caller gets [`Answer::Decided`] with the outcome.
 //!
 //! # A read
 //!
@@ -30,7 +31,7 @@
 //! the caller then reads them itself. In one of the group's lease regions that is usually at once, because no
 //! write is released without that region's knowledge while it holds a lease. Elsewhere the read waits at a
 //! *barrier*: one round of pings to a majority, whose answers arrive behind every vote that those peers had
-//! sent.
+//! sent. Before the caller passes on what it has read, it asks [`Host::confirm`] whether that state is confirmed.
 //!
 //! # Failures
 //!
@@ -83,7 +84,7 @@
 //!
 //! | Module | There is one for each | It holds |
 //! |---|---|---|
-//! | `group` | entity group that is in use | Paxos (`acceptor`, `proposer`, `learner`), reads, and catching up |
+//! | `group` | entity group that is in use | Paxos (`acceptor`, `proposer`, `learner`), reads, confirmations, and catching up |
 //! | `replica` | shard | who holds the other replicas, their streams of votes, and recovery |
 //! | `link`, `lease` | peer node | pings, health, and grants |
 //! | `host` | partition of a node | the maps of all those, and the timers |

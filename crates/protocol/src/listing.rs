@@ -55,7 +55,7 @@ fn with_votes<D: Disk>(
         let stored = if acceptor.highest > head.applied {
             disk.load(group)?
         } else {
-            Stored { acceptor, head, votes: Vec::new() }
+            Stored { acceptor, head, votes: Vec::new(), provenance: None }
         };
         bytes += stored.votes.iter().map(|vote| vote.entry.size()).sum::<usize>();
         items.push((group, stored));

@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Ballot, Entry, Fork, GroupId, Handover, Head, Holder, Instant, Landmark, LogDigest, NodeId,
-    Page, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop, Stored, Table, Txn,
-    TxnId, Vote,
+    Account, Ballot, Digest, Entry, Fork, GroupId, Handover, Head, Holder, Instant, Landmark, LogDigest,
+    NodeId, Page, Provenance, REGIONS, RegionSet, ReplicaStatus, Salvage, Seq, Shard, Slot, SlotDigest, Stop,
+    Stored, Table, Txn, TxnId, Vote,
 };
 
 /// Anything that a host sends to the host of the same partition on another node.
@@ -221,7 +221,7 @@ pub enum GroupMessage {
         /// When the transaction is too late, on the listener's clock. So no wait on the way extends that.
         deadline: Instant,
     },
-    /// Answers `Forward`.
+    /// Answers `Forward`, once the outcome is confirmed.
     Outcome { id: TxnId, outcome: Bytes },
     /// Refuses the `Forward` with that serial. A later one of the same transaction may be taken.
     Shed { id: TxnId, serial: u32 },
@@ -234,6 +234,35 @@ pub enum GroupMessage {
     Turn,
     /// The leader of that ballot asks the listener to take the group over.
     Invite { leader: Ballot },
+    /// Tells what the sender has just applied, or answers `AskTestimony`.
+    Testimony(Testimony),
+    /// The sender has applied this slot, and an answer waits until it is confirmed.
+    AskTestimony { slot: Slot },
+    /// Answers `AskTestimony`: the sender's copy is being repaired or fetched, so it has none to give for now.
+    Abstain,
+}
+
+/// What a replica's copy of a group is after one slot, and what that is worth as evidence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Testimony {
+    /// The last slot that the replica has applied.
+    pub slot: Slot,
+    /// Its digest after that slot.
+    pub digest: Digest,
+    /// It has executed the slots after this one itself.
+    pub installed: Slot,
+    /// It knows its copy to be confirmed up to this slot.
+    pub confirmed: Slot,
+}
+
+impl Testimony {
+    pub(crate) fn new(
+        slot: Slot,
+        Provenance { digest, installed }: Provenance,
+        confirmed: Slot,
+    ) -> Testimony {
+        Testimony { slot, digest, installed, confirmed }
+    }
 }
 
 /// A vote, as a promise reports it.
@@ -266,10 +295,15 @@ impl GroupMessage {
 
     /// Whether the sender may be unable to go on without an answer.
     pub(crate) fn is_request(&self) -> bool {
-        use GroupMessage::{Accept, Fill, Forward, Prepare, Vote};
+        use GroupMessage::{Accept, AskTestimony, Fill, Forward, Prepare, Vote};
         matches!(
             self,
-            Prepare { .. } | Vote { entry: Some(_), .. } | Accept { .. } | Forward { .. } | Fill { .. }
+            Prepare { .. }
+                | Vote { entry: Some(_), .. }
+                | Accept { .. }
+                | Forward { .. }
+                | Fill { .. }
+                | AskTestimony { .. }
         )
     }
 }
@@ -301,17 +335,25 @@ pub enum Need {
     LastResort,
 }
 
-/// The answer to a [`FetchItem`]. A `promise` is the sender's own, and tells the listener who leads now.
+/// The answer to a [`FetchItem`]. A `promise` is the sender's own, and tells the listener who leads now. Its
+/// `testimony` saves the listener from asking whether what it has fetched is confirmed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Fetched {
     /// Released entries, beginning with the slot after `after`. `is_partial` says that the reply was full.
-    Entries { promise: Ballot, after: Slot, entries: Vec<Entry>, is_partial: bool },
+    Entries {
+        promise: Ballot,
+        after: Slot,
+        entries: Vec<Entry>,
+        is_partial: bool,
+        testimony: Option<Testimony>,
+    },
     /// A page of the group's state, because the entries are gone or a state was asked for.
     Page {
         promise: Ballot,
         page: Box<Page>,
         /// The sender has stopped the group for this difference, and whoever installs its state must too.
         disputed: Option<Fork>,
+        testimony: Option<Testimony>,
     },
     /// The sender is no further on, or the transfer has expired.
     Nothing,
@@ -333,6 +375,9 @@ impl Fetched {
     /// state is sent only with word of the stop, and one that is known to be wrong only as a last resort.
     /// Script: divergence/a_wrong_copy_that_is_furthest_on_holds_up_no_recovery
     pub(crate) fn withhold_if_stopped(&mut self, stop: Option<Stop>, need: Need) {
+        if let Fetched::Entries { testimony, .. } | Fetched::Page { testimony, .. } = self {
+            testimony.take_if(|_| stop.is_some_and(Stop::is_condemned));
+        }
         let Fetched::Page { page, disputed, .. } = self else { return };
         match stop {
             None => {}

@@ -28,13 +28,22 @@ pub enum Freshness {
     Optimistic,
 }
 
+/// What becomes of a read whose state is not confirmed, at a replica that cannot reach a majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum IfAlone {
+    /// It waits, and fails in the end.
+    Wait,
+    /// It is served all the same, because snapshot reads go on without a majority.
+    Serve,
+}
+
 /// The host's answer to a read or a commit.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
-    /// The read may be served from the applied state, now or at any later time, unless the shard is deleted
-    /// meanwhile.
+    /// After [`Host::read`](crate::Host::read): the applied state is fresh enough, now and at any later time, unless the
+    /// shard is deleted meanwhile. After [`Host::confirm`](crate::Host::confirm): what was read may be given to the client.
     Readable,
-    /// The transaction is in the log, with this outcome.
+    /// The transaction is in the log, with this outcome, which other replicas have confirmed.
     Decided(Bytes),
     /// This replica cannot serve it now, and has done nothing. Ask another region.
     Elsewhere,
@@ -53,6 +62,8 @@ pub enum Notice {
     Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
     GrantsSuspended { peer: NodeId, millis: u64 },
+    /// An answer has timed out because only one of the replicas that agree has executed some slot of the group.
+    OneExecution { group: GroupId },
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
     Stop { group: GroupId, stop: Option<Stop> },
 }

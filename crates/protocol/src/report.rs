@@ -160,6 +160,8 @@ events! {
     BarrierRead "barrier_read",
     ReadSkipped "read_skipped_slot",
     ReadWaited "read_waited_for_slot",
+    ReadAwaitedConfirmation "read_waited_for_confirmation",
+    TestimonyAsked "confirmation_asked",
     ReadLostLease "read_found_reader_dropped",
     Elsewhere "sent_elsewhere",
     StaleElsewhere "stale_group_sent_elsewhere",

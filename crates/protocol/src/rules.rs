@@ -121,6 +121,12 @@ rules! {
     StopWhenSuperseded,
     /// When copies differ, only replicas that executed the slot themselves are counted.
     OnlyExecutionsCount,
+    /// No outcome and no read leaves a replica until others have confirmed the slot that it rests on.
+    AnswersAreConfirmed,
+    /// A confirmation needs two replicas that executed the slot themselves.
+    CopiesDoNotConfirm,
+    /// What has been confirmed of one copy says nothing of a state that is installed in its place.
+    ConfirmationEndsWithItsCopy,
     /// A repair installs no state that is older than the replica's own, which stands in for its votes.
     HeadNeverFalls,
     /// A replica whose rows are damaged takes no outcome and no digest from the slots that it passes.

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use bytes::{Buf, BufMut, Bytes};
 use quorate_protocol::{
     AcceptorState, Advance, Advanced, Batch, Digest, Disk, Effort, Entry, GroupId, Head, History, Page,
-    Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
+    Provenance, Record, ReplicaRecord, Saved, Shard, Slot, Stamp, Stop, Stored, Trail, Vote,
 };
 
 use crate::rows::{Rows, decided, is_expensive};
@@ -39,6 +39,8 @@ pub struct Group {
 pub type Mistake = u32;
 /// A mistake with this bit is not made again when the log is replayed.
 pub const PASSING: Mistake = 1 << 31;
+/// Every outcome that a wrong copy gives ends with this.
+pub const WRONG: &[u8] = b"wrong";
 
 impl Group {
     pub fn has_logged(&self, slot: Slot) -> bool {
@@ -58,8 +60,26 @@ impl Group {
         History { applied: self.head.applied, installed: self.installed, digests }
     }
 
+    pub fn stored(&self) -> Stored {
+        Stored {
+            acceptor: self.acceptor,
+            head: self.head,
+            votes: self.undecided().filter(|vote| vote.slot <= self.acceptor.highest).cloned().collect(),
+            provenance: (!self.is_damaged)
+                .then(|| Provenance { digest: self.digest(), installed: self.installed }),
+        }
+    }
+
     pub fn undecided(&self) -> impl DoubleEndedIterator<Item = &Vote> {
         self.votes.range(self.head.applied.next()..).map(|(_, vote)| vote)
+    }
+}
+
+/// The outcome that a copy with that mistake gives.
+fn spoil(outcome: Bytes, mistake: Option<Mistake>) -> Bytes {
+    match mistake {
+        Some(_) => [&outcome[..], WRONG].concat().into(),
+        None => outcome,
     }
 }
 
@@ -102,7 +122,9 @@ impl Image {
                 for entry in entries {
                     let slot = group.head.applied.next();
                     let decided = decided(group.head, entry);
-                    outcomes.extend(decided.iter().map(|txn| Some(group.rows.apply(slot, txn))));
+                    let wrong = Some(mistake.unwrap_or(group.mistake)).filter(|&it| it != 0);
+                    let outcome = |txn| spoil(group.rows.apply(slot, txn), wrong);
+                    outcomes.extend(decided.iter().map(outcome).map(Some));
                     outcomes.extend(entry.txns[decided.len()..].iter().map(|_| None));
                     group.log.push_back((entry.clone(), group.digest(), group.log_digest));
                     group.log_digest = chain(group.log_digest, entry);
@@ -332,12 +354,7 @@ impl Disk for Lent<'_> {
     type Error = Infallible;
 
     fn load(&self, group: GroupId) -> Result<Stored, Infallible> {
-        let stored = |group: &Group| Stored {
-            acceptor: group.acceptor,
-            head: group.head,
-            votes: group.undecided().filter(|vote| vote.slot <= group.acceptor.highest).cloned().collect(),
-        };
-        Ok(self.0.borrow().visible.groups.get(&group).map(stored).unwrap_or_default())
+        Ok(self.0.borrow().visible.groups.get(&group).unwrap_or(&Group::default()).stored())
     }
 
     fn scan(
@@ -376,12 +393,14 @@ impl Disk for Lent<'_> {
             outcomes = drive.change(Change::Apply(*group, taken.to_vec(), head, mistake));
         }
         let (head, digest) = stored(&drive).unwrap_or_default();
+        let log = drive.visible.groups.get(group).map(|it| it.log.range(it.log.len() - taken.len()..));
+        let digests_before = log.into_iter().flatten().map(|(_, digest, _)| *digest).collect();
         if is_damaged {
             // The checks fail if either of these is believed.
             let outcomes = vec![Some(Bytes::new()); outcomes.len()];
-            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), outcomes, is_damaged });
+            return Ok(Advanced { head, digest: Digest([u8::MAX; 8]), digests_before, outcomes, is_damaged });
         }
-        Ok(Advanced { head, digest, outcomes, is_damaged })
+        Ok(Advanced { head, digest, digests_before, outcomes, is_damaged })
     }
 
     fn digest(&self, group: GroupId, slot: Slot) -> Result<Option<Digest>, Infallible> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use quorate_protocol::{Ballot, Entry, GroupId, Head, RegionSet, Slot, Vote};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::disk::{Mistake, WRONG};
 use crate::names::{Node, group_number};
 use crate::rows::{Keys, Rows, Write, decided};
 use crate::world::Micros;
@@ -52,6 +53,11 @@ pub struct Oracle {
     pub misapplied: FxHashSet<GroupId>,
     /// Except these, in which an operator has chosen a copy. The copies that it overrules are compared anew if it is lost.
     pub overruled: FxHashSet<GroupId>,
+    /// The regions that have held a copy with each mistake.
+    spread: FxHashMap<(GroupId, Mistake), RegionSet>,
+    /// The groups in which a mistake has become the truth: an operator has chosen it, or all five regions have taken
+    /// it from the one that made it. No other group may ever give an answer from a wrong copy.
+    adopted: FxHashSet<GroupId>,
     /// The groups of which some copy has been damaged. No other group may ever be lost.
     pub damaged: FxHashSet<GroupId>,
     pub logs: BTreeMap<GroupId, Log>,
@@ -135,6 +141,28 @@ impl Oracle {
         assert!(is_prefix, "snapshot: {node} shows a state that is not that of {:?}", head.applied);
     }
 
+    /// The node has a copy with that mistake, or a right one.
+    pub fn holds(&mut self, node: Node, group: GroupId, mistake: Mistake) {
+        let regions = self.spread.entry((group, mistake)).or_default();
+        *regions = regions.with(node.region());
+        if *regions == RegionSet::ALL {
+            self.adopt(group, mistake);
+        }
+    }
+
+    pub fn adopt(&mut self, group: GroupId, mistake: Mistake) {
+        self.adopted.extend((mistake != 0).then_some(group));
+    }
+
+    /// The node has given a client an answer from a copy that has executed some slot wrongly.
+    pub fn misled(&self, node: Node, group: GroupId) {
+        let number = group_number(group);
+        assert!(
+            self.adopted.contains(&group),
+            "wrong answer: {node} answered from a wrong copy of group {number}"
+        );
+    }
+
     /// A read that began when the log ended at `floor` is answered from the state at `applied`.
     pub fn read(&self, node: Node, group: GroupId, keys: Keys, floor: Slot, applied: Slot) {
         let Some(log) = self.logs.get(&group) else { return };
@@ -159,7 +187,8 @@ impl Oracle {
     pub fn acknowledged(&mut self, node: Node, group: GroupId, write: Write, outcome: &Bytes, now: Micros) {
         self.acknowledged.entry(write.value).or_insert(now);
         let logged = self.logs.get(&group).and_then(|log| log.rows.outcome(write));
-        assert!(logged.as_ref() == Some(outcome), "outcome: {node} gave {write} one that is not the log's");
+        let outcome = outcome.strip_suffix(WRONG).inspect(|_| self.misled(node, group)).unwrap_or(outcome);
+        assert!(logged.as_deref() == Some(outcome), "outcome: {node} gave {write} one that is not the log's");
     }
 
     /// A node has said that this copy of a transaction will never be applied.

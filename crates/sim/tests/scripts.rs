@@ -40,4 +40,4 @@ macro_rules! folders {
     };
 }
 
-folders!(basics, catch_up, damage, divergence, health, late, leases, placement, recovery, traps);
+folders!(basics, catch_up, confirm, damage, divergence, health, late, leases, placement, recovery, traps);

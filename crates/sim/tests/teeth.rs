@@ -8,6 +8,7 @@ use quorate_sim::sweep::Sweep;
 
 const STALE: Option<&str> = Some("stale read");
 const LATE: Option<&str> = Some("late write");
+const WRONG: Option<&str> = Some("wrong answer");
 const LOST: Option<&str> = Some("durability");
 
 /// The script that needs a rule, and the promise that is broken without it. A new rule needs a line here.
@@ -74,6 +75,9 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         TableFirst | IgnoreSuperseded => ("traps/09_pong_of_a_zombie", STALE),
         ForgetSuperseded => ("traps/04_record_in_a_gap", LOST),
         OnlyExecutionsCount => ("divergence/copies_do_not_outvote_the_truth", Some("repair")),
+        AnswersAreConfirmed => ("confirm/a_wrong_execution_gives_no_answer", WRONG),
+        CopiesDoNotConfirm => ("confirm/copies_confirm_nothing", WRONG),
+        ConfirmationEndsWithItsCopy => ("confirm/a_confirmation_does_not_outlive_its_copy", WRONG),
         HeadNeverFalls => ("divergence/a_repair_never_lowers_the_head", Some("disk")),
         DamagedCopyDecidesNothing => ("damage/damage_that_an_apply_finds_gives_no_outcome", Some("outcome")),
         VotesMustMatchTheLog => ("damage/votes_that_lost_are_not_applied", Some("agreement")),
@@ -111,6 +115,7 @@ fn random_runs_find_broken_rules_too() {
         CopyPromises,
         CopyVotes,
         TableFirst,
+        AnswersAreConfirmed,
     ] {
         let findings =
             Sweep { seeds: 0..3000, threads: 2, without: Some(rule), most_failures: 1 }.random_runs();

@@ -77,9 +77,9 @@ impl Store {
         View::new(&self.parts, group, reach)
     }
 
-    /// The answer that a query would get from the group as it is now, if the store has kept it. It never blocks.
+    /// The answer that a query would get from the group as it is now, if the store has kept it, and the group's last slot. It never blocks.
     /// It stands in for a view and a read of it, and so for nothing that has to happen before a view is taken.
-    pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<Reply> {
+    pub fn cached_listing(&self, group: GroupId, read: &Read) -> Option<(Reply, Slot)> {
         listings::find(&self.parts, group, read)
     }
 

@@ -1,13 +1,12 @@
 //! Reads at this node's own replicas. The worker that owns the group asks the protocol when the applied state will
-//! do, takes a view of that state, and answers from it (see `evaluate`).
+//! do, takes a view of that state, and answers from it (see `evaluate`) once other replicas have confirmed that state.
 
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
 use quorate_admission::{Class, Request};
-use quorate_entity::Reply;
-use quorate_protocol::{Answer, Footprint, Freshness, GroupId, ReplicaStatus};
+use quorate_protocol::{Answer, Footprint, Freshness, GroupId, IfAlone, ReplicaStatus};
 use quorate_storage::Reach;
 
 use crate::evaluate::{Evaluation, LARGE_REPLY};
@@ -102,37 +101,43 @@ impl Worker {
         if answer != Answer::Readable {
             return Err(self.explain(group, answer));
         }
+        // Nothing that has been read may leave before other replicas have confirmed the state that it shows.
+        let if_alone = if freshness.is_some() { IfAlone::Wait } else { IfAlone::Serve };
+        let confirm = async |slot| match driver
+            .ask(None, |host, now, ticket| host.confirm(now, ticket, group, slot, if_alone))
+            .await
+        {
+            Answer::Readable if driver.deletions() == deletions && driver.stops(group) == stops => Ok(()),
+            Answer::Readable => Err(AttemptError::Elsewhere),
+            refusal => Err(self.explain(group, refusal)),
+        };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
         if snapshot != SnapshotUse::Keep
-            && driver.deletions() == deletions
-            && let Some(mut reply) = self.shared.store.cached_listing(group, read)
+            && let Some((mut reply, slot)) = self.shared.store.cached_listing(group, read)
         {
             if reply.body.len() > LARGE_REPLY {
                 reply.body = Box::pin(self.count_reply(tenant, reply.body)).await?;
             }
+            confirm(slot).await?;
             return Ok((reply, None));
         }
-        let finish = move |(reply, view): (Reply, _)| {
-            if driver.deletions() != deletions || driver.stops(group) != stops {
-                return Err(AttemptError::Elsewhere);
-            }
-            let reader = match snapshot {
-                SnapshotUse::Keep => Some(Reader::Transaction),
-                SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),
-                _ => None,
+        let (reply, view) =
+            match self.evaluate(request, self.shared.store.view(group, Reach::Memory), deadline)? {
+                Evaluation::Done(reply, view) => (reply, view),
+                Evaluation::Pending(pending) => pending.await?,
             };
-            let kept = reader.map(|reader| SnapshotId {
-                node: self.options().me,
-                partition,
-                number: self.snapshots.borrow_mut().keep(view, tenant, reader),
-            });
-            Ok((reply, kept))
+        confirm(view.head().applied).await?;
+        let reader = match snapshot {
+            SnapshotUse::Keep => Some(Reader::Transaction),
+            SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),
+            _ => None,
         };
-        let pending = match self.evaluate(request, self.shared.store.view(group, Reach::Memory), deadline)? {
-            Evaluation::Done(reply, view) => return finish((reply, view)),
-            Evaluation::Pending(pending) => pending,
-        };
-        finish(pending.await?)
+        let kept = reader.map(|reader| SnapshotId {
+            node: self.options().me,
+            partition,
+            number: self.snapshots.borrow_mut().keep(view, tenant, reader),
+        });
+        Ok((reply, kept))
     }
 
     /// An empty group is a committed prefix too, but hardly what a user of a blank replica, or of a lost group, expects.

@@ -168,9 +168,10 @@ impl Group {
         }
     }
 
-    /// Whether the group is only part of the backlog, with no client waiting for it.
+    /// Whether the group is only part of the backlog, with no client waiting for it, here or at a peer.
     pub(super) fn is_background(&self, cx: &Cx) -> bool {
-        !self.has_clients() && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded())
+        let is_wanted = self.has_clients() || cx.now() < self.confirmations.wanted_until;
+        !is_wanted && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded())
     }
 
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
@@ -342,7 +343,8 @@ impl Group {
         }
         let was_asked = self.catch_up.asked.take_if(|asked| asked.peer == peer).is_some();
         match fetched {
-            Fetched::Entries { promise, after, entries, is_partial } => {
+            Fetched::Entries { promise, after, entries, is_partial, testimony } => {
+                self.keep_for_later(peer, testimony.filter(|_| !is_partial));
                 self.catch_up.has_more_entries = is_partial && !self.catch_up.is_repairing();
                 // The nearest peer may be one that has just left a fetch unanswered.
                 if is_partial && cx.env.is_healthy(peer) {
@@ -351,7 +353,8 @@ impl Group {
                 self.adopt_promise(cx, promise);
                 self.take_released(cx, after, entries, Event::EntriesFetched);
             }
-            Fetched::Page { promise, page, disputed } => {
+            Fetched::Page { promise, page, disputed, testimony } => {
+                self.keep_for_later(peer, testimony.filter(|_| page.next.is_none()));
                 self.adopt_promise(cx, promise);
                 let is_useless = page.head.applied < self.least_useful_state() || disputed.is_some();
                 if self.catch_up.is_repairing() && is_useless {

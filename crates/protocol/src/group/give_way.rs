@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use super::Group;
+use super::confirm::EXECUTIONS;
 use crate::context::Cx;
 use crate::{Instant, RegionSet, Slot};
 
@@ -62,12 +63,14 @@ impl Group {
         // A repair whose sources are all too far behind must not keep this copy from the head either. An operator can choose
         // only a copy that is there. Script: damage/a_repair_in_vain_does_not_hold_entries_back_for_ever
         let is_in_vain = self.catch_up.is_repair_in_vain() && heard > self.applied();
-        if is_in_vain
-            || self.learner.wanted.take_if(|wanted| wanted.last.since(wanted.first) >= patience).is_some()
-        {
+        // With only one sound copy no write can be confirmed, so the group needs this repair more than the vote.
+        // Test: repairs_from_the_only_sound_copy_do_not_give_way
+        let do_votes_help = sources.count() >= EXECUTIONS;
+        let is_wanted = self.learner.wanted.take_if(|it| it.last.since(it.first) >= patience).is_some();
+        if is_in_vain || (is_wanted && do_votes_help) {
             self.given_way = Some(GivenWay { helpers, heard: (heard, cx.now()) });
         }
-        if let Some(given_way) = self.given_way.as_mut().filter(|it| it.heard.0 < heard) {
+        if let Some(given_way) = self.given_way.as_mut().filter(|it| it.heard.0 < heard && do_votes_help) {
             given_way.heard = (heard, cx.now());
         }
         self.given_way.take_if(|it| helpers > it.helpers || cx.now().since(it.heard.1) > CALM_AFTER);

@@ -10,8 +10,8 @@ use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Record,
-    RegionId, RegionSet, Slot, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Provenance,
+    Record, RegionId, RegionSet, Slot, Vote,
 };
 
 /// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -274,6 +274,7 @@ impl Group {
         while let Some((ballot, entry)) = self.try_release(cx) {
             let was_lease_region = self.learner.released.lease_regions.contains(cx.region());
             self.learner.push_released(entry);
+            self.confirmations.expect_testimony(cx.now());
             self.note_progress(cx);
             // A lease region that refused the slot, because it was taking the group over, has now learnt it
             // and will never vote on it. Unless it says so, the others wait it out, and it loses its lease
@@ -390,22 +391,47 @@ impl Group {
 
     pub(super) fn on_written(&mut self, cx: &mut Cx, change: Change) {
         self.learner.is_writing = false;
-        let (head, outcomes) = match change {
+        let outcomes = match change {
             Change::Staged => return,
             Change::Applied { head, .. } if head.applied == self.applied() => {
                 return self.learner.needs_long_apply = true;
             }
-            Change::Applied { head, outcomes, .. } => (head, outcomes),
+            Change::Applied { head, digest, digests_before, outcomes } => {
+                self.move_head(cx, head);
+                self.note_executed(cx, digests_before, digest);
+                outcomes
+            }
             Change::Passed { head, txns } => {
                 cx.env.note_damage(cx.replica, self.id);
                 self.forgo_outcomes(cx, txns);
-                (head, Vec::new())
+                self.move_head(cx, head);
+                self.note_replaced(cx, None);
+                Vec::new()
             }
-            Change::Installed(head) => {
+            Change::Installed(head, digest) => {
                 self.on_installed(cx);
-                (head, Vec::new())
+                self.move_head(cx, head);
+                self.note_replaced(cx, digest.map(|digest| Provenance { digest, installed: head.applied }));
+                Vec::new()
             }
         };
+        self.note_applied(cx, outcomes.len());
+        // A group that only catches up is not taken back. Most stale groups will not be used for hours, and
+        // each Prepare costs every peer a load and a write.
+        if self.state.leader.region != cx.region() && !self.is_background(cx) {
+            self.lead_again(cx);
+        }
+        for (id, outcome) in outcomes {
+            match outcome {
+                Some(outcome) => self.on_executed(cx, self.applied(), id, outcome),
+                // A postponed transaction stays in the queue, which sends again whatever an applied slot has
+                // left unanswered.
+                None => cx.env.count(Event::Postponed),
+            }
+        }
+    }
+
+    fn move_head(&mut self, cx: &mut Cx, head: Head) {
         assert!(head.applied >= self.applied(), "a group's state never goes back");
         self.learner.needs_long_apply = false;
         self.learner.note_applied(head.applied);
@@ -419,20 +445,6 @@ impl Group {
             // replaces it is there.
             if own.is_some() {
                 cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
-            }
-        }
-        self.note_applied(cx, outcomes.len());
-        // A group that only catches up is not taken back. Most stale groups will not be used for hours, and
-        // each Prepare costs every peer a load and a write.
-        if self.state.leader.region != cx.region() && !self.is_background(cx) {
-            self.lead_again(cx);
-        }
-        for (id, outcome) in outcomes {
-            match outcome {
-                Some(outcome) => self.on_outcome(cx, id, outcome),
-                // A postponed transaction stays in the queue, which sends again whatever an applied slot has
-                // left unanswered.
-                None => cx.env.count(Event::Postponed),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod catch_up;
+mod confirm;
 mod give_way;
 mod learner;
 mod missing;
@@ -16,6 +17,7 @@ mod turns;
 use std::time::Duration;
 
 use catch_up::CatchUp;
+use confirm::Confirmations;
 use give_way::GivenWay;
 use learner::Learner;
 use placement::Usage;
@@ -30,8 +32,9 @@ use crate::job::Change;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    AcceptorState, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
-    HotGroup, Instant, NodeId, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn, Vote,
+    AcceptorState, Answer, Ballot, Entry, Fetched, Footprint, Freshness, Grants, GroupId, GroupMessage, Head,
+    HotGroup, IfAlone, Instant, NodeId, Provenance, RegionSet, ReplicaStatus, Seq, Slot, Stored, Ticket, Txn,
+    Vote,
 };
 
 /// How often everything that waits in a group is checked for having waited too long.
@@ -40,6 +43,12 @@ const REVIEW_EVERY: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug)]
 pub(crate) enum Input {
     Read(Ticket, Freshness, Footprint),
+    /// A read has been answered from the state after this slot, and waits to be given to its client.
+    Confirm(Ticket, Slot, IfAlone),
+    /// An operator has chosen this replica's copy.
+    Chosen,
+    /// How the copy that has applied this slot came to be.
+    Examined(Slot, Option<Provenance>),
     /// A transaction, and its deadline.
     Commit(Ticket, Txn, Instant),
     /// A transaction of one of this node's clients has been aborted by a conflict.
@@ -61,6 +70,14 @@ pub(crate) enum Input {
 }
 
 impl Input {
+    /// The ticket of the client that waits for an answer to it, if one does.
+    pub fn ticket(&self) -> Option<Ticket> {
+        match *self {
+            Input::Read(ticket, ..) | Input::Confirm(ticket, ..) | Input::Commit(ticket, ..) => Some(ticket),
+            _ => None,
+        }
+    }
+
     /// The slot in which the input shows that somebody has voted, or 0.
     pub fn slot(&self) -> Slot {
         match self {
@@ -75,6 +92,7 @@ impl Input {
 pub(crate) struct IdleGroup {
     acceptor: AcceptorState,
     head: Head,
+    provenance: Option<Provenance>,
     /// The highest ballot that has been heard of. Its region is taken to lead.
     leader: Ballot,
     usage: Usage,
@@ -85,23 +103,30 @@ pub(crate) struct IdleGroup {
 
 impl IdleGroup {
     /// The state of a group that has just been read from the disk.
-    pub fn loaded(&Stored { acceptor, head, .. }: &Stored) -> IdleGroup {
+    pub fn loaded(stored: &Stored) -> IdleGroup {
+        let &Stored { acceptor, head, provenance, .. } = stored;
+        let acceptor = AcceptorState { confirmed: stored.confirmed(), ..acceptor };
         let (usage, turns) = Default::default();
-        IdleGroup { acceptor, head, leader: acceptor.promise, usage, turns, written: Seq(0) }
+        IdleGroup { acceptor, head, provenance, leader: acceptor.promise, usage, turns, written: Seq(0) }
     }
 
     pub fn written(&self) -> Seq {
         self.written
     }
 
-    /// Handles the two commonest inputs without waking the group, and returns whether it has. They are a read under
-    /// a lease, and one of the last votes on a slot that has been applied already.
+    /// Handles the commonest inputs without waking the group, and returns whether it has. They are the two steps of a read
+    /// under a lease, and the last votes and testimony on a slot that needs no more.
     pub fn try_handle(&mut self, cx: &mut Cx, input: &Input) -> bool {
         match *input {
             Input::Read(ticket, Freshness::Current, _) => self.try_read(cx, ticket),
             Input::Message(_, GroupMessage::Vote { slot, ballot, entry: None, .. }) => {
                 slot <= self.head.applied && ballot <= self.leader
             }
+            Input::Confirm(ticket, slot, _) if self.is_confirmed(slot) => {
+                cx.env.answer(ticket, Answer::Readable);
+                true
+            }
+            Input::Message(_, GroupMessage::Testimony(it)) => it.slot <= self.acceptor.confirmed.slot,
             _ => false,
         }
     }
@@ -115,6 +140,7 @@ pub(crate) struct Group {
     proposer: Proposer,
     queue: Queue,
     reads: Reads,
+    confirmations: Confirmations,
     catch_up: CatchUp,
     /// Set while the repair of this replica's copy is put off, because the group needs its vote.
     given_way: Option<GivenWay>,
@@ -132,6 +158,7 @@ impl Group {
             proposer: Proposer::default(),
             queue: Queue::default(),
             reads: Reads::default(),
+            confirmations: Confirmations::default(),
             catch_up: CatchUp::default(),
             given_way: None,
             progressed: now,
@@ -148,6 +175,7 @@ impl Group {
             proposer,
             queue,
             reads,
+            confirmations,
             catch_up,
             given_way,
             progressed,
@@ -155,7 +183,7 @@ impl Group {
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        (*proposer, *queue, *reads, *catch_up, *given_way) = Default::default();
+        (*proposer, *queue, *reads, *confirmations, *catch_up, *given_way) = Default::default();
     }
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
@@ -168,7 +196,8 @@ impl Group {
     pub fn rest(&self) -> Option<&IdleGroup> {
         let is_settled = self.learner.heard <= self.state.head.applied && !self.learner.is_writing;
         let is_idle = !self.has_clients() && !self.proposer.is_campaigning() && !self.catch_up.is_repairing();
-        (is_settled && is_idle && self.given_way.is_none()).then_some(&self.state)
+        (is_settled && is_idle && self.given_way.is_none() && !self.confirmations.is_lingering())
+            .then_some(&self.state)
     }
 
     /// Whether the group can be dropped from memory without a later load missing something.
@@ -204,12 +233,12 @@ impl Group {
     }
 
     pub fn has_clients(&self) -> bool {
-        !self.queue.is_empty() || !self.reads.is_empty()
+        !self.queue.is_empty() || !self.reads.is_empty() || self.confirmations.has_clients()
     }
 
     /// Whether a client waits for something that time alone may bring, even while all links are healthy.
     pub fn awaits_timer(&self) -> bool {
-        self.has_clients()
+        (!self.queue.is_empty() || !self.reads.is_empty())
             && (!self.reads.is_empty()
                 || !self.queue.is_all_sent_to(self.state.leader)
                 || self.learner.is_waiting_out()
@@ -243,6 +272,9 @@ impl Group {
                 self.state.turns.note_try();
                 self.on_txn(cx, Requester::Client(ticket), txn, deadline);
             }
+            Input::Confirm(ticket, slot, if_alone) => self.on_confirm(cx, ticket, slot, if_alone),
+            Input::Chosen => self.on_chosen(cx),
+            Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted(slot, ballot, grants) => {
@@ -294,6 +326,9 @@ impl Group {
             }
             GroupMessage::Turn => self.on_turn(cx, peer),
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
+            GroupMessage::Testimony(testimony) => self.on_testimony(cx, peer, testimony),
+            GroupMessage::AskTestimony { slot } => self.on_ask_testimony(cx, peer, slot),
+            GroupMessage::Abstain => self.on_abstain(cx),
         }
     }
 
@@ -330,7 +365,9 @@ impl Group {
             self.next_review = cx.now() + REVIEW_EVERY;
             self.expire_reads(cx);
             self.expire_txns(cx);
+            self.expire_held(cx);
         }
+        self.advance_confirmations(cx);
         let sources = self.repair_sources(cx);
         self.catch_up.repair_from(sources);
         self.release(cx);
@@ -380,6 +417,7 @@ impl Group {
             self.progressed = cx.now();
             self.reads.send_elsewhere(cx);
             self.abandon_txns(cx);
+            self.drop_held(cx);
         }
     }
 

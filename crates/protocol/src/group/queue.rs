@@ -13,6 +13,7 @@ use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 
 use super::Group;
+use super::confirm::HeldOutcome;
 use super::route::Route;
 use crate::context::Cx;
 use crate::report::Event;
@@ -35,6 +36,8 @@ pub(super) enum Requester {
     Peer(NodeId, u32),
 }
 
+pub(super) type Requesters = SmallVec<[Requester; 1]>;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Queue {
     pending: BTreeMap<TxnId, Box<Pending>>,
@@ -49,7 +52,7 @@ pub(super) struct Queue {
 #[derive(Clone, Debug)]
 struct Pending {
     txn: Txn,
-    requesters: SmallVec<[Requester; 1]>,
+    requesters: Requesters,
     /// A random number that tells a refusal of this copy from a late refusal of an earlier copy, which has
     /// been given up.
     serial: u32,
@@ -129,8 +132,16 @@ impl Requester {
         if let Requester::Peer(peer, _) = self { Some(peer) } else { None }
     }
 
+    /// Tells a client that its transaction may or may not be applied. A peer sends its own again by itself.
+    pub fn give_up(self, cx: &mut Cx) {
+        if let Requester::Client(ticket) = self {
+            cx.env.count(Event::TimedOut);
+            cx.env.answer(ticket, cx.unavailable());
+        }
+    }
+
     /// Sends the outcome, or with `None` says that the transaction was shed.
-    fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
+    pub fn reply(self, cx: &mut Cx, group: GroupId, id: TxnId, outcome: Option<Bytes>) {
         match self {
             Requester::Client(ticket) => cx.env.answer(ticket, outcome.map_or(Answer::Shed, Answer::Decided)),
             Requester::Peer(peer, serial) => {
@@ -177,7 +188,9 @@ impl Group {
             if !pending.requesters.contains(&requester) {
                 pending.requesters.push(requester);
             }
-        } else if queue.len() >= cx.env.settings.queue || queue.bytes >= QUEUE_BYTES {
+        } else if queue.len() + self.confirmations.held_outcomes() >= cx.env.settings.queue
+            || queue.bytes >= QUEUE_BYTES
+        {
             cx.env.count(Event::Shed);
             requester.reply(cx, self.id, txn.id, None);
         } else {
@@ -191,12 +204,23 @@ impl Group {
         }
     }
 
-    /// Answers whoever waits for a transaction. The region that it came from often learns the outcome before
-    /// the leader's reply, by counting votes and applying the entry itself.
+    /// This replica has executed a transaction, in that slot or an earlier one. Whoever waits for it is answered once
+    /// the slot is confirmed. The region that it came from often gets there before the leader's reply does.
+    pub(super) fn on_executed(&mut self, cx: &mut Cx, slot: Slot, id: TxnId, outcome: Bytes) {
+        if let Some(pending) = self.queue.remove(id) {
+            self.progressed = cx.now();
+            let Pending { requesters, expires, .. } = *pending;
+            self.hold_outcome(HeldOutcome { slot, id, outcome, requesters, expires });
+        }
+    }
+
+    /// Passes a peer's confirmed outcome on to whoever waits for it.
     pub(super) fn on_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: Bytes) {
         if self.is_stopped(cx) {
-            self.give_up(cx, |pending| pending.txn.id == id);
-        } else if let Some(pending) = self.queue.remove(id) {
+            return self.give_up(cx, |pending| pending.txn.id == id);
+        }
+        self.overtake_outcome(cx, id, &outcome);
+        if let Some(pending) = self.queue.remove(id) {
             self.progressed = cx.now();
             pending
                 .requesters
@@ -256,12 +280,7 @@ impl Group {
         let Queue { pending, unsent, bytes, .. } = &mut self.queue;
         for (_, given_up) in pending.extract_if(.., |_, pending| should(pending)) {
             *bytes -= given_up.txn.body.len();
-            for requester in given_up.requesters {
-                if let Requester::Client(ticket) = requester {
-                    cx.env.count(Event::TimedOut);
-                    cx.env.answer(ticket, cx.unavailable());
-                }
-            }
+            given_up.requesters.into_iter().for_each(|requester| requester.give_up(cx));
         }
         unsent.retain(|id| pending.contains_key(id));
     }

@@ -69,6 +69,7 @@ impl Host {
     pub fn mended(&mut self, now: Instant, group: GroupId) {
         self.begin(now);
         self.with_dispute(group, |env, replica| env.note_mended(replica, group));
+        self.env.start(Work::Examine(group));
         self.finish();
     }
 
@@ -89,6 +90,9 @@ impl Host {
         self.with_dispute(group, |env, replica| {
             number = replica.is_good().then(|| env.give_order(replica, group, time));
         });
+        if number.is_some() {
+            self.enter(group, Input::Chosen);
+        }
         self.finish();
         number
     }

@@ -123,6 +123,10 @@ impl Groups {
         !self.loading.contains_key(&id) && self.busy.get(&id).is_none_or(|busy| busy.group.applied() >= slot)
     }
 
+    pub fn count_busy(&self) -> usize {
+        self.busy.len() + self.loading.len()
+    }
+
     pub fn awaits_long_apply(&self, id: GroupId) -> bool {
         self.busy.get(&id).is_some_and(|busy| busy.group.awaits_long_apply())
     }
@@ -140,7 +144,7 @@ impl Groups {
         let mut hot: Vec<_> = self.busy.values().filter_map(|busy| busy.group.hot_report(now)).collect();
         hot.sort_by_key(|group| std::cmp::Reverse(group.waiting));
         hot.truncate(HOT_REPORTED);
-        let busy_groups = self.busy.len() + self.loading.len();
+        let busy_groups = self.count_busy();
         Report { hot, busy_groups, groups_in_memory: busy_groups + self.cache.len(), ..Report::default() }
     }
 }
@@ -163,7 +167,7 @@ impl Host {
         if let Some(slot) = mark {
             env.backlog.admit(id, slot);
         }
-        let is_client = matches!(input, Input::Read(..) | Input::Commit(..));
+        let is_client = input.ticket().is_some();
         let cx = &mut Cx { env, replica };
         let mut entry = match busy.entry(id) {
             Entry::Occupied(entry) => entry,
@@ -245,7 +249,7 @@ impl Host {
     }
 
     pub(super) fn on_written(&mut self, Written { group, change }: Written) {
-        if let Change::Applied { head, digest, outcomes } = &change
+        if let Change::Applied { head, digest, outcomes, .. } = &change
             && !outcomes.is_empty()
         {
             let is_background = self.env.backlog.admitted.contains_key(&group);
@@ -259,9 +263,9 @@ impl Host {
     pub(super) fn redirect_loading(&mut self) {
         for Loading { inputs, .. } in self.groups.loading.values_mut() {
             inputs.retain(|input| {
-                let (Input::Read(ticket, ..) | Input::Commit(ticket, ..)) = input else { return true };
+                let Some(ticket) = input.ticket() else { return true };
                 self.env.count(Event::Elsewhere);
-                self.env.answer(*ticket, Answer::Elsewhere);
+                self.env.answer(ticket, Answer::Elsewhere);
                 false
             });
         }

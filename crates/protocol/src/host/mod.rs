@@ -11,7 +11,7 @@ use digests::Digests;
 use groups::Groups;
 
 use crate::backlog::Backlog;
-use crate::context::{Env, Random, UnappliedShares};
+use crate::context::{Cx, Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
 use crate::group::Input;
@@ -22,9 +22,9 @@ use crate::report::{Counts, Event};
 use crate::rules::Rule;
 use crate::writer::{AfterSync, OwnVote, Writer};
 use crate::{
-    Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, Instant, LONGEST_LEASE, Lane,
-    LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved, Seq, Settings, Shard,
-    ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
+    Answer, Batch, Done, Fetched, Footprint, Freshness, GroupId, GroupMessage, IfAlone, Instant,
+    LONGEST_LEASE, Lane, LinkReport, Message, Need, NodeId, Output, RegionId, ReplicaStatus, Report, Saved,
+    Seq, Settings, Shard, ShardMessage, Slot, Stamp, Stop, Ticket, Txn,
 };
 
 const POLL_GROUPS_EVERY: Duration = Duration::from_millis(20);
@@ -220,6 +220,31 @@ impl Host {
         self.request(now, ticket, group, Input::Read(ticket, freshness, footprint));
     }
 
+    /// Asks when a read that has been answered from the group's state after `slot` may be given to its client. That is
+    /// once other replicas have confirmed the state. Exactly one [`Answer`] comes back with `ticket`.
+    pub fn confirm(&mut self, now: Instant, ticket: Ticket, group: GroupId, slot: Slot, if_alone: IfAlone) {
+        self.begin(now);
+        let env = &mut self.env;
+        let is_full = self.groups.count_busy() >= env.settings.busy_groups;
+        let answer = match self.replicas.get_mut(group.shard(env.settings.shards)) {
+            Some(replica) if env.disputes.stop(group).is_none() => {
+                let cx = Cx { env, replica };
+                if if_alone == IfAlone::Serve && cx.is_alone() {
+                    Some(Answer::Readable)
+                } else {
+                    // A stale group begins to catch up once it is in memory.
+                    (is_full && cx.replica.marks.contains(group)).then_some(Answer::Elsewhere)
+                }
+            }
+            _ => Some(Answer::Elsewhere),
+        };
+        match answer {
+            Some(answer) => self.env.answer(ticket, answer),
+            None => self.enter(group, Input::Confirm(ticket, slot, if_alone)),
+        }
+        self.finish();
+    }
+
     /// Puts a transaction in the group's log. Exactly one [`Answer`] comes back with `ticket`.
     ///
     /// This copy of the transaction is never executed after a write that was made later than `deadline`, or later
@@ -318,6 +343,9 @@ impl Host {
             Finished::Compared(different) => self.on_compared(different),
             Finished::HistoryRead { group, purpose, history } => {
                 self.with_dispute(group, |env, replica| env.on_history_read(replica, group, purpose, history))
+            }
+            Finished::Examined(group, slot, provenance) => {
+                self.enter(group, Input::Examined(slot, provenance))
             }
             Finished::Proved { group, after, entries } => {
                 if self.groups.is_busy(group) {

@@ -9,8 +9,8 @@ use quorate_protocol::{Disk, GroupId};
 use quorate_storage::{Options, Store};
 use tokio::task::JoinSet;
 
-use crate::client::pb::read_options::ConsistencyType;
-use crate::client::{key, pb, put_noise, write};
+use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
+use crate::client::{Client, key, pb, put_noise, write};
 use crate::rig::{Rig, eventually, metric};
 
 const TALLY: i64 = 7;
@@ -95,7 +95,7 @@ async fn without_a_majority_the_group_stops_through_restarts_until_an_operator_c
     for (region, count) in [(UsWest, 11), (EuWest, 21), (EuEast, 31)] {
         plant(&rig, region, count).await;
     }
-    assert_eq!(rig.client(UsEast).mark(TALLY, 2).await.unwrap(), 2);
+    assert!(rig.client(UsEast).mark(TALLY, 2).await.is_err(), "only two replicas agree on the outcome");
     for region in Region::ALL {
         eventually("it stops", async || metric(rig.node(region), "quorate_groups_stopped").await == 1).await;
     }
@@ -156,24 +156,75 @@ async fn keep_claims_neither_a_dark_region_nor_a_group_that_does_not_exist() {
     assert!(!said.contains("eu-west"), "{said}");
 }
 
-/// One wrong replica gives the only answer that its client gets, and the majority then takes it back.
+/// Bug 450. Another region may give the outcome first, so there are several tries.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 450:")]
-async fn known_issue_450_one_replica_acknowledges_a_wrong_execution() {
+async fn a_wrong_execution_is_not_acknowledged() {
     let rig = with_one_mark().await;
-    plant(&rig, EuWest, 41).await;
-    // Another region may give the outcome first, so there are several tries.
-    for mark in 2..12 {
-        eventually("it serves its wrong copy", async || {
-            rig.client(EuWest).count(TALLY).await.is_ok_and(|it| it > 40)
+    for mark in 2..5 {
+        plant(&rig, EuWest, 41).await;
+        eventually("it has the planted count", async || {
+            rig.client(EuWest).count(TALLY).await.is_ok_and(|it| it == 41)
         })
         .await;
-        if let Some(count) = rig.client(EuWest).mark(TALLY, mark).await.ok().filter(|&count| count > mark) {
+        assert_eq!(rig.client(EuWest).mark(TALLY, mark).await.unwrap(), mark);
+        all_count(&rig, mark).await;
+    }
+}
+
+/// Bug 450. The wrong execution counts 42, and no kind of read may see that.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_execution_is_not_read() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    eventually("it has the planted count", async || {
+        rig.client(EuWest).count(TALLY).await.is_ok_and(|it| it == 41)
+    })
+    .await;
+    let mut readers = JoinSet::new();
+    for kind in 0..3 {
+        let client = rig.client(EuWest);
+        readers.spawn(async move {
+            let began = Instant::now();
+            while began.elapsed() < Duration::from_secs(60) {
+                let how = match kind {
+                    0 => ConsistencyType::ReadConsistency(ReadConsistency::Strong.into()),
+                    1 => ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()),
+                    _ => ConsistencyType::Transaction(client.begin().await.unwrap()),
+                };
+                match read_count(&client, how).await {
+                    Some(41) | None => tokio::time::sleep(Duration::from_millis(5)).await,
+                    count => return count,
+                }
+            }
+            None
+        });
+    }
+    assert_eq!(rig.client(UsEast).mark(TALLY, 2).await.unwrap(), 2);
+    let counts = readers.join_all().await;
+    assert!(matches!(counts[..], [Some(1 | 2), Some(1 | 2), Some(1 | 2)]), "{counts:?}");
+}
+
+/// The planted row is what a bit leaves that flips after an execution's digest is taken, and before the row's checksum is.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 502:")]
+async fn known_issue_502_a_row_that_changed_before_its_checksum_is_served() {
+    let rig = with_one_mark().await;
+    plant(&rig, EuWest, 41).await;
+    let (client, began) = (rig.client(EuWest), Instant::now());
+    // Other regions answer while this one starts.
+    while began.elapsed() < Duration::from_secs(20) {
+        if client.count(TALLY).await.is_ok_and(|count| count != 1) {
             drop(rig);
-            panic!("known issue 450: a commit was told {count}, and the other four counted {mark}");
+            panic!("known issue 502: a read has seen a count that was never written");
         }
-        eventually("verify passes", async || rig.try_command("verify").status.success()).await;
-        plant(&rig, EuWest, 41).await;
+    }
+}
+
+async fn read_count(client: &Client, how: ConsistencyType) -> Option<i64> {
+    let found = client.lookup(how, vec![key(&[("Tally", TALLY)])]).await.ok()?;
+    match found.first()?.properties["count"].value_type {
+        Some(pb::value::ValueType::IntegerValue(count)) => Some(count),
+        _ => None,
     }
 }
 

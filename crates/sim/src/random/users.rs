@@ -115,6 +115,7 @@ impl Users {
             use Freshness::{Current, ForUpdate, Optimistic};
             let ask =
                 Ask::Read(keys, random.one_of(&[Current, Current, Current, Current, ForUpdate, Optimistic]));
+            let ask = if random.percent(15) { Ask::Glance(keys) } else { ask };
             self.send(world, readers, group, ask);
         }
     }

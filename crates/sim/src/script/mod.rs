@@ -15,6 +15,7 @@ use goldenscript::Context;
 use quorate_protocol::{Answer, Freshness, GroupId, Head, LeasePolicy, ReplicaStatus, Settings, Slot, Stop};
 
 pub use self::shake::Shaken;
+use crate::disk::WRONG;
 use crate::names::{self, Node, Nodes, letters};
 use crate::rows::{Keys, Rows, Write};
 use crate::world::{Ask, Cue, Fault, MILLIS, Micros, Pace, Reply, Request, SECOND, Setup, World};
@@ -45,6 +46,8 @@ pub enum Command {
     ReadForUpdate(Node, Keys),
     /// The same, but it does not wait for the answer.
     AskForUpdate(Node, Keys),
+    /// A snapshot read, which waits for the answer.
+    Glance(Node, Keys),
     /// Prints what the node's disk shows now, without asking the protocol.
     Snapshot(Node, Keys),
     /// The node's last transaction has lost to another.
@@ -210,6 +213,7 @@ impl Stage {
                 }
             }
             Command::Read(node, keys) => self.request(node, Ask::Read(keys, Freshness::Current), true)?,
+            Command::Glance(node, keys) => self.request(node, Ask::Glance(keys), true)?,
             Command::ReadForUpdate(node, keys) => {
                 self.request(node, Ask::Read(keys, Freshness::ForUpdate), true)?
             }
@@ -320,13 +324,13 @@ impl Stage {
     fn describe(&self, reply: &Reply) -> String {
         let Request { node, group, ask } = reply.request;
         let result = match (&reply.answer, ask) {
-            (Some(Answer::Readable), Ask::Read(keys, _)) => {
+            (Some(Answer::Readable), Ask::Read(keys, _) | Ask::Glance(keys)) => {
                 let how = if reply.took < LOCAL { "at once" } else { "after a wait" };
                 return format!("{node} reads {} {how}", self.value(node, group, keys));
             }
             (Some(Answer::Decided(outcome)), _) => {
                 let mut rows = Rows::default();
-                rows.extend_from(outcome);
+                rows.extend_from(outcome.strip_suffix(WRONG).unwrap_or(outcome));
                 format!("slot {}", rows.0[0].0.0)
             }
             (Some(Answer::Unavailable { silent }), _) => {
@@ -336,7 +340,7 @@ impl Stage {
             (None, _) => "no answer".into(),
         };
         match ask {
-            Ask::Read(keys, _) => format!("{node} reads {keys}: {result}"),
+            Ask::Read(keys, _) | Ask::Glance(keys) => format!("{node} reads {keys}: {result}"),
             Ask::Commit(write, _) => format!("{node} writes {write}: {result}"),
         }
     }

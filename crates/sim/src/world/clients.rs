@@ -2,15 +2,21 @@
 
 use std::mem;
 
-use quorate_protocol::{Answer, Freshness, GroupId, Slot, Ticket};
+use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, MAJORITY, RegionId, Slot, Ticket};
 
 use super::{Local, Micros, SECOND, World};
+use crate::disk::Mistake;
 use crate::names::{Node, group_number};
 use crate::rows::{Keys, Write};
+
+/// Counts what is left of bug 450, which is known issue 500.
+const UNCONFIRMED: &str = "known issue 500: a snapshot read without a majority saw a wrong copy";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ask {
     Read(Keys, Freshness),
+    /// A snapshot read.
+    Glance(Keys),
     /// A write, and bytes of padding.
     Commit(Write, usize),
 }
@@ -33,8 +39,12 @@ pub struct Reply {
 pub struct Pending {
     request: Request,
     began: Micros,
+    /// When the host was last asked.
+    asked: Micros,
     /// The last slot that anybody had applied by then.
     floor: Slot,
+    /// Once a read has been answered from the rows, and waits for its confirmation: the mistake of the copy that it saw.
+    seen: Option<Mistake>,
 }
 
 impl World {
@@ -59,14 +69,26 @@ impl World {
         self.next_ticket += 1;
         let ticket = Ticket(self.next_ticket);
         self.note(format_args!("{node} is asked #{}: {ask:?} in group {}", ticket.0, group_number(group)));
-        let pending = Pending { request, began: self.now(), floor: self.oracle.end(group) };
+        let pending = Pending {
+            request,
+            began: self.now(),
+            asked: self.now(),
+            floor: self.oracle.end(group),
+            seen: None,
+        };
         self.process(node).pending.insert(ticket, pending);
         // No clock is slower than the true time.
         let patience = self.setup.settings.request_timeout;
         if let Ask::Commit(..) = ask {
             self.oracle.sent(ticket.0, self.now()..self.now() + patience.as_micros() as Micros);
         }
+        if let Ask::Glance(_) = ask {
+            let has_data = self.host(node).is_some_and(|host| host.stop(group).is_none());
+            self.answered(node, ticket, if has_data { Answer::Readable } else { Answer::Elsewhere });
+            return self.confirm_reads(node);
+        }
         self.call(node, |host, now| match ask {
+            Ask::Glance(_) => unreachable!("it needs no fresh state"),
             Ask::Read(keys, freshness) => host.read(now, ticket, group, freshness, keys.footprint()),
             Ask::Commit(write, padding) => {
                 host.commit(now, ticket, group, write.into_txn(ticket.0, padding), now + patience)
@@ -79,7 +101,8 @@ impl World {
 
     pub(super) fn answered(&mut self, node: Node, ticket: Ticket, answer: Answer) {
         self.note(format_args!("{node} answers #{}: {answer:?}", ticket.0));
-        let Some(Pending { request, began, floor }) = self.process(node).pending.remove(&ticket) else {
+        let Some(Pending { request, began, asked, floor, seen }) = self.process(node).pending.remove(&ticket)
+        else {
             panic!("one answer: {node} answered {ticket:?} twice");
         };
         let group = request.group;
@@ -90,10 +113,12 @@ impl World {
         let is_unreadable = answer == Answer::Readable && self.disk(node).is_damaged(group);
         let answer = if is_unreadable { Answer::Elsewhere } else { answer };
         match (request.ask, &answer) {
-            (Ask::Read(_, Freshness::Optimistic), Answer::Readable) => {}
-            (Ask::Read(keys, _), Answer::Readable) => {
-                self.oracle.read(node, group, keys, floor, self.disk(node).applied(group));
+            (Ask::Read(..) | Ask::Glance(_), Answer::Readable) if seen.is_none() => {
+                return self.read_rows(ticket, Pending { request, began, asked, floor, seen });
             }
+            (Ask::Read(..) | Ask::Glance(_), Answer::Readable) if seen == Some(0) => {}
+            (Ask::Glance(_), Answer::Readable) if self.is_alone(node, group) => self.count(UNCONFIRMED),
+            (Ask::Read(..) | Ask::Glance(_), Answer::Readable) => self.oracle.misled(node, group),
             (Ask::Commit(write, _), Answer::Decided(outcome)) => {
                 self.oracle.acknowledged(node, group, write, outcome, self.agenda.now)
             }
@@ -102,6 +127,33 @@ impl World {
             (ask, answer) => panic!("one answer: {node} answered {ask:?} with {answer:?}"),
         }
         self.replies.push(Reply { request, answer: Some(answer), took: self.now() - began });
+    }
+
+    /// Answers a read from the rows as they are now, and asks the host whether the client may have that.
+    fn read_rows(&mut self, ticket: Ticket, pending: Pending) {
+        let Request { node, group, ask } = pending.request;
+        let slot = self.disk(node).applied(group);
+        let if_alone = match ask {
+            Ask::Glance(_) => IfAlone::Serve,
+            Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
+                self.oracle.read(node, group, keys, pending.floor, slot);
+                IfAlone::Wait
+            }
+            _ => IfAlone::Wait,
+        };
+        let seen = Some(self.disk(node).groups.get(&group).map_or(0, |copy| copy.mistake));
+        let asked = self.now();
+        self.process(node).pending.insert(ticket, Pending { seen, asked, ..pending });
+        self.process(node).to_confirm.push((ticket, group, slot, if_alone));
+    }
+
+    /// Whether the node hears too few replicas in good standing to have anything confirmed.
+    fn is_alone(&self, node: Node, group: GroupId) -> bool {
+        let report = self.report(node).expect("the process is running");
+        let replica = report.replicas.iter().find(|it| it.shard == self.shard_of(group));
+        let is_healthy =
+            |region: &RegionId| report.links.iter().any(|it| it.peer.region == *region && it.healthy);
+        replica.is_none_or(|it| it.gapless.iter().filter(is_healthy).count() + 1 < MAJORITY)
     }
 
     pub(super) fn abandon(&mut self, request: Request) {
@@ -127,7 +179,7 @@ impl World {
             let process = self.process(node);
             if let Some((ticket, oldest)) = process.pending.first_key_value() {
                 assert!(
-                    oldest.began.max(process.awake_since) >= limit,
+                    oldest.asked.max(process.awake_since) >= limit,
                     "one answer: {node} forgot {ticket:?}"
                 );
             }

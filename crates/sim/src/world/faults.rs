@@ -254,6 +254,8 @@ impl World {
             Fault::Overrule(node, group) => {
                 let time = self.now();
                 self.oracle.overruled.insert(names::group(group));
+                let mistake = self.disk(node).groups.get(&names::group(group)).map_or(0, |it| it.mistake);
+                self.oracle.adopt(names::group(group), mistake);
                 self.last_order = self.call(node, |host, now| host.overrule(now, names::group(group), time));
             }
             Fault::Compare(node, group) => {

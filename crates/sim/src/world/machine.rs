@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
-use quorate_protocol::{GroupId, Host, Instant, Output, Report, Stamp, Stop, Ticket, Trail};
+use quorate_protocol::{GroupId, Host, IfAlone, Instant, Output, Report, Slot, Stamp, Stop, Ticket, Trail};
 
 use super::clients::Pending;
 use super::storage::Stage;
@@ -48,6 +48,8 @@ pub struct Process {
     pub deferred: Vec<Local>,
     pub writing: bool,
     pub pending: BTreeMap<Ticket, Pending>,
+    /// The reads that have been answered from the rows, and that the host has yet to be asked about.
+    pub to_confirm: Vec<(Ticket, GroupId, Slot, IfAlone)>,
     /// The step at which a job last changed each group's rows.
     pub changed: BTreeMap<GroupId, u64>,
     /// The groups that are overruled or undecided here, and that it has not served since.
@@ -148,6 +150,7 @@ impl World {
             deferred: Vec::new(),
             writing: false,
             pending: BTreeMap::new(),
+            to_confirm: Vec::new(),
             changed: BTreeMap::new(),
             awake_since: now,
             tick_at: Micros::MAX,
@@ -192,7 +195,14 @@ impl World {
             self.schedule(node, 50, Local::Writer(Stage::Take));
         }
         self.set_alarm(node);
+        self.confirm_reads(node);
         result
+    }
+
+    pub(super) fn confirm_reads(&mut self, node: Node) {
+        for (ticket, group, slot, if_alone) in mem::take(&mut self.process(node).to_confirm) {
+            self.call(node, |host, now| host.confirm(now, ticket, group, slot, if_alone));
+        }
     }
 
     fn carry_out(&mut self, node: Node, output: &mut Output) {

@@ -190,6 +190,7 @@ impl World {
     fn changed(&mut self, node: Node, group: GroupId, asked: u64) {
         let state = &self.machines[node.index()].drive.visible.groups[&group];
         self.oracle.shows(node, group, &state.rows, state.head);
+        self.oracle.holds(node, group, state.mistake);
         let step = self.agenda.step;
         let last = self.process(node).changed.insert(group, step);
         assert!(

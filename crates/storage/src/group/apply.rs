@@ -333,7 +333,7 @@ impl Decided<'_> {
                 after = *state;
                 displaced = window.and_then(|window| memory.windows.keep(group, window));
                 if let Some(mut cached) = memory.cache.peek_mut(&group) {
-                    for (digest, _) in digests_before {
+                    for &(digest, _) in &digests_before {
                         cached.earlier_digests = [Some(digest), cached.earlier_digests[0]];
                     }
                 }
@@ -343,7 +343,14 @@ impl Decided<'_> {
         if self.needs_upkeep {
             parts.indexer.want(parts, group, None);
         }
-        Ok(Advanced { head: after.head, digest: after.digest, outcomes, is_damaged: after.is_damaged })
+        let digests_before = digests_before.into_iter().map(|(digest, _)| digest).collect();
+        Ok(Advanced {
+            head: after.head,
+            digest: after.digest,
+            digests_before,
+            outcomes,
+            is_damaged: after.is_damaged,
+        })
     }
 }
 

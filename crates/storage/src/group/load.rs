@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use quorate_protocol::{AcceptorState, Digest, GroupId, Head, Slot, Stored};
+use quorate_protocol::{AcceptorState, Digest, GroupId, Provenance, Slot, Stored};
 
 use super::record::GroupRecord;
 use crate::engine::layout::{self, Family, State};
@@ -13,35 +13,38 @@ use crate::{Error, Result};
 
 /// The group as of one moment. Its head is taken from its record, which a read or an apply will need next.
 pub fn load(parts: &Parts, group: GroupId, reach: Reach) -> Result<Stored> {
-    let mut read: Option<(Arc<Tables>, AcceptorState, Option<GroupRecord>, Head)> = None;
+    let mut read: Option<(Arc<Tables>, AcceptorState, Option<GroupRecord>, State)> = None;
     loop {
         let mut memory = parts.memory_of(group);
         let mut acceptor_state = memory.acceptor_state(group);
-        let mut head = memory.with_record(group, |record| record.state.head);
+        let mut state = memory.with_record(group, |record| record.state);
         // What was read is good until a checkpoint has replaced the tables. Memory has whatever changed meanwhile.
-        if let Some((tables, state, record, old_head)) =
+        if let Some((tables, old_acceptor, record, old_state)) =
             read.as_ref().filter(|it| Arc::ptr_eq(&it.0, &memory.tables))
         {
-            (acceptor_state, head) = (acceptor_state.or(Some(*state)), head.or(Some(*old_head)));
+            (acceptor_state, state) = (acceptor_state.or(Some(*old_acceptor)), state.or(Some(*old_state)));
             if reach != Reach::Sweep {
                 memory.offer(tables, group, record.as_ref(), acceptor_state);
             }
         }
-        if let (Some(pledge), Some(head)) = (acceptor_state, head) {
+        if let (Some(pledge), Some(State { head, digest, installed, is_damaged, .. })) =
+            (acceptor_state, state)
+        {
+            let provenance = (!is_damaged).then_some(Provenance { digest, installed });
             let votes = memory.metadata.votes.get(&group).into_iter().flatten().map(|logged| &logged.vote);
             let votes = votes.filter(|vote| head.applied < vote.slot && vote.slot <= pledge.highest);
-            return Ok(Stored { acceptor: pledge, head, votes: votes.cloned().collect() });
+            return Ok(Stored { acceptor: pledge, head, votes: votes.cloned().collect(), provenance });
         }
         let tables = memory.tables.clone();
         drop(memory);
         let reader = tables.within(reach);
         // The record is the less likely to be cached, so a worker that must give up finds that out first.
-        let record = head.is_none().then(|| reader.record_or_head(group)).transpose()?;
+        let record = state.is_none().then(|| reader.record_or_head(group)).transpose()?;
         let acceptor_state = acceptor_state.map_or_else(|| reader.acceptor_state(group), Ok)?;
-        let head = head.or(record.as_ref().map(|record| record.state.head)).unwrap_or_default();
+        let state = state.or(record.as_ref().map(|record| record.state)).unwrap_or_default();
         // What stands in for an unreadable record must not be cached as if it were the group's own.
         let record = record.filter(|record| !record.state.is_damaged);
-        read = Some((tables, acceptor_state, record, head));
+        read = Some((tables, acceptor_state, record, state));
     }
 }
 

@@ -172,8 +172,8 @@ fn a_kept_listing_that_has_changed_is_not_served() {
     disk.apply(1, delivery(1, 1, 2000));
     let (view, right) = (disk.view(1), run(&disk.view(1), &read));
     disk.store.offer_listing(&view, &read, &right);
-    flip(disk.store.cached_listing(group(1), &read).unwrap().body.as_ptr().addr() + 500, 8);
-    assert!(disk.store.cached_listing(group(1), &read).is_none_or(|kept| kept.body == right.body));
+    flip(disk.store.cached_listing(group(1), &read).unwrap().0.body.as_ptr().addr() + 500, 8);
+    assert!(disk.store.cached_listing(group(1), &read).is_none_or(|(kept, _)| kept.body == right.body));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use quorate_protocol::{
-    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Origin, Record, RegionId,
+    AcceptorState, Advance, Ballot, Disk, Entry, GroupId, Head, NodeId, Origin, Provenance, Record, RegionId,
     ReplicaRecord, Seq, Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Error, Options, Reach, Store};
@@ -49,7 +49,9 @@ fn a_restart_finds_the_stamp_the_seats_and_only_unapplied_votes() {
     assert_eq!(disk.saved.stamp.seq, Seq(7));
     assert_eq!(disk.saved.replicas, [(Shard(3), seat)]);
     assert_eq!(disk.saved.unsettled, [(ada, Slot(4))]);
-    let stored = Stored { acceptor: pledge(4), head: head(2), votes: vec![vote(3), vote(4)] };
+    let provenance =
+        disk.store.digest(ada, Slot(2)).unwrap().map(|digest| Provenance { digest, installed: Slot(0) });
+    let stored = Stored { acceptor: pledge(4), head: head(2), votes: vec![vote(3), vote(4)], provenance };
     assert_eq!(disk.store.load(ada).unwrap(), stored);
     assert_eq!(disk.store.local("map").unwrap().unwrap(), b"here");
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use quorate_protocol::{
-    Ballot, Disk, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
+    Ballot, Disk, GroupId, NodeId, Record, RegionId, ReplicaRecord, ReplicaStatus, Shard, Slot, Stored, Vote,
 };
 use quorate_storage::{Checksum, Error, Reach, Result, Store};
 use tempfile::TempDir;
@@ -63,7 +63,10 @@ impl History {
         let step = saved[0].stamp.seq.0 as usize;
         let (lost, mut damage) = (self.moments.len() - 1 - step, None);
         for (group, (checksum, stored)) in (1..=USERS).map(group).zip(&self.moments[step]) {
-            assert!(store.load(group)? == *stored, "{what}: the store lacks a vote or a head of step {step}");
+            assert!(
+                load(&store, group)? == *stored,
+                "{what}: the store lacks a vote or a head of step {step}"
+            );
             match store.view(group, Reach::Sweep).and_then(|view| view.checksum()) {
                 Err(error @ Error::GroupDamaged(_)) => damage = Some(error),
                 found => assert!(found? == *checksum, "{what}: the store lacks some of step {step}"),
@@ -79,8 +82,13 @@ pub fn seat(shard: Shard, standing: ReplicaStatus) -> Record {
     Record::Replica(shard, ReplicaRecord { status: standing, ..founding }.into())
 }
 
+/// What the store holds of a group, but for what depends on whether its rows are damaged.
+pub fn load(store: &Store, group: GroupId) -> Result<Stored> {
+    Ok(Stored { provenance: None, ..store.load(group)? })
+}
+
 pub fn contents(store: &Store) -> Result<Contents> {
-    let of = |group| Ok((store.view(group, Reach::Sweep)?.checksum()?, store.load(group)?));
+    let of = |group| Ok((store.view(group, Reach::Sweep)?.checksum()?, load(store, group)?));
     (1..=USERS).map(group).map(of).collect()
 }
 

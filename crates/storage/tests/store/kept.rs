@@ -10,7 +10,7 @@ use quorate_storage::{
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
-use crate::history::{Contents, History, contents, folder_with, read_files, seat};
+use crate::history::{Contents, History, contents, folder_with, load, read_files, seat};
 
 const OLD: ReplicaStatus = ReplicaStatus::Recovering { blank: false };
 
@@ -80,7 +80,7 @@ fn a_bad_block_costs_a_restored_store_only_the_rows_of_the_group_that_it_is_in()
     let damaged = disk.store.damaged_groups(Default::default());
     assert_eq!((damaged.len(), restored.losses.len()), (1, 1), "{restored:?}");
     for (user, (checksum, stored)) in (1..).zip(held) {
-        assert!(disk.store.load(group(user)).unwrap() == stored);
+        assert!(load(&disk.store, group(user)).unwrap() == stored);
         assert!(damaged == [group(user)] || disk.checksum(user) == checksum);
     }
 }
@@ -155,7 +155,10 @@ fn whichever_file_is_spoiled_a_restored_group_is_as_it_once_was() {
             let is_whole = disk.saved.replicas.iter().all(|(_, replica)| !replica.has_lost_writes);
             for (user, (_, last)) in history.moments.last().unwrap().iter().enumerate() {
                 let (id, what) = (group(user as i64 + 1), path.display());
-                assert!(!is_whole || disk.store.load(id).unwrap() == *last, "{what}: a loss goes unreported");
+                assert!(
+                    !is_whole || load(&disk.store, id).unwrap() == *last,
+                    "{what}: a loss goes unreported"
+                );
                 match disk.store.view(id, Reach::Sweep).and_then(|view| view.checksum()) {
                     Ok(found) => assert!(history.moments.iter().any(|it| it[user].0 == found), "{what}"),
                     Err(error) => assert!(matches!(error, Error::GroupDamaged(_)), "{what}: {error}"),

@@ -69,7 +69,7 @@ fn a_kept_listing_outlives_writes_of_other_kinds_and_is_not_given_to_a_transacti
     let view = disk.view(1);
     disk.store.offer_listing(&view, &read, &run(&view, &read));
     disk.apply(1, root_write(1));
-    assert_eq!(disk.store.cached_listing(group(1), &read).unwrap().body, run(&disk.view(1), &read).body);
+    assert_eq!(disk.store.cached_listing(group(1), &read).unwrap().0.body, run(&disk.view(1), &read).body);
     assert!(disk.store.cached_listing(group(1), &read.clone().observing()).is_none());
     disk.apply(1, delivery(1, 2, 10));
     assert!(disk.store.cached_listing(group(1), &read).is_none());
@@ -112,7 +112,7 @@ fn a_kept_listing_is_never_stale_whatever_changes_the_group() {
             }
         }
         for (user, read) in (1..=3).flat_map(|user| reads(user).into_iter().map(move |read| (user, read))) {
-            if let Some(kept) = disk.store.cached_listing(group(user), &read) {
+            if let Some((kept, _)) = disk.store.cached_listing(group(user), &read) {
                 assert!(kept.body == run(&disk.view(user), &read).body, "step {step}");
                 hits += 1;
             }

@@ -1,0 +1,389 @@
+//! No answer rests on one replica's execution alone. An outcome or a read waits until its slot is *confirmed*.
+//!
+//! Each replica tells its peers the digest of what it has just applied, as [`Testimony`]. A digest is a running hash, so
+//! two copies that agree after a slot agree on all that came before. A replica takes its own copy for confirmed up to a
+//! slot in any of these cases:
+//!
+//! - A majority has that digest, and two of those replicas executed the slots themselves. The second execution shows
+//!   that it is no one's mistake, and the majority leaves too few witnesses for a repair to take it back.
+//! - Two executions agree, none is known to differ, and a third replica abstains, because it is being repaired or copied.
+//! - All five have that digest. Nobody is then left who could execute the slots again.
+//! - A peer with that digest knows it to be confirmed, or an operator has chosen this copy.
+//!
+//! The confirmed slot is saved lazily with the acceptor state, so a quiet group needs no message however long ago it was
+//! written. Whatever has been lost or forgotten is asked for again once an answer waits for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::queue::Requesters;
+use super::{Group, IdleGroup};
+use crate::context::Cx;
+use crate::report::Event;
+use crate::rules::Rule;
+use crate::{
+    Answer, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice, Provenance,
+    REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+};
+
+/// How many independent executions must agree.
+pub(super) const EXECUTIONS: usize = 2;
+/// Testimony comes unasked, so a replica asks only once it has had none of use for this long.
+const ASK_AFTER: Duration = Duration::from_millis(200);
+/// A group for which no answer waits stays in memory this long for testimony. A peer's question or abstention holds as long.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Testimony on slots that have yet to be applied here is dropped beyond this.
+const MAX_AHEAD: usize = 512;
+
+/// The evidence on the slots that are not confirmed yet, and the answers that wait for them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Confirmations {
+    /// The digest before each of the last slots that were applied, oldest first.
+    digests_before: VecDeque<Digest>,
+    /// The newest testimony of each peer that has matched this copy.
+    agreed: [Option<Testimony>; REGIONS],
+    /// Testimony on a state that this replica has yet to reach.
+    ahead: Vec<(RegionId, Testimony)>,
+    /// Some testimony has not matched this copy.
+    is_contradicted: bool,
+    abstention_ends: Instant,
+    outcomes: VecDeque<HeldOutcome>,
+    reads: Vec<HeldRead>,
+    ask_at: Instant,
+    /// Whether the peers have been asked since the last progress.
+    has_asked: bool,
+    /// Until then the group stays in memory for testimony, although no answer may wait.
+    lingers_until: Option<Instant>,
+    /// Until then a peer's client waits for this replica to catch up.
+    pub wanted_until: Instant,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct HeldOutcome {
+    pub slot: Slot,
+    pub id: TxnId,
+    pub outcome: Bytes,
+    pub requesters: Requesters,
+    pub expires: Instant,
+}
+
+#[derive(Clone, Debug)]
+struct HeldRead {
+    slot: Slot,
+    ticket: Ticket,
+    if_alone: IfAlone,
+    expires: Instant,
+}
+
+impl Confirmations {
+    pub fn has_clients(&self) -> bool {
+        !self.outcomes.is_empty() || !self.reads.is_empty()
+    }
+
+    pub fn held_outcomes(&self) -> usize {
+        self.outcomes.len()
+    }
+
+    pub fn is_lingering(&self) -> bool {
+        self.lingers_until.is_some()
+    }
+
+    /// Votes have released a slot, so the peers are about to testify by themselves.
+    pub fn expect_testimony(&mut self, now: Instant) {
+        if !self.has_clients() {
+            self.ask_at = now + ASK_AFTER;
+        }
+    }
+}
+
+impl IdleGroup {
+    /// Whether what this replica's disk showed at that slot may be given to a client. A state from before the last
+    /// install was another copy's.
+    pub(super) fn is_confirmed(&self, slot: Slot) -> bool {
+        let is_this_copy = self.provenance.is_some_and(|it| it.installed <= slot);
+        (is_this_copy && slot <= self.acceptor.confirmed.slot) || Rule::AnswersAreConfirmed.is_off()
+    }
+
+    fn testimony(&self) -> Option<Testimony> {
+        Some(Testimony::new(self.head.applied, self.provenance?, self.acceptor.confirmed.slot))
+    }
+}
+
+impl Group {
+    fn confirmed(&self) -> Slot {
+        self.state.acceptor.confirmed.slot
+    }
+
+    fn digest_after(&self, slot: Slot) -> Option<Digest> {
+        match self.applied().0.checked_sub(slot.0)? {
+            0 => Some(self.state.provenance?.digest),
+            back => self.confirmations.digests_before.iter().nth_back(back as usize - 1).copied(),
+        }
+    }
+
+    /// Takes note of the slots that have just been executed here, and tells the peers.
+    pub(super) fn note_executed(&mut self, cx: &mut Cx, digests_before: Vec<Digest>, digest: Digest) {
+        let first = digests_before.first().copied();
+        // The disk has mended a damaged copy, and does not vouch for the slots that it had passed over.
+        if self.state.provenance.map(|it| it.digest) != first {
+            let installed = Slot(self.applied().0 - digests_before.len() as u64);
+            self.forget_copy(cx, Some(Provenance { digest, installed }));
+        }
+        self.state.provenance.iter_mut().for_each(|it| it.digest = digest);
+        let kept = &mut self.confirmations.digests_before;
+        kept.extend(digests_before);
+        let useful = self.state.head.applied.since(self.state.acceptor.confirmed.slot) as usize;
+        kept.drain(..kept.len().saturating_sub(useful.min(History::MAX_DIGESTS)));
+        self.testify(cx);
+    }
+
+    /// The copy has been replaced, or has become unreadable.
+    pub(super) fn note_replaced(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
+        self.forget_copy(cx, provenance);
+        self.testify(cx);
+    }
+
+    /// The disk has been asked about a copy that it has mended.
+    pub(super) fn on_examined(&mut self, cx: &mut Cx, slot: Slot, provenance: Option<Provenance>) {
+        if self.state.provenance.is_none() && slot == self.applied() {
+            self.note_replaced(cx, provenance);
+        }
+    }
+
+    /// Nothing that was known of one copy holds for the next. Script: confirm/a_confirmation_does_not_outlive_its_copy
+    fn forget_copy(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
+        self.state.provenance = provenance;
+        if !Rule::ConfirmationEndsWithItsCopy.is_off() {
+            self.state.acceptor.confirmed = Confirmed::default();
+        }
+        let it = &mut self.confirmations;
+        (it.agreed, it.is_contradicted, it.ask_at) = Default::default();
+        it.digests_before.clear();
+        self.drop_held(cx);
+    }
+
+    /// Weighs the testimony that has waited for the state that this replica now has, and gives its own. A replica that
+    /// catches up on millions of groups gives none unless it is asked.
+    fn testify(&mut self, cx: &mut Cx) {
+        let (applied, mut ahead) = (self.applied(), std::mem::take(&mut self.confirmations.ahead));
+        for (region, testimony) in ahead.extract_if(.., |(_, it)| it.slot <= applied) {
+            self.compare(cx, region, testimony);
+        }
+        self.confirmations.ahead = ahead;
+        self.weigh(cx);
+        if let Some(testimony) = self.state.testimony()
+            && !self.is_background(cx)
+            && !self.is_condemned(cx)
+        {
+            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
+            for peer in cx.replica.peers() {
+                cx.env.send(peer, crate::Message::Group(self.id, GroupMessage::Testimony(testimony)));
+            }
+        }
+    }
+
+    fn is_condemned(&self, cx: &Cx) -> bool {
+        cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned)
+    }
+
+    /// A peer has applied that slot, and an answer there waits for it.
+    pub(super) fn on_ask_testimony(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot) {
+        self.hear_decided(peer, slot);
+        if slot > self.applied() {
+            self.confirmations.wanted_until = cx.now() + PATIENCE;
+        }
+        // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
+        let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
+        match self.state.testimony().filter(|_| !self.is_condemned(cx)) {
+            Some(own) if own.slot >= slot || !is_out => cx.tell(peer, self.id, GroupMessage::Testimony(own)),
+            _ => cx.tell(peer, self.id, GroupMessage::Abstain),
+        }
+    }
+
+    pub(super) fn on_abstain(&mut self, cx: &mut Cx) {
+        self.confirmations.abstention_ends = cx.now() + PATIENCE;
+        self.weigh(cx);
+    }
+
+    pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
+        if testimony.slot <= self.applied() {
+            self.compare(cx, peer.region, testimony);
+            return self.weigh(cx);
+        }
+        self.keep_for_later(peer, Some(testimony));
+        self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
+        // A peer speaks only of its head, so this replica has to get there.
+        if self.confirmations.has_asked && testimony.slot > self.learner.heard {
+            self.hear_decided(peer, testimony.slot);
+        }
+    }
+
+    /// Keeps testimony until the next change of this replica's copy.
+    pub(super) fn keep_for_later(&mut self, peer: NodeId, testimony: Option<Testimony>) {
+        let ahead = &mut self.confirmations.ahead;
+        if let Some(item) = testimony.map(|it| (peer.region, it))
+            && ahead.len() < MAX_AHEAD
+            && !ahead.contains(&item)
+        {
+            ahead.push(item);
+        }
+    }
+
+    fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
+        let Some(own) = self.digest_after(testimony.slot) else { return };
+        if own == testimony.digest {
+            let agreed = &mut self.confirmations.agreed[region.index()];
+            *agreed = Some(agreed.filter(|it| it.slot > testimony.slot).unwrap_or(testimony));
+            return;
+        }
+        self.confirmations.is_contradicted = true;
+        // The digests that are sent every second may have been lost in a restart.
+        if self.confirmations.has_asked {
+            cx.env.dispute(cx.replica, self.id);
+        }
+    }
+
+    /// Confirms as much as the evidence allows.
+    fn weigh(&mut self, cx: &mut Cx) {
+        let it = &self.confirmations;
+        let mut agreed = it.agreed;
+        agreed[cx.region().index()] = self.state.testimony();
+        let all = || agreed.iter().flatten();
+        // The last slot on which so many of the replicas agree that executed all after `executed`, if that is given.
+        let reached = |count: usize, executed: Option<Slot>| {
+            let counts = |it: &Testimony| executed.is_none_or(|slot| it.installed <= slot);
+            let mut slots = agreed.map(|it| it.filter(counts).map_or(Slot(0), |it| it.slot));
+            slots.sort_unstable();
+            slots[REGIONS - count]
+        };
+        let has_abstention = cx.now() < it.abstention_ends && !it.is_contradicted;
+        let held = reached(MAJORITY - usize::from(has_abstention), None);
+        let mut slot = all().map(|it| it.confirmed).fold(reached(REGIONS, None), Slot::max);
+        // Script: confirm/copies_confirm_nothing
+        let witnessed = |slot| reached(EXECUTIONS, Some(slot).filter(|_| !Rule::CopiesDoNotConfirm.is_off()));
+        while held.min(witnessed(slot)) > slot {
+            slot = held.min(witnessed(slot));
+        }
+        self.confirm(cx, slot);
+    }
+
+    /// An operator has chosen this copy.
+    pub(super) fn on_chosen(&mut self, cx: &mut Cx) {
+        if self.state.provenance.is_some() {
+            self.confirm(cx, self.applied());
+        }
+    }
+
+    fn confirm(&mut self, cx: &mut Cx, slot: Slot) {
+        if slot <= self.confirmed() || cx.replica.status == ReplicaStatus::Superseded {
+            return;
+        }
+        let digest = self.digest_after(slot).unwrap_or_default();
+        self.state.acceptor.confirmed = Confirmed { slot, digest };
+        (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
+        self.state.written = cx.env.writer.open();
+        cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
+    }
+
+    pub(super) fn hold_outcome(&mut self, held: HeldOutcome) {
+        self.confirmations.outcomes.push_back(held);
+    }
+
+    /// A peer has sent an outcome, which it does only once that is confirmed there.
+    pub(super) fn overtake_outcome(&mut self, cx: &mut Cx, id: TxnId, outcome: &Bytes) {
+        self.confirmations.outcomes.retain(|held| {
+            if held.id == id {
+                held.requesters.iter().for_each(|it| it.reply(cx, self.id, id, Some(outcome.clone())));
+            }
+            held.id != id
+        });
+    }
+
+    pub(super) fn on_confirm(&mut self, cx: &mut Cx, ticket: Ticket, slot: Slot, if_alone: IfAlone) {
+        if cx.replica.status == ReplicaStatus::Superseded {
+            return cx.env.answer(ticket, Answer::Elsewhere);
+        }
+        if !self.state.is_confirmed(slot) {
+            cx.env.count(Event::ReadAwaitedConfirmation);
+        }
+        let expires = cx.now() + cx.env.settings.request_timeout;
+        self.confirmations.reads.push(HeldRead { slot, ticket, if_alone, expires });
+    }
+
+    /// Gives the answers that may now be given, and asks for the testimony that the others lack.
+    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx) {
+        let is_complete = self.confirmed() >= self.applied() && self.confirmations.ahead.is_empty();
+        self.confirmations.lingers_until.take_if(|until| is_complete || *until <= cx.now());
+        if !self.confirmations.has_clients() {
+            return;
+        }
+        if self.is_stopped(cx) {
+            return self.drop_held(cx);
+        }
+        let (state, it, now) = (&self.state, &mut self.confirmations, cx.now());
+        while let Some(held) = it.outcomes.pop_front_if(|held| state.is_confirmed(held.slot)) {
+            held.requesters.iter().for_each(|it| it.reply(cx, self.id, held.id, Some(held.outcome.clone())));
+        }
+        it.reads.retain(|read| {
+            let is_gone = state.provenance.is_none_or(|it| read.slot < it.installed);
+            let answer = match read.if_alone {
+                _ if state.is_confirmed(read.slot) => Answer::Readable,
+                IfAlone::Serve if cx.is_alone() => Answer::Readable,
+                _ if is_gone || !cx.replica.is_good() => Answer::Elsewhere,
+                _ => return true,
+            };
+            cx.env.answer(read.ticket, answer);
+            false
+        });
+        if it.has_clients() && it.ask_at <= now {
+            (it.ask_at, it.has_asked) = (now + ASK_AFTER, true);
+            cx.env.count(Event::TestimonyAsked);
+            let (group, slot) = (self.id, state.head.applied);
+            for peer in cx.replica.peers() {
+                if cx.env.is_reachable(peer) {
+                    cx.env.send(peer, crate::Message::Group(group, GroupMessage::AskTestimony { slot }));
+                }
+            }
+        }
+    }
+
+    pub(super) fn expire_held(&mut self, cx: &mut Cx) {
+        let (now, it) = (cx.now(), &self.confirmations);
+        let is_due =
+            it.reads.iter().any(|it| it.expires <= now) || it.outcomes.iter().any(|it| it.expires <= now);
+        if is_due && self.lacks_only_a_witness() {
+            cx.env.out.notices.push(Notice::OneExecution { group: self.id });
+        }
+        self.give_up_outcomes(cx, now);
+        for read in self.confirmations.reads.extract_if(.., |read| read.expires <= now) {
+            cx.env.count(Event::TimedOut);
+            cx.env.answer(read.ticket, cx.unavailable());
+        }
+    }
+
+    /// Whether a majority agrees on a slot that is not confirmed all the same.
+    fn lacks_only_a_witness(&self) -> bool {
+        self.confirmations.agreed.iter().flatten().filter(|it| it.slot > self.confirmed()).count() + 1
+            >= MAJORITY
+    }
+
+    /// The answers that wait can no longer be given here.
+    pub(super) fn drop_held(&mut self, cx: &mut Cx) {
+        self.give_up_outcomes(cx, cx.now() + cx.env.settings.request_timeout);
+        for read in self.confirmations.reads.drain(..) {
+            cx.env.count(Event::Elsewhere);
+            cx.env.answer(read.ticket, Answer::Elsewhere);
+        }
+    }
+
+    fn give_up_outcomes(&mut self, cx: &mut Cx, due: Instant) {
+        self.confirmations.outcomes.retain(|held| {
+            if held.expires <= due {
+                held.requesters.iter().for_each(|requester| requester.give_up(cx));
+            }
+            held.expires > due
+        });
+    }
+}

@@ -1,0 +1,44 @@
+//! Confirmations, where a script's output would be too long or is not the right one.
+
+use quorate_sim::script::Script;
+
+fn play(commands: &str) -> String {
+    let script = format!("{}\n---\n", commands.replace("; ", "\n"));
+    Script::play(&script).unwrap_or_else(|failure| panic!("{failure}\n{script}"))
+}
+
+/// Clients go on writing, and get no answers until the damaged copies are repaired. So those repairs must not be put off
+/// for the sake of the writes.
+#[test]
+fn repairs_from_the_only_sound_copy_do_not_give_way() {
+    let played = play(
+        "cluster readers=none held_bytes=100; write a x=1; run 1500; clog a bcde; damage bcde 0; \
+         load writers=a rounds=100 every=200; join all all; \
+         send a x=2; run 3000; send a x=3; run 3000; send a x=4; run 3000; copies bcde",
+    );
+    assert_eq!(played.matches(": right at slot").count(), 4, "{played}");
+}
+
+/// A replica executes a write wrongly, and is cut off before it has heard from any other.
+#[test]
+#[should_panic(expected = "known issue 500:")]
+fn known_issue_500_a_snapshot_read_without_a_majority_shows_a_wrong_execution() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; isolate e; time_out; misapply e; write a x=2; join a e; \
+         until e fetches; run 100; isolate e; time_out; copies e; glance e x",
+    );
+    assert!(played.contains("e: wrong at slot 2\n"), "{played}");
+    assert!(played.contains("e reads x=1"), "known issue 500: the read has seen the wrong copy\n{played}");
+}
+
+/// Two regions are dark, and two copies are damaged just before a write. Both are repaired, from the only replica that
+/// has executed that write.
+#[test]
+#[should_panic(expected = "known issue 501:")]
+fn known_issue_501_three_regions_do_not_serve_what_only_one_has_executed() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; crash de; damage bc 0; write a x=2; run 20000; copies abc; read b x",
+    );
+    assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
+    assert!(played.contains("b reads x=2"), "known issue 501: three sound replicas refuse a read\n{played}");
+}
