@@ -216,7 +216,7 @@ impl Healing<'_> {
                 }
                 continue;
             }
-            let has_source = holders.iter().any(|&node| serves(node) && can_catch_up(node));
+            let has_source = holders.iter().any(|&node| serves(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
             let is_witness = |node: &&Node| {
                 copy(**node)
