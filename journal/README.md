@@ -108,6 +108,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [hostile-clients](hostile-clients.md) | How our checks missed fourteen faults that need only a request, and what they send now |
 | [checking-the-rebuilt-node](checking-the-rebuilt-node.md) | The check with workers that vary, two faults that it and a review of the tests found, and a wrong guess |
 | [do-the-process-tests-bite](do-the-process-tests-bite.md) | Planted bugs against the tests of real processes |
+| [tests-that-were-loosened](tests-that-were-loosened.md) | What became of each test that was loosened after a failure, and why some fail on a busy machine |
 | [crashing-the-real-store](crashing-the-real-store.md) | Images of a power cut before every sync, forty planted bugs, and four real ones |
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |

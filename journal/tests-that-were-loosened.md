@@ -1,0 +1,44 @@
+# Tests that were loosened, and tests that fail on a busy machine
+
+2027-01-02
+
+An independent review of `ebd6ebc` listed the tests and judges that had been loosened or lost after a failure. This entry says what became of each that hid a fault, or might have.
+
+## What had been loosened
+
+| Commit | The change | Now |
+|---|---|---|
+| `43ebc4e` | `bench mail` deleted no message whose delivery might be sent again | It deletes one whose delivery has failed. It still spares one that its client is still sending, which is [known issue 135](bug-135-one-put-delivers-a-message-twice.md). |
+| `d6b81f1` | The check accepted any answer to a `Rollback` and any later place for a write in doubt, and followed no deferred keys | It allows only a success or `UNKNOWN` as a node's answer, gives a write in doubt a margin of 5 s, and follows deferred keys. |
+| `601042c`, `16f4751` | The check excused the exception to promises 8 and 10 | The exception went with [bug 123](bug-123-a-committed-transaction-is-rolled-back.md). |
+| `c562bb9`, `5149d6f`, `de42c83` | The simulated operator put a damaged copy's rows back | No random run does that. One script does, as the fault that it is about. |
+| `f915c34` | The simulated operator also came if the only copy in service could not catch up | **Put back.** It comes only if a dispute is undecided, or no copy is in service. With that, 58,000 seeds passed at `dd95bae`. |
+| `cee2118` | The simulator salvaged only while no write was lost | `crates/sim/tests/salvage.rs` salvages after writes are lost. |
+| `57ca32a` | Three disks were rolled back only if something proved it | It stays, because the rest is [known issue 262](bug-262-three-disks-rolled-back-with-a-reboot-lose-a-write-silently.md), which has its own test. |
+| `2e8564d` | The script of fault 48 passed with its load spread out | [Bug 48](bug-48-a-busy-large-group-never-catches-up.md) has a test that cannot pass for want of load. |
+| `2ae925b`, `5f5f463` | A store that forgot a shard had to shrink to a third, and no longer to a tenth | **Put back.** It passed 40 runs of 40. |
+| `2ae925b` | The test of a checkpoint that overlaps another flush was deleted | **Put back,** as `a_checkpoint_that_overlaps_another_flush_is_in_the_tables_when_it_ends`. Without the loop in `Engine::flush` it failed 11 runs of 11, so that loop is needed. |
+| `3af4c45` | The fuzzer withheld slots far beyond the log | **Put back.** It ran 221,000 inputs in five minutes without a failure. |
+| `8de250a` | A test of a returning node no longer rebooted two peers | **Put back** beside its successor, as `a_node_that_returns_after_a_stand_in_recovers_from_a_peer_that_moved_meanwhile`. |
+| `cc911ab` | Scripts ran without the slower idle pings | **Put back.** Each script is played with them too, and so are half of the shaken runs. Of 175 scripts, they changed the leader in one and the order of the answers in two. |
+| `0c7a64f` | A set-up repeats a commit of a million values that timed out | It stays. [Bug 136](bug-136-busy-cores-starve-large-requests.md) has its own test. Without the repetition, and with 16 tests on three cores, the commits all succeeded, but took up to 9.5 of the 10 s that a node waits. That measures the machine. |
+
+## Two seeds that once failed
+
+- **12002466** was [bug 452](bug-452-a-read-is-answered-in-the-instant-of-a-stop.md). It fails at the parent of `a6aa51a`, which fixed that, and passes there.
+- **33004214** fails at the parent of `675c256`, and passes there. That commit changed only the simulator. In the seed all nodes lose power, and the target of a move stays off for good. The shard
+  waits for it, and the simulated map did not write it off, as an operator would have to. No answer was wrong.
+
+Both pass at `ea5301d`.
+
+## Process tests on a busy machine
+
+We ran them with 10 to 16 tests at once, on three cores of a machine that was busy with other work.
+
+| Failed | Cause |
+|---|---|
+| `health_checks_on_connections_that_get_no_time_…`, `heavy_requests_on_connections_that_get_no_time_…` | Probably [bug 550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md). |
+| `with_three_dark_large_commits_…`, `with_three_dark_a_large_commit_that_finds_no_room_…` | [Bug 551](bug-551-a-deadline-hides-that-there-is-no-majority.md). |
+| The three tests that repair a large, busy group, once, in their set-up | Starvation. Four clusters under attack ran beside the 16 tests. The logs that we read show nodes that stood still for a second at a time, and a commit of 1 MB got no answer in 10 s. |
+
+`a_cold_run_on_full_mailboxes_reports_its_conditions` failed once before `ebd6ebc`, and its output was not kept. It has passed 64 runs of 64, up to ten at once. Twelve of those had bug 136 put back, which was our guess. Its cause is unknown.
