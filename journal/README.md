@@ -301,3 +301,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |
 | [501](bug-501-a-group-waits-for-a-second-execution.md) | A group waits for a second execution |
 | [502](bug-502-a-bit-flips-where-one-node-works-alone.md) | A bit flips where one node works alone |
+| [510](bug-510-a-forks-disk-at-a-live-address-is-let-in.md) | A disk of a fork was let in at its original's address |
+| [511](bug-511-reboots-beside-a-dark-region-leave-the-tokens-unconfirmed.md) | Orderly reboots beside a dark region left the tokens unconfirmed |
+| [512](bug-512-the-old-node-of-a-move-is-retired-with-the-last-copy-of-a-group.md) | The old node of a move could be retired with the last copy of a group |
+| [513](bug-513-a-node-that-stands-by-never-finds-peers-that-have-moved.md) | A node that stood by never found peers that had all moved |
+| [514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md) | A node that was not copied follows a fork while it is alone |

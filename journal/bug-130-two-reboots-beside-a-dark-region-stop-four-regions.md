@@ -13,7 +13,7 @@ them vote at once, and they choose a write with E. After a rollback and a reboot
 Every other way back, a mere restart too, first passes one of those peers. [protocol.md](../docs/protocol.md#an-orderly-stop-replicafarewellrs) has the rules. We
 wrote a model of them, with snapshots and a second machine, and it finds a lost vote if either rule is left out. The simulator's stops now draw farewells and snapshots too.
 
-**What remains.** A power cut of either machine leaves no token. Nor does a stop before the region went dark: a token at every stop would make every restart need three peers. With
+**What remains.** A power cut of either machine leaves no token. Nor does a stop before the region went dark, or beside a region that was itself stopped in order: a token at every stop would make every restart need three peers. With
 `durable_counter_dir` (see bug 261) neither case has to recover.
 
 **The tests.** `orderly_reboots_beside_a_dark_region_need_no_operator_and_let_no_snapshot_in`, the script `two_orderly_reboots_beside_a_dark_region`, and

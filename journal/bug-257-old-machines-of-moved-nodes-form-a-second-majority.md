@@ -10,7 +10,7 @@ condition, an empty machine that one peer had taken for the node could stop a he
 every region's answer before it serves clients, so the old machines serve nobody in the meantime.
 
 Old machines that reach only each other cannot be stopped: their disks, counters and messages are those of three regions that restart during a
-partition, and those must serve. The guide says to delete the old folder.
+partition, and those must serve. Bug 463 is about them.
 
 **The test.** `the_old_machines_of_three_nodes_that_have_moved_are_refused`.
 

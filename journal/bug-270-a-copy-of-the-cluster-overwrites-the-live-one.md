@@ -11,4 +11,4 @@ other from another place are a fork, unless those places lie on one path for bot
 
 **The test.** `a_cluster_of_snapshots_stays_apart_from_live_nodes_that_were_wiped_or_have_moved`.
 
-**The cost.** Some bytes in the handshake. Two nodes that have never called each other still cannot recognise a fork, which is bug 464.
+**The cost.** Some bytes in the handshake. Bug 464 is about two nodes that have never called each other.

@@ -8,6 +8,6 @@ between the recovery and the next look stopped a node that was already serving. 
 
 **The fix.** The node looks at its replicas again when a probe is answered, and gives way only if it has still not recovered.
 
-**The test.** That test shows it, but only when the probe falls in that moment. The cause was read from the logs of the failed run, and no test forces the moment.
+**The test.** `a_moved_node_gives_way_only_if_it_has_not_recovered_since_its_last_look` forces that moment.
 
 **The cost.** None.

@@ -17,5 +17,5 @@ mod server;
 mod tls;
 mod transaction;
 
-pub use auth::{Access, Grant, Hash, Security};
+pub use auth::{Access, Grant, Hash, Protection, Security};
 pub use server::{PROTOBUF, RpcStatus, explain_wait, serve};

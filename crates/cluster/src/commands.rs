@@ -200,6 +200,20 @@ impl ClusterMap {
 
             let doubtful: Vec<RegionId> =
                 id.region.others().filter(|&region| !census.is_whole(self, shard, region)).collect();
+            // A node keeps its copy after a move while its successor lacks a group, and a silent one may be such a node.
+            let has_kept_a_copy = !census.has_answered(id)
+                || census.replica(id, shard).and_then(|it| it.handover).is_some_and(Handover::has_votes);
+            let is_damaged = |node| census.replica(node, shard).is_some_and(|it| it.has_damage);
+            let may_lack_a_group = doubtful.len() == REGIONS - 1
+                && self.occupants(shard, id.region).any(|node| node != id && is_damaged(node));
+            if has_kept_a_copy && may_lack_a_group {
+                return Err(format!(
+                    "{name} could hold the last readable copy of a group in shard {}, because no replica that answers \
+                     has all of that shard's groups. Bring the shard's other nodes back, or give {name} its shards \
+                     again. If its disk is lost or of no use, start it with an empty one, and repeat the command",
+                    shard.0
+                ));
+            }
             if counts && doubtful.len() >= REGIONS - MAJORITY {
                 let holders =
                     doubtful.iter().filter_map(|region| self.member(self.holders(shard)[region.index()]));
@@ -251,4 +265,38 @@ pub fn retirement_notice(name: &str) -> String {
         "{name} has been retired, and the cluster refuses that name and its certificate for good. To use the \
          machine again, empty its data folder and give it a new name and a new certificate"
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_protocol::{ReplicaStatus, Shard};
+
+    use super::*;
+    use crate::testing::{cluster, enrol, healthy_but_for, name};
+
+    /// Bug 512. The move has ended, and every replica lacks a group that the old node may still have.
+    #[test]
+    fn the_old_node_of_a_move_is_not_retired_while_it_may_have_the_last_copy_of_a_group() {
+        let (mut map, region) = (cluster(1, 1), RegionId::ALL[0]);
+        enrol(&mut map, &[region], 1..2);
+        map.place_mut(Shard(0), region).holder = 1;
+        map.place_mut(Shard(0), region).wanted = 1;
+        let (old, whole) = (NodeId { region, number: 0 }, healthy_but_for(&map, &[]));
+        let may_retire = |census: &Census| map.validate_retirement(&name(region, 0), census).is_ok();
+
+        let mut census = whole.clone();
+        census.0.values_mut().flat_map(|it| it.replicas.values_mut()).for_each(|it| it.has_damage = true);
+        assert!(may_retire(&census), "it runs with an empty disk");
+
+        let good = *whole.replica(map.holders(Shard(0))[0], Shard(0)).unwrap();
+        let left = ReplicaState { status: ReplicaStatus::Superseded, handover: Some(Handover::Left), ..good };
+        census.0.get_mut(&old).unwrap().replicas.insert(Shard(0), left);
+        assert!(!may_retire(&census));
+        census.0.remove(&old);
+        assert!(!may_retire(&census));
+
+        let peer = map.holders(Shard(0))[1];
+        census.0.insert(peer, whole.0[&peer].clone());
+        assert!(may_retire(&census), "another region has every group");
+    }
 }

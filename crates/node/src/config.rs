@@ -17,6 +17,9 @@ const MAX_PARTITIONS: u16 = 64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
+    /// The file that this was read from, if any.
+    #[serde(skip)]
+    pub file: Option<PathBuf>,
     /// The node's name, which is unique in its cluster.
     pub name: String,
     /// The name of its region.
@@ -177,7 +180,21 @@ impl Config {
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         let fail = |problem| ConfigError { path: path.to_owned(), problem };
         let text = std::fs::read_to_string(path).map_err(|error| fail(error.to_string()))?;
-        Config::parse(&text, path.parent().unwrap_or(Path::new("."))).map_err(fail)
+        let config = Config::parse(&text, path.parent().unwrap_or(Path::new("."))).map_err(fail)?;
+        Ok(Config { file: Some(path.to_owned()), ..config })
+    }
+
+    /// This configuration with the `seeds` and `founders` that its file has now. A node that cannot find the others
+    /// may have no way to be found by them either, so it must notice when an operator corrects their addresses.
+    pub(crate) async fn with_present_contacts(&self) -> Config {
+        let (mut config, file) = (self.clone(), self.file.clone());
+        if let Ok(Some(present)) = tokio::task::spawn_blocking(move || Config::load(&file?).ok()).await
+            && present.cluster.id == self.cluster.id
+        {
+            (config.cluster.seeds, config.cluster.founders) =
+                (present.cluster.seeds, present.cluster.founders);
+        }
+        config
     }
 
     /// Parses and checks a configuration. Relative paths in `text` are taken from `base`.

@@ -40,6 +40,14 @@ pub async fn open(config: &Config) -> Result<(Store, Vec<Saved>), Error> {
     open()
 }
 
+/// Opens the store for an operator's command. It makes no data folder, and sets nothing aside.
+pub fn open_existing(config: &Config) -> Result<Store, Error> {
+    if !config.data.is_dir() {
+        return Err(Error::Incompatible(format!("there is no data folder at {}", config.data.display())));
+    }
+    Ok(Store::open(&config.data, &options(config))?.0)
+}
+
 /// If a node could not start because its disk is full, waits until there is room, and returns true.
 /// The caller should then start a new process. `why` is the failure, in words.
 pub async fn outwait_full_disk(data: &Path, why: &str, waiting: &Waiting) -> bool {

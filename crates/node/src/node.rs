@@ -301,7 +301,10 @@ impl Node {
             }
         };
         let _ = timeout(MAX_DRAIN, drained).await;
-        let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
+        // A counter that outlives a reboot proves the disk by itself, and then a farewell could only delay the return.
+        if self.config.durable_counter_dir.is_none() {
+            let _ = timeout(FAREWELL, self.workers.bid_farewell()).await;
+        }
         // The log then says what the last entries did, so the next start notices if they do anything else.
         let _ = timeout(FAREWELL, self.workers.advance_counter()).await;
     }

@@ -50,6 +50,7 @@ impl Node {
         let (config, store) = (Arc::new(config), Arc::new(store));
         read_counter(&mut counter, &mut saved)?;
         check_owner(&store, &config)?;
+        membership::heed_departure(&store, &mut saved)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
         let ticket = membership::draw_ticket(&store)?;
@@ -95,18 +96,24 @@ impl Node {
             directory,
             reachability,
             provenance,
-            peers: peers.clone(),
+            peers,
         };
-        let node = Node::new(config, store, clock.clone(), workers, routers, Membership::start(parts, home));
+        let node = Node::new(config, store, clock, workers, routers, Membership::start(parts, home));
         let accepting = node.clone();
         tokio::spawn(
             async move { transport.listen(&listener, move |accepted| accepting.accept(accepted)).await },
         );
+        Ok(node)
+    }
 
+    /// Gives the other regions a moment to confirm this node's clock, or to refuse the node. It must have returned before
+    /// the node serves clients.
+    pub async fn await_welcome(&self) -> Result<(), Refused> {
+        let (clock, peers) = self.membership().clock_and_peers();
         tokio::select! {
             biased;
-            refused = node.membership().refused() => Err(refused.into()),
-            _ = async { tokio::join!(await_confirmed_time(&clock), await_verdicts(&peers, id)) } => Ok(node.clone()),
+            refused = self.membership().refused() => Err(refused),
+            _ = async { tokio::join!(await_confirmed_time(clock), await_verdicts(peers, self.id())) } => Ok(()),
         }
     }
 }

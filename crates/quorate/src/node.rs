@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use anyhow::{Context, Result, anyhow};
-use quorate_api::Security;
-use quorate_node::{Config, Node, Refused, Standby, Waiting};
+use quorate_api::{Protection, Security};
+use quorate_node::{Config, Node, Refused, Standby, StartError, Waiting};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 use tracing_subscriber::EnvFilter;
 
@@ -89,8 +89,8 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         let displaced =
             STANDBYS.iter().find_map(|&(standby, name)| Some((standby, std::env::var(name).ok()?)));
         let error = match &displaced {
-            None => match Node::start(config, &waiting).await {
-                Ok(node) => return Ok(node),
+            None => match start_node(config, &security, &waiting).await {
+                Ok(started) => return Ok(started),
                 Err(error) => error,
             },
             Some((standby, why)) => match quorate_node::await_vacancy(&config, *standby, why, &waiting).await
@@ -107,7 +107,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         started = start => started,
         never = quorate_api::explain_wait(&listener, &security, waiting.subscribe()) => match never {},
     };
-    let node = started.map_err(|error| match error.downcast::<Refused>() {
+    let (node, protection) = started.map_err(|error| match error.downcast::<Refused>() {
         Ok(refused) => restart(Some(*refused)),
         Err(error) => anyhow!(error),
     })?;
@@ -128,7 +128,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         node.stop().await;
     };
     let refused = tokio::select! {
-        served = quorate_api::serve(node.clone(), listener, security, stopped) => return Ok(served?),
+        served = quorate_api::serve(node.clone(), listener, protection, stopped) => return Ok(served?),
         refused = node.membership().refused() => Some(refused),
         () = node.needs_restart() => None,
     };
@@ -140,6 +140,17 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         tracing::warn!("restarting, to open the store again");
     }
     Err(restart(refused))
+}
+
+async fn start_node(
+    config: Config,
+    security: &Security,
+    waiting: &Waiting,
+) -> Result<(Arc<Node>, Protection), StartError> {
+    let node = Node::start(config, waiting).await?;
+    let protection = security.start(&node).await?;
+    node.await_welcome().await?;
+    Ok((node, protection))
 }
 
 /// Replaces this process with a fresh one of the same id, so no supervisor is needed. After a

@@ -20,6 +20,7 @@ use tokio::time::timeout_at;
 use tokio_rustls::TlsStream;
 
 use super::attempts::{Attempts, Path};
+use super::company::Company;
 use super::frame::{Connection, decode};
 use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::peers::Peers;
@@ -177,7 +178,8 @@ impl Transport {
         let Options { name, region, addresses, shape, proxy, stream_congestion, tls } = options;
         let tls = tls.map(|files| Tls::new(&files, &shape.id, &name)).transpose()?;
         let (membership, peers) = member.unzip();
-        let me = Identity { name, membership, process: rand::random(), addresses };
+        let me =
+            Identity { name, membership, process: rand::random(), addresses, company: Company::default() };
         Ok(Transport {
             me,
             region,
@@ -306,17 +308,27 @@ impl Transport {
         purpose: Purpose,
     ) -> io::Result<Dialed> {
         let Greeted { opened, peer, verdict, your_arrival, round_trip } =
-            self.greet(socket, member, purpose.clone()).await?;
+            self.greet(socket, address, member, purpose.clone()).await?;
         self.note_verdict(&peer, verdict.as_ref(), your_arrival);
         verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
         self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
+        self.peers
+            .iter()
+            .filter(|_| purpose.is_for_members())
+            .for_each(|peers| peers.note_arrival(&peer, true));
         Ok(Dialed { connection: opened.finish(&purpose), round_trip })
+    }
+
+    fn introduce_to(&self, listener: Option<NodeId>) -> Identity {
+        let company = self.peers.as_ref().map(|peers| peers.company(listener)).unwrap_or_default();
+        Identity { company, ..self.me.clone() }
     }
 
     /// Exchanges introductions, and checks the callee's certificate.
     async fn greet(
         &self,
         socket: TcpStream,
+        address: &str,
         member: Option<&Member>,
         purpose: Purpose,
     ) -> io::Result<Greeted> {
@@ -329,8 +341,13 @@ impl Transport {
         };
         self.tune(&opened, &purpose);
         let sent = Instant::now();
-        let hello =
-            Hello { preamble: PREAMBLE, cluster: self.shape.clone(), from: self.me.clone(), to, purpose };
+        let hello = Hello {
+            preamble: PREAMBLE,
+            cluster: self.shape.clone(),
+            from: self.introduce_to(to),
+            to,
+            purpose,
+        };
         opened.connection.send(&hello).await?;
         let answer: Answer = opened.connection.inbox.next().await?;
         let Welcome { from: peer, verdict, your_arrival } =
@@ -339,7 +356,7 @@ impl Transport {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
-        self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
+        self.check_lineage(&peer, address, your_arrival).map_err(io::Error::other)?;
         Ok(Greeted { opened, peer, verdict, your_arrival, round_trip: sent.elapsed() })
     }
 
@@ -369,7 +386,8 @@ impl Transport {
         let admitted = self.admit(&from, &purpose, None, &opened.tripwire).await;
         let your_arrival =
             self.peers.as_ref().zip(from.membership).and_then(|(peers, it)| peers.arrival(it.id));
-        let welcome = Welcome { from: self.me.clone(), verdict: admitted.clone().err(), your_arrival };
+        let me = self.introduce_to(from.membership.map(|it| it.id));
+        let welcome = Welcome { from: me, verdict: admitted.clone().err(), your_arrival };
         opened.connection.send(&Answer::Ok(welcome)).await?;
         admitted.map_err(io::Error::other)?;
         self.tune(&opened, &purpose);

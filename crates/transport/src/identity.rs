@@ -3,6 +3,8 @@
 use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::company::Company;
+
 /// How a process introduces itself. With TLS, its certificate proves the name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
@@ -14,6 +16,8 @@ pub struct Identity {
     pub process: u64,
     /// The peer addresses at which it expects to be reachable, the likelier first.
     pub addresses: Vec<String>,
+    /// What it knows of the other members at the time of the handshake.
+    pub(crate) company: Company,
 }
 
 /// A node's place in one particular cluster.
@@ -59,6 +63,17 @@ impl Arrival {
     /// Whether the node has been started in another place since `earlier`.
     pub fn is_move_from(self, earlier: Arrival) -> bool {
         self.place != earlier.place && self.time > earlier.time
+    }
+
+    /// Whether the node has ever been in another place.
+    pub(crate) fn has_moved(self) -> bool {
+        self.former[0].is_some()
+    }
+
+    /// Whether this may be a copy of the folder that was `known`, and has been somewhere that the other has not.
+    pub(crate) fn is_news_after(self, known: Arrival) -> bool {
+        let has_been_away = self.place != known.place || self.time > known.time;
+        self.disk != known.disk && has_been_away && !known.has_come_from(self)
     }
 
     /// Whether this folder has come from the place of `earlier`, directly or not. Two copies of a folder that were
@@ -107,7 +122,8 @@ pub enum Refusal {
     /// The two nodes belong to copies of one cluster, which have served apart from each other.
     #[error(
         "one of the two nodes runs on a copy of the cluster's disks, which has served apart from the other's. \
-         Stop the nodes whose data is not wanted, and empty their data folders"
+         Stop the nodes whose data is not wanted, and empty their data folders. If the others have only moved \
+         while a node was away, list their new addresses under `founders` in that node's file"
     )]
     Forked,
     /// One of the two nodes has an empty disk, and the purpose is only for members.

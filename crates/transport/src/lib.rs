@@ -10,6 +10,7 @@
 
 mod attempts;
 mod cert;
+mod company;
 pub mod frame;
 pub mod handshake;
 pub mod identity;

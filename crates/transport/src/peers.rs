@@ -11,9 +11,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quorate_protocol::{MAJORITY, NodeId, REGIONS, RegionId, RegionSet};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
-use super::identity::{Arrival, Identity, Refusal};
+use super::company::Company;
+use super::identity::{Arrival, Identity, MemberInfo, Refusal};
 use super::tripwire::Tripwire;
 use quorate_cluster::Directory;
 use quorate_cluster::{ClusterMap, Member, Role};
@@ -24,7 +25,7 @@ const REFUSAL_LASTS: Duration = Duration::from_secs(10);
 /// Members' peer addresses, as one node knows them.
 pub type Addresses = BTreeMap<NodeId, String>;
 
-/// Where each member's folder was, as of the last time that this node dialed it.
+/// Where each member's folder was, as of the last time that this node dialed it, or else when it first heard of it.
 pub type Arrivals = BTreeMap<NodeId, Arrival>;
 
 /// This node's knowledge of the other members' processes and addresses.
@@ -37,6 +38,8 @@ pub struct Peers {
     tried: Mutex<RegionSet>,
     /// Whether this node has a replica in good standing, as of the last [`Peers::note_standing`].
     is_in_good_standing: AtomicBool,
+    /// Woken when a handshake has shown where a member is.
+    met: Notify,
     /// Set once, when this process must stop serving.
     expulsion: watch::Sender<Option<Refusal>>,
 }
@@ -46,12 +49,18 @@ struct Peer {
     /// `None` stands for the address in the map, which is where the member was when it joined.
     address: Option<String>,
     process: Option<u64>,
+    /// The [place](Arrival::place) of that process.
+    place: Option<u64>,
     /// That process is in good standing in a shard that it shares with this node.
     is_serving: bool,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
     arrived: Option<Arrival>,
     /// The same, as the nodes of each region last reported it.
     reported: BTreeMap<RegionId, Arrival>,
+    /// The address that this node's own `founders` give for the member.
+    listed: Option<String>,
+    /// What has answered there under the member's name, if it has come from where this node knew the member.
+    found_as_listed: Option<Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -63,6 +72,12 @@ struct Peer {
 }
 
 impl Peer {
+    /// Whether the member is running where this node knows it to be.
+    fn is_connected(&self) -> bool {
+        self.arrived.is_some_and(|known| self.place == Some(known.place))
+            && self.connections.iter().any(|wire| wire.strong_count() > 0)
+    }
+
     fn disconnect(&mut self) {
         self.connections.drain(..).filter_map(|wire| wire.upgrade()).for_each(|wire| wire.trip());
     }
@@ -80,6 +95,7 @@ impl Peers {
             refusals: Mutex::default(),
             tried: Mutex::default(),
             is_in_good_standing: true.into(),
+            met: Notify::new(),
             expulsion: watch::Sender::new(None),
         })
     }
@@ -122,6 +138,74 @@ impl Peers {
                 peer.arrived = Some(arrival);
             }
         }
+    }
+
+    /// Takes note of the addresses that this node's `founders` give now.
+    pub fn set_listed(&self, listed: Addresses) {
+        for (id, peer) in self.peers.lock().iter_mut() {
+            if peer.listed.as_ref() != listed.get(id) {
+                (peer.listed, peer.found_as_listed) = (listed.get(id).cloned(), None);
+            }
+        }
+    }
+
+    /// Notes that a member has answered at `address`.
+    ///
+    /// If all of a node's peers have moved while it was away, nobody is left to report that, and they look like a fork.
+    /// But its operator can say where the cluster is. So a node believes the moves once it has found members of a
+    /// majority of the regions at the new addresses under which its own `founders` list them.
+    pub(super) fn find_at(&self, address: &str, member: MemberInfo) {
+        let mut peers = self.peers.lock();
+        let Some(peer) = peers.get_mut(&member.id).filter(|peer| peer.listed.as_deref() == Some(address))
+        else {
+            return;
+        };
+        let has_moved = |known| member.arrival.is_move_from(known) && member.arrival.has_come_from(known);
+        if !peer.arrived.is_some_and(has_moved) || peer.is_connected() {
+            return;
+        }
+        peer.found_as_listed = Some(member.arrival);
+        let found = peers.iter().filter(|(_, peer)| peer.found_as_listed.is_some());
+        if found.map(|(id, _)| id.region).collect::<RegionSet>().count() >= MAJORITY {
+            peers.values_mut().for_each(|peer| peer.arrived = peer.found_as_listed.take().or(peer.arrived));
+        }
+    }
+
+    /// Takes note of where members are that this node has never dialed, so that it can tell their copies from them.
+    pub fn fill_in_arrivals(&self, arrivals: impl IntoIterator<Item = (NodeId, Arrival)>) {
+        let mut peers = self.peers.lock();
+        for (id, arrival) in arrivals {
+            peers.entry(id).or_default().arrived.get_or_insert(arrival);
+        }
+    }
+
+    /// Notes where a process is that this node has admitted. What is known already is replaced only if `is_mutual`.
+    pub(super) fn note_arrival(&self, identity: &Identity, is_mutual: bool) {
+        let (Some(member), mut peers) = (identity.membership, self.peers.lock()) else { return };
+        if let Some(peer) = peers.get_mut(&member.id).filter(|peer| peer.process == Some(identity.process))
+            && (is_mutual || peer.arrived.is_none())
+            && peer.arrived.replace(member.arrival) != Some(member.arrival)
+        {
+            self.met.notify_one();
+        }
+    }
+
+    /// Returns when a handshake has changed [`Peers::arrivals`] since the last call.
+    pub async fn await_meeting(&self) {
+        self.met.notified().await
+    }
+
+    /// What this node tells `listener` about the other members.
+    pub(super) fn company(&self, listener: Option<NodeId>) -> Company {
+        Company::new(&self.directory.map(), &self.arrivals(), listener)
+    }
+
+    /// See [`Company::is_of_a_fork`].
+    pub(super) fn is_of_a_fork(&self, identity: &Identity, me: MemberInfo) -> bool {
+        let connected =
+            self.peers.lock().iter().filter(|(_, it)| it.is_connected()).map(|(&id, _)| id).collect();
+        let known = self.arrivals();
+        identity.membership.is_some_and(|peer| identity.company.is_of_a_fork(peer, me, &known, &connected))
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
@@ -201,14 +285,13 @@ impl Peers {
         if peer.process.replace(identity.process) != Some(identity.process) {
             peer.disconnect();
             peer.is_serving = false;
+            peer.place = identity.membership.map(|it| it.arrival.place);
             peer.advertised = identity.addresses.clone();
             after = identity.addresses.first().map(String::as_str);
         } else if peer.is_missing {
             after = reached_at;
         }
-        if reached_at.is_some() {
-            (peer.is_missing, peer.arrived) = (false, identity.membership.map(|it| it.arrival));
-        }
+        peer.is_missing &= reached_at.is_none();
         if let Some(address) = after.filter(|&address| address != before) {
             tracing::info!(peer = member.name, before, address, "a node has a new address");
             peer.address = Some(address.into());

@@ -38,6 +38,7 @@ const STORED_AS: &str = "tokens";
 pub const LEASE: Duration = Duration::from_secs(5);
 const COMPARE_EVERY: Duration = Duration::from_secs(1);
 const RETRY_EVERY: Duration = Duration::from_millis(100);
+const RETRY_DOUBTFUL_AFTER: Duration = Duration::from_millis(300);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time allowed for a question whose answer waits for a comparison.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -607,7 +608,16 @@ async fn follow(keeper: Arc<Keeper>) {
             keeper.partners.store(rand::random_range(0..keeper.node.config().cluster.shards), Relaxed);
         }
         let began = tokio::time::Instant::now();
-        let tally = keeper.ask_partners(None).await;
+        let round = tokio::spawn({
+            let keeper = keeper.clone();
+            async move { keeper.ask_partners(None).await }
+        });
+        // A peer that is being stopped may be the last that can confirm this book, so a dark region must not delay the next try.
+        let patience = if keeper.is_usable() || knows_none { Duration::MAX } else { RETRY_DOUBTFUL_AFTER };
+        let Ok(Ok(tally)) = tokio::time::timeout(patience, round).await else {
+            keep_partners = !rand::random_ratio(1, 4);
+            continue;
+        };
         // Only in a new cluster do the nodes of all regions have no token.
         if let Some(Configured { root, .. }) =
             keeper.configured.filter(|_| knows_none && tally.empty == REGIONS)

@@ -13,5 +13,5 @@ pub use book::{Book, Token};
 pub use guard::Guard;
 pub use keeper::{Keeper, LEASE, Spread};
 pub use pass::{Pass, unauthenticated, unconfirmed};
-pub use security::Security;
+pub use security::{Protection, Security};
 pub use token::{Access, Grant, Hash};

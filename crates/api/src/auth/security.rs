@@ -13,6 +13,12 @@ use crate::tls;
 /// The certificate and the configured tokens, if the node takes tokens.
 pub struct Security(Option<(TlsAcceptor, Configured)>);
 
+/// What protects the client port of a node that has started.
+pub struct Protection {
+    pub(crate) guard: Guard,
+    pub(crate) tls: Option<TlsAcceptor>,
+}
+
 impl Security {
     /// Reads what the configuration says about clients, and refuses an exposed node that has no protection. Call it
     /// before listening on anything. `insecure` only lifts the refusal: what is configured still applies.
@@ -49,13 +55,15 @@ impl Security {
         self.0.as_ref().map(|(tls, _)| tls.clone())
     }
 
-    pub(crate) async fn start(self, node: &Arc<Node>) -> io::Result<(Guard, Option<TlsAcceptor>)> {
-        let (tls, configured) = self.0.unzip();
+    /// Begins to keep the node's tokens in step with its peers'. Call it as soon as the node has started: its replicas
+    /// may recover within moments, and a peer that is stopped then takes the node for fully back.
+    pub async fn start(&self, node: &Arc<Node>) -> io::Result<Protection> {
+        let (tls, configured) = self.0.clone().unzip();
         let keeper = Keeper::start(node.clone(), configured).await?;
         let guard = match tls {
             Some(_) => Guard::Tokens(keeper),
             None => Guard::Open(node.config().client_hosts.as_slice().into()),
         };
-        Ok((guard, tls))
+        Ok(Protection { guard, tls })
     }
 }

@@ -38,7 +38,7 @@ use tokio::task::spawn_local;
 use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::auth::Security;
+use crate::auth::Protection;
 use crate::datastore::Datastore;
 use crate::routes::routes;
 use crate::tls;
@@ -66,10 +66,9 @@ const LINGER: Duration = Duration::from_millis(100);
 pub async fn serve(
     node: Arc<Node>,
     listener: TcpListener,
-    security: Security,
+    Protection { guard, mut tls }: Protection,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let (guard, mut tls) = security.start(&node).await?;
     let services = Datastore::start_all(&node, guard.keeper()).derive({
         let (node, routes) = (node.clone(), routes(node.clone(), guard.clone()));
         move |datastore, _| {

@@ -73,7 +73,8 @@ impl Membership {
         let saving = async {
             let mut saved = Default::default();
             loop {
-                tokio::time::sleep(LOOK_EVERY).await;
+                // A node that forgot in a crash where its peers were could not tell them from a fork.
+                _ = tokio::time::timeout(LOOK_EVERY, self.node.peers.await_meeting()).await;
                 let (store, known) =
                     (self.node.store.clone(), (self.node.peers.addresses(), self.node.peers.arrivals()));
                 if known != saved {
@@ -97,8 +98,11 @@ impl Membership {
         let present =
             map.members().filter(|it| it.id != self.node.id && !map.is_retired(it.id) && !is_missing(it));
         let present = present.choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
-        let mut sources =
-            self.node.config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
+        let config = self.node.config.with_present_contacts().await;
+        let listed =
+            config.cluster.founders.iter().filter_map(|it| Some((map.named(&it.name)?.id, &it.address)));
+        self.node.peers.set_listed(listed.map(|(id, address)| (id, address.clone())).collect());
+        let mut sources = config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
         sources.extend(
             present.into_iter().map(|member| (self.node.peers.address(member), Some(member.id.region))),
         );

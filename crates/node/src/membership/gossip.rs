@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use quorate_cluster::{ClusterMap, Command, Progress, Role};
 use quorate_protocol::{NodeId, REGIONS, RegionId};
+use quorate_transport::identity::Arrival;
 use quorate_worker::uptime;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -25,12 +26,16 @@ const GOSSIP_EVERY: Duration = Duration::from_secs(1);
 const GOSSIP_TIMEOUT: Duration = Duration::from_secs(5);
 /// This many silent nodes in a row are an outage, which moving shards would only make worse.
 const OUTAGE: usize = 3;
+/// With each answer, a node says where this many members are.
+const ARRIVALS_TOLD: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct News {
     map_version: u64,
     clock: Reading,
     halted: bool,
+    /// Some members, drawn at random. In time every node knows where all are, and so can recognise a fork.
+    arrivals: Vec<(NodeId, Arrival)>,
 }
 
 /// The rounds of gossip in a row that each neighbour has missed.
@@ -42,6 +47,7 @@ impl Membership {
             map_version: self.map().version,
             clock: self.node.clock.wall.reading(),
             halted: self.node.workers.failure().has_happened(),
+            arrivals: self.node.peers.arrivals().into_iter().choose_multiple(&mut rand::rng(), ARRIVALS_TOLD),
         }
     }
 
@@ -103,6 +109,7 @@ impl Membership {
         if was_connected {
             self.client.observe(peer, asked.elapsed());
         }
+        self.node.peers.fill_in_arrivals(news.arrivals.into_iter().filter(|(id, _)| *id != self.node.id));
         let round_trip = self.client.round_trip(peer)?;
         if peer.region != self.node.id.region {
             self.node.clock.wall.observe(peer.region, news.clock, exchange_began..=uptime());

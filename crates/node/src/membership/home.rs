@@ -187,17 +187,10 @@ impl HomeKeeper {
                 tokio::time::sleep(PROBE_EVERY).await;
             }
         };
-        let recovered = async {
-            while !self.has_recovered(&readiness).await {
-                self.look_at_replicas().await;
-            }
-        };
-        tokio::select! {
-            // The replicas are looked at only now and then, and a node that has recovered meanwhile may have served.
-            why = original_answers => if !self.has_recovered(&readiness).await {
-                return self.node.peers.expel(why);
-            },
-            () = recovered => {}
+        let has_recovered = || self.has_recovered(&readiness);
+        if let Some(why) = unless_recovered(original_answers, has_recovered, || self.look_at_replicas()).await
+        {
+            return self.node.peers.expel(why);
         }
         loop {
             if here != *self.home.lock() && self.has_recovered(&readiness).await {
@@ -221,5 +214,47 @@ impl HomeKeeper {
         self.node.peers.note_standing(are_good.contains(&true), &serving.into_iter().flatten().collect());
         self.note_if_doubled().await;
         tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Returns what `rival` finds, unless the node has recovered by then. Between two looks it waits for `pause`.
+async fn unless_recovered<T, Look: Future<Output = bool>, Pause: Future<Output = ()>>(
+    rival: impl Future<Output = T>,
+    has_recovered: impl Fn() -> Look,
+    pause: impl Fn() -> Pause,
+) -> Option<T> {
+    let recovered = async {
+        while !has_recovered().await {
+            pause().await;
+        }
+    };
+    let found = tokio::select! {
+        found = rival => found,
+        () = recovered => return None,
+    };
+    // A node that has recovered since the last look may have served.
+    (!has_recovered().await).then_some(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    /// Bug 499. The old address answers during the pause after the first look.
+    #[tokio::test]
+    async fn a_moved_node_gives_way_only_if_it_has_not_recovered_since_its_last_look() {
+        for recovers in [false, true] {
+            let (has_recovered, is_pausing) = (Cell::new(false), tokio::sync::Notify::new());
+            let pause = || {
+                has_recovered.set(recovers);
+                is_pausing.notify_one();
+                pending()
+            };
+            let found = unless_recovered(is_pausing.notified(), || ready(has_recovered.get()), pause).await;
+            assert_eq!(found.is_some(), !recovers);
+        }
     }
 }

@@ -42,7 +42,7 @@ use quorate_transport::peers::Peers;
 use quorate_transport::rpc::{Client, Responder};
 use quorate_worker::{AttemptError, PerWorker, Workers};
 use serde::de::DeserializeOwned;
-pub use standby::await_vacancy;
+pub use standby::{await_vacancy, heed_departure, prepare_move};
 
 use self::directory::MapCopy;
 use self::home::HomeKeeper;
@@ -151,6 +151,10 @@ impl Membership {
         self.copy.adopt_encoded(encoded).await
     }
 
+    pub(crate) fn clock_and_peers(&self) -> (&Clock, &Peers) {
+        (&self.node.clock, &self.node.peers)
+    }
+
     pub(crate) fn map(&self) -> Arc<ClusterMap> {
         self.node.map()
     }
@@ -213,6 +217,11 @@ impl Membership {
             && let Err(error) = tokio::task::block_in_place(|| self.node.store.set_local(RETIRED, b"yes"))
         {
             tracing::warn!(%error, "cannot record this node's retirement on its disk");
+        }
+        if matches!(refusal, Refusal::Duplicate { is_serving: true, .. })
+            && let Err(error) = tokio::task::block_in_place(|| standby::note_departure(&self.node.store))
+        {
+            tracing::warn!(%error, "cannot record that this node has gone on with another data folder");
         }
         let standby = match &refusal {
             Refusal::Duplicate { address, .. } if self.home.may_be_original(address) => Some(Standby::AtHome),

@@ -5,7 +5,7 @@
 //! wanted. So each that is refused returns once the other has been gone for longer than a restart takes. If the other
 //! may have voted, this disk counts as lost until it has recovered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,6 +24,8 @@ use super::census::SILENT_AFTER;
 use super::{Membership, load_addresses, load_map};
 use crate::{Config, Refused, Standby, StartError, Waiting, disk};
 
+/// Marks a store whose node has gone on, or is about to go on, with another copy of it.
+const LEFT_BEHIND: &str = "left behind";
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A process that has served must have been gone for this long, so that a restart does not cost it its place.
 const LONGER_THAN_A_RESTART: Duration = Duration::from_secs(15);
@@ -107,17 +109,24 @@ pub async fn await_vacancy(
     };
     let standing_by = "This node returns by itself once the other process is gone, if no write can be lost";
     report(standing_by);
-    let (store, saved) = disk::open(config).await?;
+    let (store, mut saved) = disk::open(config).await?;
     let map = load_map(&store, config.cluster.shards)?;
     let (own_region, (known, _)) = (config.cluster.region_id(&config.region)?, load_addresses(&store)?);
     let members = map.iter().flat_map(ClusterMap::members);
     let members = members.filter(|it| it.name != config.name && it.role != Role::Retired);
-    let mut contacts = config.contacts();
-    contacts.extend(members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))));
+    let members = Vec::from_iter(
+        members.map(|it| (known.get(&it.id).unwrap_or(&it.address).clone(), Some(it.id.region))),
+    );
 
     let transport = Arc::new(Transport::new(config.transport_options(), None)?);
-    let mut vacant_since = None;
-    for (address, region) in contacts.iter().cycle() {
+    let (mut vacant_since, mut contacts) = (None, VecDeque::new());
+    loop {
+        let Some((address, region)) = &contacts.pop_front() else {
+            contacts
+                .extend(config.with_present_contacts().await.contacts().into_iter().chain(members.clone()));
+            tokio::time::sleep(if contacts.is_empty() { ASK_EVERY } else { Duration::ZERO }).await;
+            continue;
+        };
         let answer =
             async { transport.dial_address(address, *region, Purpose::Return).await?.answer().await };
         match answer.await as std::io::Result<Vacancy> {
@@ -147,7 +156,7 @@ pub async fn await_vacancy(
                         "the other process of this name is gone, so this node takes its place back"
                     );
                     let shards = shards.iter().map(|it| it.shard).collect();
-                    return Ok(tokio::task::block_in_place(|| count_as_lost(&store, &saved, &shards))?);
+                    return Ok(tokio::task::block_in_place(|| count_as_lost(&store, &mut saved, &shards))?);
                 }
             }
             Err(error) if refusal(&error).is_some() => return Err(Refused::for_good(error).into()),
@@ -155,23 +164,63 @@ pub async fn await_vacancy(
         }
         tokio::time::sleep(ASK_EVERY).await;
     }
-    std::future::pending().await
 }
 
-/// Records that the disk lacks votes in these shards. Its replicas then recover, nobody can vouch for them, and two
-/// further lost disks stop the shard instead of losing a write.
-fn count_as_lost(store: &Store, saved: &[Saved], shards: &BTreeSet<Shard>) -> quorate_storage::Result<()> {
+/// Records that another copy of this folder serves in the node's name, or is about to. See [`heed_departure`].
+pub(super) fn note_departure(store: &Store) -> quorate_storage::Result<()> {
+    store.set_local(LEFT_BEHIND, &[1])
+}
+
+/// Marks the folder of a stopped node before it is copied to another machine, so that what stays behind cannot vote again
+/// until it has recovered.
+pub fn prepare_move(config: &Config) -> Result<(), StartError> {
+    let store = disk::open_existing(config)?;
+    load_map(&store, config.cluster.shards)?.ok_or("this data folder belongs to no cluster")?;
+    Ok(note_departure(&store)?)
+}
+
+/// Takes the replicas of a folder that has been left behind out of good standing. Its freshness counter still matches it,
+/// so three such folders would otherwise serve as a second cluster wherever they reach only each other.
+pub fn heed_departure(store: &Store, saved: &mut [Saved]) -> quorate_storage::Result<()> {
+    if store.local(LEFT_BEHIND)?.is_none_or(|mark| mark.is_empty()) {
+        return Ok(());
+    }
+    demote(store, saved, |_, record| {
+        record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh = false);
+        record.status != ReplicaStatus::Superseded
+    })?;
+    store.set_local(LEFT_BEHIND, &[])
+}
+
+/// Records that the disk lacks votes in these shards. Two further lost disks then stop the shard instead of losing a write.
+fn count_as_lost(
+    store: &Store,
+    saved: &mut [Saved],
+    shards: &BTreeSet<Shard>,
+) -> quorate_storage::Result<()> {
+    demote(store, saved, |shard, record| {
+        record.has_lost_writes |= shards.contains(&shard);
+        shards.contains(&shard)
+    })
+}
+
+/// Durably makes the replicas that `amend` chooses recover, and lets nobody vouch for them.
+fn demote(
+    store: &Store,
+    saved: &mut [Saved],
+    amend: impl Fn(Shard, &mut ReplicaRecord) -> bool,
+) -> quorate_storage::Result<()> {
     for (partition, saved) in Partition::all(saved.len() as u16).zip(saved) {
-        let lose = |(shard, record): (Shard, ReplicaRecord)| {
-            let is_good = record.status == ReplicaStatus::Good;
-            let status = if is_good { ReplicaStatus::Recovering { blank: false } } else { record.status };
-            Record::Replica(
-                shard,
-                ReplicaRecord { status, has_lost_writes: true, has_been_doubled: true, ..record }.into(),
-            )
-        };
-        let replicas = saved.replicas.iter().filter(|(shard, _)| shards.contains(shard));
-        let records: Vec<Record> = replicas.cloned().map(lose).collect();
+        let mut records = Vec::new();
+        for (shard, record) in &mut saved.replicas {
+            if amend(*shard, record) {
+                if record.status == ReplicaStatus::Good {
+                    record.status = ReplicaStatus::Recovering { blank: false };
+                }
+                record.has_been_doubled = true;
+                records.push(Record::Replica(*shard, record.clone().into()));
+            }
+        }
         if !records.is_empty() {
             store.append(partition, Batch { records, stamp: saved.stamp });
         }

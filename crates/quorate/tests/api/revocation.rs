@@ -543,6 +543,44 @@ async fn known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_toke
     assert_ne!(status, 200, "known issue 568: a node that the command did not name has served the token");
 }
 
+/// Stops a node in an orderly way, and takes its freshness counter away.
+async fn shut_down(secure: &Secure, node: usize) {
+    use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+
+    let node = &secure.running.nodes[node];
+    let pid = Pid::from_raw(node.pid.unwrap() as i32).unwrap();
+    kill_process(pid, Signal::TERM).unwrap();
+    until(|| test_kill_process(pid).is_err()).await;
+    lose_counter(node);
+}
+
+async fn tokens_are_confirmed(secure: &Secure, operator: &str) {
+    let began = Instant::now();
+    for node in 0..4 {
+        while secure.client(node, "mail", Some(operator)).commit(None, &[add("a", 1)]).await.is_err() {
+            assert!(began.elapsed() < PATIENCE, "node {node} never took the token");
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+/// Bug 511. The first node's replicas recover at once, so the second leaves no farewell. But a node that starts beside a
+/// dark region waits for two seconds before it serves, and by then the second is gone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_reboot_before_the_first_node_is_ready_leaves_the_tokens_confirmed() {
+    let secure = &with_few_shards().await;
+    let operator = &secure.token(ADMIN);
+    inject(secure, Fault::Dark { region: secure.running.nodes[4].region }).await;
+    tokens_are_confirmed(secure, operator).await;
+    let start = |node: usize| inject(secure, Fault::Start { node: secure.running.nodes[node].name.clone() });
+    shut_down(secure, 0).await;
+    start(0).await;
+    tokio::time::sleep(Duration::from_millis(400)).await;
+    shut_down(secure, 1).await;
+    start(1).await;
+    tokens_are_confirmed(secure, operator).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_whose_replicas_recover_early_does_not_bring_a_revoked_token_back() {
     recover_early_from_before_a_revocation(false).await

@@ -116,13 +116,7 @@ async fn no_id_is_allocated_again_after_a_salvage() {
 async fn the_old_machines_of_three_nodes_that_have_moved_are_refused() {
     let mut nodes = cluster().await;
     kill(&mut nodes[..3]).await;
-    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
-    let mut old: Vec<Machine> = nodes.splice(..3, moved).collect();
-    list_as_founders(&mut nodes);
-    start(&mut nodes[..3]);
-    all_become_ready(&nodes).await;
-    mark(&nodes[0], 2).await;
-
+    let mut old = move_three(&mut nodes).await;
     start(&mut old);
     for machine in &old {
         machine.complains(REFUSED).await;
@@ -331,10 +325,8 @@ async fn a_restart_needs_no_witness_of_a_single_stop() {
     mark(&nodes[0], 2).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue 460:")]
-async fn known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness() {
-    let mut nodes = cluster().await;
+/// Returns whether the second of two nodes that were stopped beside a dark region serves with the first and that region.
+async fn the_second_of_two_stopped_nodes_needs_no_witness(mut nodes: Vec<Machine>) -> bool {
     nodes[4].kill().await;
     for node in &mut nodes[..2] {
         node.stop().await;
@@ -343,7 +335,22 @@ async fn known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness() {
     for index in [0, 1, 4] {
         nodes[index].start();
     }
-    assert!(!ends_up_saying(&nodes[1], "2 answer, 2 in good standing").await, "known issue 460: it waits");
+    !ends_up_saying(&nodes[1], "2 answer, 2 in good standing").await
+}
+
+/// Bug 460.
+#[tokio::test]
+async fn with_durable_counters_the_second_of_two_stopped_nodes_needs_no_witness() {
+    assert!(the_second_of_two_stopped_nodes_needs_no_witness(cluster_with_durable_counters().await).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 460:")]
+async fn known_issue_460_the_second_of_two_stopped_nodes_needs_no_witness() {
+    assert!(
+        the_second_of_two_stopped_nodes_needs_no_witness(cluster().await).await,
+        "known issue 460: it waits"
+    );
 }
 
 /// The first node is off while the next ones move, and while a clone stands in for it. Then it is started again.
@@ -375,6 +382,9 @@ async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec
         mark(node, 2).await;
     }
     clone.kill().await;
+    // As seeds, the new addresses do not say that the members are meant to be there.
+    nodes[0].seeds = nodes[1..].iter().map(Machine::peer).collect();
+    nodes[0].founders.clear();
     nodes[0].start();
     nodes
 }
@@ -395,6 +405,36 @@ async fn a_node_returns_after_its_clone_although_three_others_have_new_machines(
     assert!(nodes[0].count(1).await >= 2);
 }
 
+/// Bug 462. The file is corrected while the node runs.
+#[tokio::test]
+async fn a_node_returns_after_its_clone_once_its_file_lists_the_new_machines_of_all_the_others() {
+    let mut nodes = return_after_a_clone_and_moves(4, true).await;
+    nodes[0].complains(FORKED).await;
+    list_as_founders(&mut nodes);
+    nodes[0].write_config();
+    all_become_ready(&nodes).await;
+    assert!(nodes[0].count(1).await >= 2);
+}
+
+/// Bug 513. A node that stands by has no peer port, so the others cannot tell it where they have gone.
+#[tokio::test]
+async fn a_node_that_stands_by_finds_the_others_once_its_file_has_their_new_addresses() {
+    let mut nodes = cluster().await;
+    nodes[0].kill().await;
+    let mut clone = nodes[0].duplicate();
+    stand_in(&mut clone, &nodes[1..]).await;
+    clone.becomes_ready().await;
+    nodes[0].start();
+    nodes[0].complains(REFUSED).await;
+    kill(&mut nodes[1..]).await;
+    clone.kill().await;
+    nodes[1..].iter_mut().for_each(|node| node.host = new_host());
+    list_as_founders(&mut nodes);
+    nodes[0].write_config();
+    start(&mut nodes[1..]);
+    all_become_ready(&nodes).await;
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 462:")]
 async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
@@ -402,45 +442,206 @@ async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_
     assert!(!ends_up_saying(&nodes[0], FORKED).await, "known issue 462: it is taken for a fork");
 }
 
+/// Moves three nodes that are stopped, and writes at their new machines. Returns the old ones.
+async fn move_three(nodes: &mut Vec<Machine>) -> Vec<Machine> {
+    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
+    let old = nodes.splice(..3, moved).collect();
+    list_as_founders(nodes);
+    start(&mut nodes[..3]);
+    all_become_ready(nodes).await;
+    mark(&nodes[0], 2).await;
+    old
+}
+
+/// Starts old machines while all the others are off. Returns whether they serve a stale read.
+async fn serve_a_stale_read(old: &mut [Machine]) -> bool {
+    start(old);
+    !ends_up_saying(&old[0], "2 answer, 0 in good standing").await && old[0].count(1).await < 2
+}
+
+/// Bug 463.
+#[tokio::test]
+async fn old_machines_of_a_prepared_move_serve_nothing_although_they_reach_only_each_other() {
+    let mut nodes = cluster().await;
+    assert!(nodes[0].prepare_move().await.is_err(), "the node is running");
+    kill(&mut nodes[..3]).await;
+    for node in &nodes[..3] {
+        node.prepare_move().await.unwrap();
+    }
+    let mut old = move_three(&mut nodes).await;
+    kill(&mut nodes).await;
+    for _ in 0..2 {
+        assert!(!serve_a_stale_read(&mut old).await);
+        assert!(old[0].order("vouch us-east-1").await.is_err());
+        kill(&mut old).await;
+    }
+    // The mark does not outlast the recovery at the new machines.
+    start(&mut nodes[..3]);
+    assert_eq!(nodes[0].count(1).await, 2);
+}
+
+/// Bug 463.
+#[tokio::test]
+async fn old_machines_that_were_refused_once_serve_nothing_after_a_restart() {
+    let mut nodes = cluster().await;
+    kill(&mut nodes[..3]).await;
+    let mut old = move_three(&mut nodes).await;
+    for machine in &mut old {
+        machine.start();
+        machine.complains(REFUSED).await;
+    }
+    kill(&mut nodes).await;
+    kill(&mut old).await;
+    assert!(!serve_a_stale_read(&mut old).await);
+}
+
 #[tokio::test]
 #[should_panic(expected = "known issue 463:")]
 async fn known_issue_463_old_machines_that_reach_only_each_other_serve_nothing_stale() {
     let mut nodes = cluster().await;
     kill(&mut nodes[..3]).await;
-    let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
-    let mut old: Vec<Machine> = nodes.splice(..3, moved).collect();
-    list_as_founders(&mut nodes);
-    start(&mut nodes[..3]);
-    all_become_ready(&nodes).await;
-    mark(&nodes[0], 2).await;
+    let mut old = move_three(&mut nodes).await;
     kill(&mut nodes).await;
+    assert!(!serve_a_stale_read(&mut old).await, "known issue 463: the old machines serve a stale read");
+}
 
-    start(&mut old);
-    let is_stale = !ends_up_saying(&old[0], REFUSED).await && old[0].count(1).await < 2;
-    assert!(!is_stale, "known issue 463: the old machines serve a stale read");
+/// A live cluster whose tally is 1, and snapshots of it that have counted to 8 apart from it. The snapshots are stopped.
+/// `in_the_fork` are further nodes that join them.
+async fn live_nodes_and_a_fork(nodes: &mut [Machine], in_the_fork: &[&str]) -> Vec<Machine> {
+    let mut copies = snapshots(nodes).await;
+    list_as_founders(&mut copies);
+    kill(nodes).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    for name in in_the_fork {
+        let added = add(name, &copies).await;
+        copies.push(added);
+    }
+    for number in 2..9 {
+        mark(&copies[0], number).await;
+    }
+    kill(&mut copies).await;
+    start(nodes);
+    all_become_ready(nodes).await;
+    copies
+}
+
+/// A new node, which has been given its share of the shards.
+async fn add(name: &str, members: &[Machine]) -> Machine {
+    let mut added = newcomer(name, members);
+    added.start();
+    added.becomes_ready().await;
+    added.order(&format!("cluster add {name} --at-once 4")).await.unwrap();
+    added
+}
+
+/// Starts a node of a fork, and waits until the live node has refused it, or has taken it for a member.
+async fn is_refused_as_a_fork(stranger: &mut Machine, live: &Machine) -> bool {
+    let before = live.log().len();
+    stranger.seeds = vec![live.peer()];
+    stranger.start();
+    let signs = [format!("address={:?}", stranger.peer()), format!("link up peer={:?}", stranger.name)];
+    let is_taken = || signs.iter().any(|words| live.log()[before..].contains(words));
+    let is_refused = async || stranger.readiness().await.is_err_and(|why| why.contains(FORKED));
+    eventually("the two have met", async || is_refused().await || is_taken()).await;
+    !is_taken()
+}
+
+/// Requires that no replica has been superseded, and that every node serves the live history and goes on with it.
+async fn no_data_has_crossed(nodes: &[Machine]) {
+    all_become_ready(nodes).await;
+    for node in nodes {
+        assert_eq!(node.count(1).await, 1, "{} has the fork's history", node.name);
+    }
+    assert_eq!(nodes[0].client().mark(1, 20).await.unwrap(), 2);
+    eventually("all replicas are equal", async || nodes[0].order("verify").await.is_ok()).await;
+}
+
+/// Bug 464. The new node has all of its region's shards, and meets the copy once beside its peers and once alone.
+#[tokio::test]
+async fn a_node_that_joined_after_the_snapshots_keeps_their_cluster_out() {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    let added = add("us-east-2", &nodes).await;
+    added.order("cluster drain us-east-1").await.unwrap();
+    for off in [1..2, 0..5] {
+        kill(&mut nodes[off]).await;
+        assert!(is_refused_as_a_fork(&mut copies[1], &added).await);
+        copies[1].kill().await;
+    }
+    start(&mut nodes);
+    nodes.push(added);
+    no_data_has_crossed(&nodes).await;
+}
+
+/// Bugs 464 and 510. One stranger has joined the fork, and the other is a disk of the fork on its original's machine.
+#[tokio::test]
+async fn a_fork_gets_in_neither_through_a_node_of_its_own_nor_at_a_live_address() {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &["us-east-2"]).await;
+    kill(&mut nodes[2..]).await;
+    nodes[0].kill().await;
+    // It does not know the live node's address, so the live node must find it.
+    copies[5].start();
+    nodes[1].kill().await;
+    nodes[1].seeds = vec![copies[5].peer()];
+    nodes[1].start();
+    nodes[1].complains(FORKED).await;
+    copies[5].kill().await;
+
+    let own_disk = nodes[0].duplicate();
+    nodes[0].power_off().await;
+    nodes[0].put_back(&copies[0]).await;
+    start(&mut nodes[2..]);
+    let (stranger, live) = nodes.split_first_mut().unwrap();
+    stranger.start();
+    assert!(ends_up_saying(stranger, FORKED).await);
+    assert_eq!(live[0].count(1).await, 1);
+
+    stranger.power_off().await;
+    stranger.put_back(&own_disk).await;
+    stranger.start();
+    no_data_has_crossed(&nodes).await;
+}
+
+/// Live nodes and a fork that has no copy of the last of them, and so knows that one as it is.
+async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
+    let mut nodes = cluster().await;
+    let mut spare = newcomer("us-east-2", &nodes);
+    spare.start();
+    spare.becomes_ready().await;
+    for node in &nodes {
+        let knows = async || node.order("cluster list").await.is_ok_and(|list| list.contains("us-east-2"));
+        eventually("every node knows the spare", knows).await;
+    }
+    spare.kill().await;
+    let copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    spare.start();
+    spare.becomes_ready().await;
+    nodes.push(spare);
+    (nodes, copies)
+}
+
+/// Bug 464.
+#[tokio::test]
+async fn a_node_that_was_not_copied_keeps_a_fork_out() {
+    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
+    nodes[1].kill().await;
+    assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
+    copies[1].kill().await;
+    nodes[1].start();
+    no_data_has_crossed(&nodes).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue 464:")]
-async fn known_issue_464_a_node_that_joined_after_the_snapshots_keeps_their_cluster_out() {
-    let mut nodes = cluster().await;
-    let mut copies = snapshots(&mut nodes).await;
-    list_as_founders(&mut copies);
-    kill(&mut nodes).await;
-    start(&mut copies);
-    all_become_ready(&copies).await;
-    kill(&mut copies).await;
-
-    start(&mut nodes);
-    let mut added = newcomer("us-east-2", &nodes);
-    added.start();
-    added.becomes_ready().await;
-    nodes[1].kill().await;
-    copies[1].seeds = vec![added.peer()];
-    copies[1].start();
-    copies[1].complains(FORKED).await;
-    let is_taken = added.log().contains(&format!("address={:?}", copies[1].peer()));
-    assert!(!is_taken, "known issue 464: the new node takes the copy for the member");
+#[should_panic(expected = "known issue 514:")]
+async fn known_issue_514_a_node_that_was_not_copied_keeps_a_fork_out_while_it_is_alone() {
+    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
+    kill(&mut nodes[..5]).await;
+    assert!(
+        is_refused_as_a_fork(&mut copies[1], &nodes[5]).await,
+        "known issue 514: it takes the copy for the member"
+    );
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

@@ -83,7 +83,8 @@ impl Machine {
         self.dir.path().join("memory")
     }
 
-    fn write_config(&self) -> PathBuf {
+    /// Writes its settings to its file, as every start does.
+    pub fn write_config(&self) -> PathBuf {
         let region = |name: &str| name.rsplit_once('-').unwrap().0.to_lowercase();
         let founder = |(name, address): &(String, String)| {
             format!("{{ name = {name:?}, region = {:?}, address = {address:?} }}", region(name))
@@ -135,6 +136,12 @@ impl Machine {
         let mut command = Command::new(BINARY);
         command.args(["restore-store", "--config"]).arg(self.write_config()).arg("--from").arg(from);
         said(command.output().await.unwrap())
+    }
+
+    /// Runs `quorate prepare-move` with this machine's configuration.
+    pub async fn prepare_move(&self) -> Result<String, String> {
+        let mut command = Command::new(BINARY);
+        said(command.args(["prepare-move", "--config"]).arg(self.write_config()).output().await.unwrap())
     }
 
     /// Runs an operator's command against this node.

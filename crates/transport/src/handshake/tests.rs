@@ -28,7 +28,13 @@ fn also_trusting(files: TlsFiles, other: &TlsFiles) -> TlsFiles {
 
 fn transport(cluster: &str, name: &str, tls: Option<&TlsFiles>) -> Transport {
     Transport {
-        me: Identity { name: name.into(), membership: None, process: rand::random(), addresses: Vec::new() },
+        me: Identity {
+            name: name.into(),
+            membership: None,
+            process: rand::random(),
+            addresses: Vec::new(),
+            company: Company::default(),
+        },
         region: ID.region,
         peers: None,
         shape: Shape { id: cluster.into(), regions: Vec::new(), shards: 1, partitions: 1 },
@@ -58,7 +64,8 @@ impl Server {
 
     async fn admits(&mut self, caller: &Transport) -> bool {
         let socket = TcpStream::connect(&self.member.address).await.unwrap();
-        let connected = caller.greet(socket, Some(&self.member), Purpose::Probe).await.is_ok();
+        let connected =
+            caller.greet(socket, &self.member.address, Some(&self.member), Purpose::Probe).await.is_ok();
         if connected {
             assert_eq!(self.admitted.recv().await.as_ref(), Some(&caller.me.name));
         }
