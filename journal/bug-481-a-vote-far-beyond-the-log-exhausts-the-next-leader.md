@@ -8,6 +8,6 @@
 
 **Which test shows it.** The script `basics/a_vote_far_beyond_the_log_is_reached_in_steps`.
 
-**What the fix cost.** Nothing on a sound cluster. The nodes now live, but that one group takes no write until the slots are filled, which for a high bit is never ([bug 484](bug-484-a-group-never-reaches-a-distant-vote.md)).
+**What the fix cost.** Nothing on a sound cluster. The nodes then lived, but that one group took no write until the slots were filled, which for a high bit was never. The fix of [bug 484](bug-484-a-group-never-reaches-a-distant-vote.md) forgets such a vote.
 
 An independent review changed a copy of the code so that most campaigns with two or more undecided slots proposed in only half of them, without leading. All of 6,000 fresh seeds passed.

@@ -325,7 +325,7 @@ impl ReplicaRecord {
 /// One change to the disk.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Record {
-    /// Replaces a group's acceptor state.
+    /// Replaces a group's acceptor state, and deletes its votes in the slots after `highest`.
     AcceptorState(GroupId, AcceptorState),
     /// Saves a vote, in place of any earlier one in the same slot.
     Vote(GroupId, Vote),

@@ -180,6 +180,7 @@ events! {
     Outbid "outbid",
     Finished "slot_finished_for_another_leader",
     NoOp "no_op",
+    OutOfReach "slot_out_of_reach_forgotten",
     Proposed "slot_proposed",
     Reproposed "slot_sent_again",
     LargeEntry "large_entry",

@@ -26,6 +26,8 @@ rules! {
     PromiseCoversUnreleased,
     /// A promise counts only once the candidate has the entry of every vote that it names.
     PromiseWaitsForEntries,
+    /// A campaign forgets only the votes that are further beyond an empty slot than anybody may propose.
+    KeepVotesWithinReach,
     /// A transaction gets its slot before its deadline or not at all, wherever it has waited.
     SlotBeforeDeadline,
     /// An entry is executed only after the very entries that its first leader had before it.

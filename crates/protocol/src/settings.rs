@@ -42,6 +42,9 @@ pub struct Settings {
     pub busy_groups: usize,
     /// How many slots a leader keeps in flight in one group.
     pub pipeline: u64,
+    /// How far beyond the slots that it knows to be decided a replica may propose. Safety needs the same figure at every
+    /// node, so only tests change it.
+    pub reach: u64,
     /// How many transactions one entry may have.
     pub batch: usize,
     /// How many transactions may wait in one group before more are shed.
@@ -80,6 +83,7 @@ impl Default for Settings {
             cached_groups: 131_072,
             busy_groups: 24_576,
             pipeline: 64,
+            reach: 8192,
             batch: 256,
             queue: 2048,
             large_entry: 64 << 10,

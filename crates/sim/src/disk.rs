@@ -156,7 +156,9 @@ impl Image {
     fn record(&mut self, record: &Record, shards: u16) {
         match record {
             Record::AcceptorState(group, acceptor) => {
-                self.groups.entry(*group).or_default().acceptor = *acceptor
+                let group = self.groups.entry(*group).or_default();
+                group.acceptor = *acceptor;
+                group.votes.retain(|&slot, _| slot <= acceptor.highest);
             }
             Record::Vote(group, vote) => {
                 self.groups.entry(*group).or_default().votes.insert(vote.slot, vote.clone());

@@ -60,6 +60,8 @@ pub struct Oracle {
     adopted: FxHashSet<GroupId>,
     /// The groups of which some copy has been damaged. No other group may ever be lost.
     pub damaged: FxHashSet<GroupId>,
+    /// The slots in which a flipped bit has caused a vote. No other vote may be deleted while a message names it.
+    pub misvoted: FxHashSet<(GroupId, Slot)>,
     pub logs: BTreeMap<GroupId, Log>,
     /// The highest ballot under which anybody has led each group.
     pub leaders: BTreeMap<GroupId, Ballot>,

@@ -3,8 +3,7 @@
 use quorate_sim::script::Script;
 
 #[test]
-#[should_panic(expected = "known issue 484:")]
-fn known_issue_484_a_group_is_written_after_a_vote_in_a_very_distant_slot() {
+fn a_group_is_written_after_a_vote_in_a_very_distant_slot() {
     let script = "cluster readers=none pipeline=1
 write a x=1
 run 200
@@ -17,5 +16,5 @@ write b x=3
 ";
     let played = Script::play(script).unwrap();
     let last = played.lines().find(|line| line.starts_with("b writes x=3")).unwrap();
-    assert!(last.contains("slot"), "known issue 484: {last}");
+    assert!(last.contains("slot"), "{last}");
 }

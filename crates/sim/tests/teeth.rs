@@ -22,6 +22,8 @@ fn witness(rule: Rule) -> (&'static str, Option<&'static str>) {
         PromiseWaitsForEntries => {
             ("basics/a_promise_names_large_entries_without_carrying_them", Some("agreement"))
         }
+        // The script shows only that a vote is forgotten. Random runs find the disagreement that can follow.
+        KeepVotesWithinReach => ("basics/a_vote_far_beyond_the_log_is_reached_in_steps", None),
         SlotBeforeDeadline => ("late/a_forward_that_waited_in_a_link_is_dropped", LATE),
         SameLogBefore => ("late/an_old_vote_does_not_undo_a_later_write", LATE),
         SummaryCoversApplied | NewStreamFromTheStart => {

@@ -208,7 +208,7 @@ impl Group {
         // If no peer has the slot either, then it is undecided, and only a leader can end that.
         let misses = self.catch_up.misses;
         if misses >= PEERS || (self.reads.are_blocked() && (is_stuck || misses > 0)) {
-            self.proposer.fill_to = self.learner.heard;
+            self.want_filled(cx, self.learner.heard);
         }
         // Before the summaries are in, most of the votes that a returning replica hears are in stale groups.
         if !self.has_clients() && cx.replica.awaits_summaries(cx.env) {
@@ -381,6 +381,7 @@ impl Group {
             self.learner.push_released(entry);
             self.learner.learn_of(self.learner.released.applied);
             self.note_progress(cx);
+            self.note_release(cx);
         }
     }
 

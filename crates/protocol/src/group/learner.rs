@@ -25,6 +25,8 @@ const MAX_OFFERED: usize = 256;
 pub(super) struct Learner {
     /// The highest slot that anybody is known to have voted on.
     pub heard: Slot,
+    /// The highest of which it has heard since it last began a campaign.
+    pub heard_in_campaign: Slot,
     /// Up to this slot there may be votes that this process has not seen itself. It knows of them from a
     /// summary, a copy or its disk.
     pub unseen_until: Slot,
@@ -52,6 +54,7 @@ impl Learner {
     pub fn new(head: Head) -> Learner {
         Learner {
             heard: head.applied,
+            heard_in_campaign: head.applied,
             unseen_until: head.applied,
             released: head,
             ready: VecDeque::new(),
@@ -87,8 +90,22 @@ impl Learner {
         next.is_some_and(|next| next.tallies.iter().any(|tally| tally.waiting_since.is_some()))
     }
 
+    fn hear(&mut self, slot: Slot) {
+        (self.heard, self.heard_in_campaign) = (self.heard.max(slot), self.heard_in_campaign.max(slot));
+    }
+
+    /// Forgets the slots after `last`, which a campaign has shown not to be chosen. What has been heard since that began
+    /// may be of a higher ballot, and so stays known.
+    pub fn forget_after(&mut self, last: Slot) {
+        while let Some(Instance { tallies, .. }) = self.slots.0.pop_back_if(|it| it.slot > last) {
+            self.held_bytes -= tallies.iter().flat_map(|tally| &tally.entry).map(Entry::size).sum::<usize>();
+        }
+        self.heard = last.max(self.heard_in_campaign);
+        (self.unseen_until, self.declined) = (self.heard, self.declined.min(self.heard));
+    }
+
     pub fn learn_of(&mut self, slot: Slot) {
-        self.heard = self.heard.max(slot);
+        self.hear(slot);
         self.unseen_until = self.unseen_until.max(slot);
     }
 
@@ -101,7 +118,7 @@ impl Learner {
             self.learn_of(slot);
             return None;
         }
-        self.heard = self.heard.max(slot);
+        self.hear(slot);
         Some(self.slots.get_or_insert(slot))
     }
 
@@ -184,7 +201,7 @@ impl Learner {
     }
 
     pub fn hold_own(&mut self, vote: &Vote) {
-        self.heard = self.heard.max(vote.slot);
+        self.hear(vote.slot);
         let instance = self.slots.get_or_insert(vote.slot);
         instance.own = Some(vote.ballot);
         self.held_bytes += instance.tally(vote.ballot).keep(&vote.entry);
@@ -276,6 +293,7 @@ impl Group {
             self.learner.push_released(entry);
             self.confirmations.expect_testimony(cx.now());
             self.note_progress(cx);
+            self.note_release(cx);
             // A lease region that refused the slot, because it was taking the group over, has now learnt it
             // and will never vote on it. Unless it says so, the others wait it out, and it loses its lease
             // for every group.

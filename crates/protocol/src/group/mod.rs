@@ -9,6 +9,7 @@ mod missing;
 mod placement;
 mod proposer;
 mod queue;
+mod reach;
 mod reads;
 mod route;
 mod tally;
@@ -388,6 +389,7 @@ impl Group {
         let has_work = self.proposer.has_work(self.learner.released.applied);
         let needs_leader = !self.queue.is_empty() || has_work;
         self.advance_campaign(cx, needs_leader);
+        self.test_doubt(cx);
         // Once everything has been sent, only a poll need check that the route is still the best.
         if needs_leader && (has_work || is_poll || is_review || !self.queue.is_all_sent_to(self.state.leader))
         {

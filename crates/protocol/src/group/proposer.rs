@@ -10,7 +10,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Ballot, Entry, GroupMessage, Head, Instant, Lineage, MAJORITY, NodeId, Origin, PromisedVote, REGIONS,
-    RegionId, RegionSet, Slot, Vote,
+    RegionId, RegionSet, Settings, Slot, Vote,
 };
 
 /// A request is repeated after this long. A link loses nothing while it is up, but a peer may have declined
@@ -21,8 +21,7 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(50);
 /// With this many slots in flight, the next waits `SPACING` for more transactions to share it.
 const CROWDED: u64 = 8;
 const SPACING: Duration = Duration::from_millis(3);
-/// A campaign that finds more undecided slots than this many full pipelines proposes only in the first few.
-const MAX_PIPELINES_INHERITED: u64 = 128;
+/// A campaign that finds undecided slots beyond its reach proposes only in this many full pipelines of them.
 const PIPELINES_PER_STEP: u64 = 8;
 
 #[derive(Clone, Debug, Default)]
@@ -34,6 +33,8 @@ pub(super) struct Proposer {
     /// Somebody waits for every slot up to this one to get a value.
     pub fill_to: Slot,
     pub asked_to_fill: Option<Instant>,
+    /// Since when it has doubted that the furthest slot which it has heard of can exist.
+    pub doubts_since: Option<Instant>,
     /// Lease regions to put in the next entry.
     pub lease_regions: Option<RegionSet>,
     /// The last slot in which this replica proposed lease regions, and the regions that it proposed.
@@ -140,6 +141,10 @@ impl Proposer {
         self.campaign.is_some()
     }
 
+    pub fn may_campaign(&self, now: Instant) -> bool {
+        !self.is_campaigning() && self.backoff_until <= now
+    }
+
     pub fn has_work(&self, released: Slot) -> bool {
         self.fill_to > released || self.lease_regions.is_some()
     }
@@ -198,6 +203,7 @@ impl Group {
         self.save_acceptor_state(cx);
         self.progressed = cx.now();
         self.proposer.attempts += 1;
+        (self.proposer.doubts_since, self.learner.heard_in_campaign) = Default::default();
         self.proposer.campaign = Some(Box::new(Campaign {
             ballot,
             promises: Default::default(),
@@ -272,8 +278,8 @@ impl Group {
     /// Ends a campaign. One write makes the replica the leader, and records its votes on every slot that may
     /// have been chosen.
     ///
-    /// A vote may name a slot so far ahead that no memory could hold a no-op for each slot before it. The replica then
-    /// proposes in the first of those slots, as Paxos allows for any of them, but does not lead. The next campaign goes on from
+    /// Those slots may go further beyond the decided ones than anybody may propose. The replica then
+    /// proposes in the first of them, as Paxos allows for any, but does not lead. The next campaign goes on from
     /// there. Script: basics/a_vote_far_beyond_the_log_is_reached_in_steps
     fn begin_leading(&mut self, cx: &mut Cx, campaign: Campaign) {
         let mut inherited = furthest(self.learner.released, self.decided());
@@ -289,11 +295,10 @@ impl Group {
         votes.sort_by_key(|vote| vote.ballot);
         let mut likeliest: BTreeMap<Slot, Entry> =
             votes.into_iter().map(|vote| (vote.slot, vote.entry)).collect();
-        let acceptor = &mut self.state.acceptor;
-        let mut last = likeliest.keys().copied().fold(decided.max(acceptor.highest), Slot::max);
-        let pipelines = |count: u64| count.saturating_mul(cx.env.settings.pipeline);
-        if last.since(decided) > pipelines(MAX_PIPELINES_INHERITED) {
-            last = Slot(decided.0 + pipelines(PIPELINES_PER_STEP));
+        let mut last = self.forget_what_is_out_of_reach(cx, decided, &mut likeliest);
+        let (acceptor, Settings { reach, pipeline, .. }) = (&mut self.state.acceptor, &cx.env.settings);
+        if last.since(decided) > *reach {
+            last = Slot(decided.0 + pipeline.saturating_mul(PIPELINES_PER_STEP).min(*reach));
             // The next Prepare must not overtake these votes, which wait for the disk.
             self.proposer.backoff_until = cx.now() + FIRST_BACKOFF * (4 << self.proposer.attempts.min(5));
         } else {
@@ -320,7 +325,7 @@ impl Group {
             let in_flight = last.since(self.applied());
             let is_filling = self.proposer.fill_to > last;
             let is_crowded = in_flight >= CROWDED && cx.now().since(self.proposer.last_proposal) < SPACING;
-            if in_flight >= cx.env.settings.pipeline
+            if in_flight >= cx.env.settings.pipeline.min(cx.env.settings.reach)
                 || (is_crowded && !is_filling)
                 || (in_flight > 0 && self.learner.has_own_votes_of(max_bytes))
             {
@@ -397,6 +402,6 @@ impl Group {
         if slot > self.learner.heard {
             self.learner.learn_of(slot);
         }
-        self.proposer.fill_to = self.proposer.fill_to.max(slot);
+        self.want_filled(cx, slot);
     }
 }

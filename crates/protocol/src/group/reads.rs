@@ -42,6 +42,11 @@ impl Reads {
         !self.waiting.is_empty()
     }
 
+    /// No slot after that one had been chosen when any of the reads took its horizon.
+    pub fn lower_horizons(&mut self, last: Slot) {
+        self.waiting.iter_mut().for_each(|waiting| waiting.slot = waiting.slot.min(last));
+    }
+
     pub fn send_elsewhere(&mut self, cx: &mut Cx) {
         let at_barrier = self.at_barrier.drain(..).map(|(_, read)| read);
         for read in at_barrier.chain(self.waiting.drain(..).map(|waiting| waiting.read)) {

@@ -33,8 +33,7 @@ impl Group {
         }
         let is_well = cx.env.is_well();
         let fitter = || if is_well { None } else { nearest(cx, |peer| cx.env.is_healthy(peer)) };
-        let may_campaign =
-            has_majority && !self.proposer.is_campaigning() && self.proposer.backoff_until <= cx.now();
+        let may_campaign = has_majority && self.proposer.may_campaign(cx.now());
         let campaign = if may_campaign { Route::Campaign } else { Route::Wait };
         let leader = self.state.leader;
         if may_campaign && self.is_stalled(cx) && fitter().is_none() {

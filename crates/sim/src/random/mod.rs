@@ -51,7 +51,23 @@ impl Plan {
 
     /// The faults that strike one copy of one group. They are drawn apart from the episodes.
     fn flaws(&self) -> BTreeMap<Micros, Vec<Fault>> {
-        self.mistakes().into_iter().chain(self.glitches()).chain(self.bad_blocks()).collect()
+        self.mistakes()
+            .into_iter()
+            .chain(self.glitches())
+            .chain(self.bad_blocks())
+            .chain(self.far_votes())
+            .collect()
+    }
+
+    /// In one run of twenty, flipped bits make a few nodes vote far beyond the end of a log.
+    fn far_votes(&self) -> BTreeMap<Micros, Vec<Fault>> {
+        let mut random = fastrand::Rng::with_seed(self.setup.seed.rotate_left(17));
+        let count = if random.u8(..20) == 0 { random.usize(1..4) } else { 0 };
+        let mut far_vote = |_| {
+            let node = Node::new(RegionId::ALL[random.usize(..REGIONS)], random.usize(..self.setup.nodes));
+            (random.u64(..=self.length), vec![Fault::Misvote(node, 1 << random.u8(14..64))])
+        };
+        (0..count).map(&mut far_vote).collect()
     }
 
     /// In one run of six, a node makes a mistake that it would not make again, and is restarted before, during or after

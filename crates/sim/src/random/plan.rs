@@ -38,6 +38,9 @@ impl Plan {
         if seed.is_multiple_of(11) {
             settings.held_bytes_in_all = 0;
         }
+        if seed.is_multiple_of(13) {
+            settings.reach = settings.pipeline;
+        }
         let nodes = if settings.shards > 1 && random.percent(30) { 2 } else { 1 };
         let setup = Setup {
             settings,
@@ -74,6 +77,7 @@ pub(crate) fn settings(random: &mut Rng) -> Settings {
         cached_groups: random.one_of(&[0, 1, usual.cached_groups, usual.cached_groups]),
         busy_groups: random.one_of(&[1, usual.busy_groups, usual.busy_groups, usual.busy_groups]),
         pipeline: random.one_of(&[1, 2, 4, usual.pipeline]),
+        reach: usual.reach,
         batch: random.one_of(&[1, 2, usual.batch]),
         queue: random.one_of(&[2, 8, usual.queue, usual.queue]),
         large_entry: random.one_of(&[0, 150, usual.large_entry, usual.large_entry]),

@@ -265,6 +265,7 @@ impl World {
                 let group = names::group(0);
                 let ballot = self.disk(node).groups[&group].acceptor.promise;
                 let leader = self.node_for(self.shard_of(group), ballot.region).id();
+                self.oracle.misvoted.insert((group, Slot(slot)));
                 let accept = GroupMessage::Accept { slot: Slot(slot), ballot, entry: Entry::default() };
                 self.call(node, |host, now| host.receive(now, leader, Message::Group(group, accept)));
             }

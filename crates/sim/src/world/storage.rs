@@ -97,7 +97,9 @@ impl World {
         let durable = &self.machines[node.index()].drive.durable;
         let has_vote = |group: &GroupId, slot: Slot, ballot: Ballot| {
             let vote = durable.groups.get(group).and_then(|group| group.votes.get(&slot));
-            slot <= durable.applied(*group) || vote.is_some_and(|vote| vote.ballot >= ballot)
+            slot <= durable.applied(*group)
+                || vote.is_some_and(|vote| vote.ballot >= ballot)
+                || self.oracle.misvoted.contains(&(*group, slot))
         };
         let has_votes =
             |group, votes: &[Vote]| votes.iter().all(|vote| has_vote(group, vote.slot, vote.ballot));

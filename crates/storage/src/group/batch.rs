@@ -63,6 +63,7 @@ impl Memory {
     pub fn perform(&mut self, record: &Logged, position: Position) {
         match record {
             &Logged::AcceptorState(group, state) => {
+                self.metadata.drop_votes_after(group, state.highest);
                 self.active.touch(self.shard_of(group), group).acceptor_state = Some(state);
                 if let Some(mut cached) = self.cache.peek_mut(&group) {
                     cached.acceptor_state = Some(state);

@@ -72,6 +72,16 @@ impl Metadata {
         votes.binary_search_by_key(&slot, |it| it.vote.slot).ok().map(|place| &votes[place])
     }
 
+    /// Drops the votes after that slot, which a campaign has shown to be in vain.
+    pub fn drop_votes_after(&mut self, group: GroupId, highest: Slot) {
+        if let Some(votes) = self.votes.get_mut(&group) {
+            votes.truncate(votes.partition_point(|it| it.vote.slot <= highest));
+            if votes.is_empty() {
+                self.votes.remove(&group);
+            }
+        }
+    }
+
     /// Drops the votes up to an applied slot. The group's head stands in for them.
     pub fn drop_votes_through(&mut self, group: GroupId, applied: Slot) {
         if let Some(votes) = self.votes.get_mut(&group) {
