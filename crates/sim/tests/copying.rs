@@ -24,3 +24,23 @@ write a x=3
     let last = played.lines().find(|line| line.starts_with("a writes x=3")).unwrap();
     assert!(last.contains("slot"), "known issue 483: {last}");
 }
+
+/// Small entries are bounded by their bytes, as large ones are, and not by the 1,024 slots of a replica that can be spared.
+#[test]
+fn a_group_takes_thousands_of_small_writes_while_a_needed_replica_copies_it() {
+    let script = "cluster readers=none
+write a x=1
+isolate e
+load writers=a rounds=4000 every=10
+trim all 0
+reset e all
+join all all
+run 1000
+crash bc
+load writers=a rounds=3000 every=10
+count state_installed
+---
+";
+    let played = Script::play(script).unwrap();
+    assert!(!played.contains("unavailable") && played.ends_with("state_installed: 0\n"), "{played}");
+}

@@ -215,6 +215,9 @@ impl Group {
             cx.env.backlog.admit(self.id, self.learner.heard);
         }
         let can_wait = self.is_background(cx) || self.catch_up.is_transferring();
+        if self.catch_up.is_transferring() && self.is_vote_needed(cx) {
+            self.learner.note_need();
+        }
         self.fetch(cx, can_wait && !self.is_vote_needed(cx));
     }
 

@@ -16,6 +16,8 @@ use crate::{
 
 /// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
 const MAX_SLOTS: usize = 1024;
+/// It keeps this many if it is copying a group that cannot be written without it. Their bytes are bounded as ever.
+const MAX_SLOTS_IF_NEEDED: usize = 32 * MAX_SLOTS;
 /// Nor does a replica take on more slots while released entries of this size wait to be applied.
 const MAX_READY_BYTES: usize = 32 << 20;
 /// An apply seldom gets through more entries than this, so it is offered no more.
@@ -48,6 +50,8 @@ pub(super) struct Learner {
     declined: Slot,
     /// Since when it has been asked again for such votes.
     pub wanted: Option<Wanted>,
+    /// Whether its vote has been needed during a copy, and it has not applied those slots yet.
+    is_needed: bool,
 }
 
 impl Learner {
@@ -65,6 +69,7 @@ impl Learner {
             held_bytes: 0,
             declined: Slot(0),
             wanted: None,
+            is_needed: false,
         }
     }
 
@@ -113,13 +118,19 @@ impl Learner {
         if slot <= self.released.applied {
             return None;
         }
-        let is_full = self.slots.0.len() >= MAX_SLOTS || self.is_backlogged();
+        let most = if self.is_needed { MAX_SLOTS_IF_NEEDED } else { MAX_SLOTS };
+        let is_full = self.slots.0.len() >= most || self.is_backlogged();
         if is_full && self.slots.0.back().is_none_or(|last| last.slot < slot) {
             self.learn_of(slot);
             return None;
         }
         self.hear(slot);
         Some(self.slots.get_or_insert(slot))
+    }
+
+    /// Makes room for more slots, until those beyond the usual limit have been applied.
+    pub fn note_need(&mut self) {
+        self.is_needed |= self.slots.0.len() >= MAX_SLOTS;
     }
 
     /// Whether the disk is so far behind that more entries would only pile up in memory.
@@ -465,5 +476,6 @@ impl Group {
                 cx.env.writer.write_lazily(Record::Unvote(self.id, slot));
             }
         }
+        self.learner.is_needed &= self.learner.slots.0.len() >= MAX_SLOTS;
     }
 }

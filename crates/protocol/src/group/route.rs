@@ -32,17 +32,17 @@ impl Group {
             self.progressed = cx.now();
         }
         let is_well = cx.env.is_well();
-        let fitter = || if is_well { None } else { nearest(cx, |peer| cx.env.is_healthy(peer)) };
+        let is_fitter = |peer| !is_well && cx.env.is_healthy(peer);
         let may_campaign = has_majority && self.proposer.may_campaign(cx.now());
         let campaign = if may_campaign { Route::Campaign } else { Route::Wait };
         let leader = self.state.leader;
-        if may_campaign && self.is_stalled(cx) && fitter().is_none() {
+        if may_campaign && self.is_stalled(cx) && nearest(cx, is_fitter).is_none() {
             Route::Campaign
         } else if leader.round > 0 && leader.region != cx.region() {
             self.route_to_leader(cx, is_well).unwrap_or(campaign)
-        } else if let Some(peer) =
-            fitter().filter(|&peer| leader.round == 0 || !has_majority || could_take_over(cx, peer))
-        {
+        } else if let Some(peer) = nearest(cx, |peer| {
+            is_fitter(peer) && (leader.round == 0 || !has_majority || could_take_over(cx, peer))
+        }) {
             Route::Via(peer)
         } else if has_majority && self.is_leading(cx) {
             Route::Propose
@@ -128,7 +128,7 @@ impl Group {
 
 /// Whether that peer has the healthy witnesses that it needs to replace this leader. If not, it would hand every
 /// transaction back, until the group counted as stalled.
-/// Script: health/an_unwell_leader_goes_on_if_nobody_can_replace_it
+/// Scripts: health/an_unwell_leader_goes_on_if_nobody_can_replace_it, health/an_unwell_leader_looks_beyond_its_nearest_peer
 fn could_take_over(cx: &Cx, peer: NodeId) -> bool {
     let is_trusted = |&witness: &NodeId| cx.env.links.get(peer).is_some_and(|link| link.trusts(witness));
     cx.replica.peers().filter(is_trusted).count() + 1 >= crate::MAJORITY

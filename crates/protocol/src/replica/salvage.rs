@@ -145,6 +145,7 @@ impl Replica {
                 self.enlisted.clear();
                 self.save(env);
                 self.announce(env);
+                self.open_gaps(env);
             } else if self.is_overtaken_by(theirs, claim.status) {
                 self.is_obsolete = true;
                 self.step_down(env);

@@ -85,6 +85,12 @@ impl Replica {
         }
     }
 
+    /// Pulls a summary from every peer again. One that heard of a salvage first may have dropped this replica for a claim
+    /// from before it, and sent it no votes for a while. Script: recovery/a_claim_that_crosses_a_salvage_leaves_a_gap
+    pub(super) fn open_gaps(&mut self, env: &Env) {
+        self.streams.iter_mut().for_each(|stream| stream.switch(env, stream.source));
+    }
+
     pub fn has_come_since(&self, region: RegionId, epoch: u64) -> bool {
         self.streams[region.index()].epoch > epoch
     }
