@@ -29,6 +29,9 @@ test-rust: build
 	cargo test --release --locked --workspace --exclude quorate-sim
 	unshare --map-root-user --mount cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored a_disk_fills counter_dir_is_full
 
+test-floods: build ## every request that once exhausted a node, all at once; takes minutes
+	cargo test --release --locked --workspace --exclude quorate-sim --test cluster -- --ignored --nocapture all_floods_at_once
+
 test-sim:
 	cargo test --release --locked -p quorate-sim
 

@@ -113,6 +113,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [fuzzing](fuzzing.md) | What spoiled messages did to a node |
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
 | [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |
+| [suspicions-about-waiting-and-memory](suspicions-about-waiting-and-memory.md) | What became of the suspicions that reviews of the protocol and the workers left |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
@@ -284,6 +285,11 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [484](bug-484-a-group-never-reaches-a-distant-vote.md) | A group never reaches a distant vote |
 | [485](bug-485-writes-go-back-and-forth-at-an-unwell-leader.md) | Writes go back and forth at a leader that is not well |
 | [486](bug-486-health-checks-queue-up-on-a-busy-node.md) | Health checks queue up on a busy node |
+| [540](bug-540-a-claim-that-crosses-a-salvage-allows-a-stale-read.md) | A claim that crosses a salvage allows a stale read |
+| [541](bug-541-waiting-calls-hold-more-than-they-are-charged.md) | Waiting calls hold more than they are charged |
+| [542](bug-542-large-replies-take-gigabytes.md) | Large replies take gigabytes |
+| [544](bug-544-a-paused-call-keeps-its-workers-ids.md) | A paused call keeps its worker's ids |
+| [545](bug-545-an-unwell-leader-asks-only-its-nearest-peer.md) | An unwell leader asks only its nearest peer |
 | [490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) | A read at a node that is starting outlasts its limit |
 | [499](bug-499-a-moved-node-gives-way-just-after-it-has-recovered.md) | A moved node gives way just after it has recovered |
 | [550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md) | A busy machine makes an honest newcomer a stranger |

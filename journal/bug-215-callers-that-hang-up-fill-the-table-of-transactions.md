@@ -16,7 +16,10 @@ eighth of the largest project's transactions, also for that project's own new on
 
 ## The test
 
-`transactions_that_nobody_ends_give_way_to_their_projects_new_ones`.
+`transactions_that_nobody_ends_give_way_to_their_projects_new_ones`, and for the guard `a_cancelled_read_ends_the_transaction_that_it_has_begun`.
+
+The script that first showed the bug cannot tell if the node is paused for a moment. The node then reads hundreds of calls together with their cancellations, and its HTTP/2 library
+closes such a connection with `too_many_resets`. That is its defence against floods of resets, and clients connect again.
 
 ## The cost
 

@@ -454,3 +454,15 @@ fn only_a_backlog_of_long_applies_that_threatens_memory_costs_a_project_all_its_
         assert_eq!(rig.controller.is_far_behind(rig.now, Class::LongApply, GREEDY), is_far_behind);
     }
 }
+
+/// A recovery waits for the applies that catch up, which are the default tenant's.
+#[test]
+fn catching_up_is_never_paced() {
+    let mut rig = Rig::new(Settings::default());
+    [GREEDY, MODEST].into_iter().for_each(|tenant| rig.note(tenant));
+    rig.pass(millis(200), Load { sync: millis(50), ..Load::default() });
+    for tenant in [Tenant::default(), GREEDY] {
+        rig.controller.charge_long_apply(rig.now, tenant, millis(10_000));
+        assert_eq!(rig.controller.debt(rig.now, Class::LongApply, tenant).is_some(), tenant == GREEDY);
+    }
+}

@@ -71,9 +71,15 @@ pub fn restore_store(config: &Config, kept: Option<&Path>) -> Result<Restored, E
 /// See [`Node::on_storing_thread`](crate::Node::on_storing_thread).
 pub async fn on_storing_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
     static THREAD: LazyLock<Pool> = LazyLock::new(|| Pool::new("quorate-store", 1, Duration::ZERO));
-    let (sender, result) = tokio::sync::oneshot::channel();
+    let (sender, mut result) = tokio::sync::oneshot::channel();
     THREAD.spawn(move || _ = sender.send(work()));
-    result.await.expect("a pool does all its work")
+    loop {
+        match tokio::time::timeout(LOOK_EVERY, &mut result).await {
+            Ok(result) => return result.expect("a pool does all its work"),
+            // The thread may have failed to start, and no more work may come.
+            Err(_) => THREAD.check(),
+        }
+    }
 }
 
 /// Returns when the folder has room and can be written. It takes a second at least, which paces a node whose disk

@@ -24,6 +24,13 @@ use tokio::signal::unix::{SignalKind, signal};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+// SAFETY: the allocator above links this function, which any thread may call at any time.
+#[allow(unsafe_code, reason = "the allocator's crate does not offer it")]
+unsafe extern "C" {
+    /// mimalloc otherwise looks at what other threads have freed only once in a hundred large allocations.
+    safe fn mi_collect(force: bool);
+}
+
 /// A transactional store that keeps working when a whole region goes dark.
 ///
 /// Quorate keeps each entity group in five regions and speaks the Cloud Datastore v1 API.
@@ -60,6 +67,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    quorate_worker::RECLAIM_MEMORY.get_or_init(|| || mi_collect(false));
     let result = match Cli::parse().command {
         Command::Demo(args) => block_on(demo::run(args)),
         Command::Fault(args) => block_on(fault::run(args)),

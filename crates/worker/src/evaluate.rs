@@ -216,7 +216,9 @@ impl Worker {
             return Ok(body);
         }
         let _permit = self.admission().admit(Request::new(Class::Reply, tenant).holding(body.len())).await?;
-        Ok(Bytes::from_owner(Counted { _permit, body }))
+        // The allocator keeps memory for the thread that took it. If replies waited in what the pools' threads had
+        // taken, each of those would come to keep as much as all may hold together.
+        Ok(Bytes::from_owner(Counted { _permit, body: Bytes::copy_from_slice(&body) }))
     }
 
     fn attempt(&self, request: &Arc<ReadRequest>, view: Option<View>) -> Attempt {

@@ -56,5 +56,5 @@ pub use request::{
     AttemptError, CommitRequest, Consistency, ReadRequest, ReadResult, SnapshotId, SnapshotUse,
 };
 pub use shared::Options;
-pub use worker::Worker;
+pub use worker::{RECLAIM_MEMORY, Worker};
 pub use workers::Workers;

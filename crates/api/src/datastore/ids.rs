@@ -14,6 +14,7 @@ use quorate_entity::pb::key::path_element::IdType;
 use quorate_entity::pb::value::ValueType;
 use quorate_entity::{Mutation, Scope, pb};
 use quorate_protocol::{GroupId, Salvage, TxnId};
+use quorate_worker::in_own_task;
 use tokio::sync::Mutex;
 use tonic::Status;
 
@@ -53,7 +54,12 @@ fn scatter(parts: &[&[u8]]) -> i64 {
 
 impl Call<'_> {
     pub(super) async fn allocate_ids(&self, mut keys: Vec<pb::Key>, size: usize) -> Result<Message, Status> {
-        let ids = self.take_ids(keys.len() as i64).await?;
+        // A call whose connection gets no time must not be handed the stock, and keep it meanwhile.
+        let (datastore, tenant, count) = (self.datastore.clone(), self.tenant, keys.len() as i64);
+        let taking = async move {
+            datastore.own_call([""; 2], tenant, Instant::now() + MAX_WAIT_FOR_BLOCK).take_ids(count).await
+        };
+        let ids = in_own_task(taking).await?;
         let reply = move || {
             for (last, id) in keys.iter_mut().filter_map(|key| key.path.last_mut()).zip(ids) {
                 last.id_type = Some(IdType::Id(id));

@@ -16,12 +16,13 @@ mod request;
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Stream, stream};
+use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use quorate_admission::{Class, Priority, Rejected, Request};
 use quorate_entity::{pb, tenant_of};
 use quorate_node::{Node, Router};
@@ -64,6 +65,11 @@ const DELIVERY: Duration = Duration::from_millis(30);
 /// so that the router's account of a failure comes first.
 const MAX_READ_TIME: Duration = Duration::from_millis(4600);
 const EXPIRE_EVERY: Duration = Duration::from_secs(1);
+
+static OPEN_TRANSACTIONS: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    let help = "The transactions that were open at each worker, up to a second ago.";
+    register_int_gauge_vec!("quorate_open_transactions", help, &["worker"]).expect("the name is used once")
+});
 
 /// One worker's part of the Datastore service.
 pub struct Datastore {
@@ -130,6 +136,10 @@ impl Datastore {
             tokio::time::sleep(EXPIRE_EVERY).await;
             let snapshots = self.transactions.borrow_mut().expire(uptime());
             snapshots.into_iter().for_each(|snapshot| self.router.drop_snapshot(snapshot));
+            let worker = self.router.worker().index().to_string();
+            OPEN_TRANSACTIONS
+                .with_label_values(&[worker])
+                .set(self.transactions.borrow().count_open() as i64);
         }
     }
 
@@ -222,9 +232,17 @@ impl Datastore {
             Some(keeper) if keeper != worker.index() => {
                 let pass = pass.cloned();
                 let execute = move |datastore: Rc<Datastore>| async move {
-                    datastore.execute(call, prepared, pass.as_ref(), None).await
+                    let reply = datastore.execute(call, prepared, pass.as_ref(), None).await?;
+                    // The reply may wait for seconds until its connection's task runs, and charges it to that.
+                    let (router, bytes) = (&datastore.router, reply.bytes().len());
+                    if !method.reads() || bytes <= ORDINARY_BYTES {
+                        return Ok((reply, None));
+                    }
+                    let permit =
+                        router.worker().admission().admit(Request::new(Class::Reply, tenant).holding(bytes));
+                    Ok::<_, Status>((reply, Some(permit.await.map_err(|why| refusal(router, why))?)))
                 };
-                self.workers.call(keeper, execute).await?
+                self.workers.call(keeper, execute).await?.0
             }
             _ => self.execute(call, prepared, pass, permit).await?,
         };

@@ -39,7 +39,7 @@ impl From<Full> for Status {
     }
 }
 
-/// Reads a whole body. One that came in one piece, as nearly all do, is not copied.
+/// Reads a whole body, into memory of its own.
 pub async fn collect(
     mut body: impl Source,
     most: usize,
@@ -66,7 +66,8 @@ pub async fn collect(
             Box::pin(await_admission(tenant, expected, charge, router)).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
-            return Ok(piece);
+            // The piece would keep the whole buffer that it was read into, with whatever else was there.
+            return Ok(Bytes::copy_from_slice(&piece));
         }
         whole.extend_from_slice(&piece);
     }

@@ -26,9 +26,9 @@ const SHARE_OF_FREE: usize = 3;
 /// Projects are counted in so many accounts, by a hash that no client knows.
 const ACCOUNTS: usize = 1024;
 /// What a connection that has never had a call succeed may hold for calls that show no good token.
-const ANONYMOUS_BYTES: usize = 16 << 10;
-/// What a call is reckoned to hold before its body: headers, task and stream.
-const CALL_BYTES: usize = 2 << 10;
+const ANONYMOUS_BYTES: usize = 8 * CALL_BYTES;
+/// What a call is reckoned to hold before its body: its task, its stream and its place in a queue.
+const CALL_BYTES: usize = 4 << 10;
 /// How long a connection may hold memory without finishing a call.
 const STALL: Duration = Duration::from_secs(120);
 /// The same, while memory is short.

@@ -136,6 +136,11 @@ impl Table {
         }
     }
 
+    /// How many transactions are open.
+    pub fn count_open(&self) -> usize {
+        self.open.len()
+    }
+
     /// Finds an open transaction, which counts as using it.
     pub fn touch(&mut self, id: TxnId, now: Instant) -> Option<&mut Open> {
         let open = self.open.get_mut(&id)?;

@@ -15,7 +15,7 @@ use tonic::Code;
 use crate::Running;
 use crate::calls::{Client, add, code, key};
 
-const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+pub const HTTP2_PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 fn open(endpoint: &str, opening: &[u8]) -> TcpStream {
     let mut socket = TcpStream::connect(endpoint).unwrap();
@@ -65,13 +65,13 @@ async fn bad_connections_harm_only_themselves() {
 }
 
 /// One frame of HTTP/2.
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
 }
 
 /// Opens connections that each send a call now and then, among so many pings that the node gives them very little
 /// of its time. `message` makes the request of the connection with that number.
-fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>) -> JoinSet<()> {
+pub fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>) -> JoinSet<()> {
     // POST and http, then the path and the content type, by their numbers in HPACK's static table.
     let head = [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"];
     let head = head.concat();

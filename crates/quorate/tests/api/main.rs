@@ -4,6 +4,7 @@ mod calls;
 mod commits;
 mod expensive;
 mod first_reads;
+mod holding;
 mod hostile;
 mod long_reads;
 mod over_http;

@@ -12,6 +12,7 @@ mod creation;
 mod demo;
 mod disks;
 mod divergence;
+mod floods;
 mod identity;
 mod late_writes;
 mod leases;

@@ -1,0 +1,221 @@
+//! What calls hold while they wait, and what they leave behind when their callers go.
+
+use std::time::Duration;
+
+use prost::Message;
+use quorate_entity::pb;
+use quorate_entity::pb::read_options::ConsistencyType;
+use quorate_lab::{Fault, NodeInfo};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::time::{sleep, timeout};
+
+use crate::Running;
+use crate::calls::{Client, add, key};
+use crate::expensive::{blob, patiently, put};
+use crate::hostile::{HTTP2_PREFACE, frame, waste_time};
+
+const LOOKUP: &str = "/google.datastore.v1.Datastore/Lookup";
+const PATIENCE: Duration = Duration::from_secs(60);
+const HEADERS: u8 = 1;
+const PING: u8 = 6;
+
+/// A connection of HTTP/2 that makes lookups frame by frame.
+struct Raw {
+    requests: OwnedWriteHalf,
+    /// The kind of each frame that has come, other than the node's own pings.
+    frames: UnboundedReceiver<u8>,
+    stream: u32,
+}
+
+impl Raw {
+    async fn open(node: &NodeInfo) -> Raw {
+        let (answers, requests) = TcpStream::connect(&node.endpoint).await.unwrap().into_split();
+        let (mut answers, mut head, (sender, frames)) =
+            (BufReader::new(answers), [0; 9], unbounded_channel());
+        tokio::spawn(async move {
+            while answers.read_exact(&mut head).await.is_ok() {
+                let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+                _ = answers.read_exact(&mut vec![0; length as usize]).await;
+                if head[3] != PING || head[4] == 1 {
+                    _ = sender.send(head[3]);
+                }
+            }
+        });
+        let mut raw = Raw { requests, frames, stream: 1 };
+        raw.send(&[HTTP2_PREFACE, &frame(4, 0, 0, &[])].concat()).await;
+        raw
+    }
+
+    async fn send(&mut self, frames: &[u8]) {
+        self.requests.write_all(frames).await.unwrap();
+    }
+
+    /// The frames of a new call. Without a request, it never gets its body.
+    fn call(&mut self, request: Option<&pb::LookupRequest>) -> Vec<u8> {
+        let head =
+            [b"\x83\x86\x04", &[LOOKUP.len() as u8][..], LOOKUP.as_bytes(), b"\x0f\x10\x10application/grpc"];
+        self.stream += 2;
+        let body = request.map(Message::encode_to_vec).map(|message| {
+            frame(0, 1, self.stream, &[&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat())
+        });
+        [frame(HEADERS, 4, self.stream, &head.concat()), body.unwrap_or_default()].concat()
+    }
+
+    /// Waits until the node has read all that has been sent, and returns whether it has answered any call meanwhile.
+    async fn settle(&mut self) -> bool {
+        self.send(&frame(PING, 0, 0, &[0; 8])).await;
+        let mut has_answered = false;
+        loop {
+            match self.frames.recv().await.expect("the node has hung up") {
+                PING => return has_answered,
+                kind => has_answered |= kind == HEADERS,
+            }
+        }
+    }
+}
+
+fn lookup(paths: &[&str], how: Option<ConsistencyType>) -> pb::LookupRequest {
+    let (keys, read_options) =
+        (paths.iter().copied().map(key).collect(), pb::ReadOptions { consistency_type: how });
+    pb::LookupRequest {
+        project_id: "demo".into(),
+        keys,
+        read_options: Some(read_options),
+        ..Default::default()
+    }
+}
+
+/// A figure in kB from the kernel's account of the node, such as `VmRSS`, in MiB.
+fn memory(node: &NodeInfo, name: &str) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", node.pid.unwrap())).unwrap();
+    let figure = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+    figure.trim_matches(|it: char| !it.is_ascii_digit()).parse::<usize>().unwrap() >> 10
+}
+
+async fn metric(node: &NodeInfo, series: &str) -> Option<u64> {
+    let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
+    metrics.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok())
+}
+
+/// One connection may hold 128 MiB. A call that waits for its body has the task and the stream of any waiting call.
+#[tokio::test(flavor = "multi_thread")]
+async fn waiting_calls_take_no_more_memory_than_their_connection_may_hold() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let node = &running.nodes[0];
+    let (mut raw, mut calls) = (Raw::open(node).await, 0);
+    let first = raw.call(Some(&lookup(&["a"], None)));
+    raw.send(&first).await;
+    while raw.frames.recv().await != Some(HEADERS) {}
+    raw.settle().await;
+
+    let before = memory(node, "VmRSS");
+    while !raw.settle().await && calls < 65_000 {
+        let thousand = Vec::from_iter((0..1000).flat_map(|_| raw.call(None)));
+        raw.send(&thousand).await;
+        calls += 1000;
+    }
+    let grown = memory(node, "VmRSS").saturating_sub(before);
+    println!("{calls} calls take {grown} MiB");
+    assert!(grown <= 128, "{calls} calls take {grown} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_waiting_call_does_not_keep_what_was_read_together_with_it() {
+    const CALLS: usize = 6000;
+    let settings = vec!["workers=1".into(), "max_requests=40000".into()];
+    let running = Running::start(|options| options.settings = settings).await;
+    let node = &running.nodes[0];
+    // A transaction's reads wait for 4.5 s, whether or not there is a majority.
+    let transaction = Client::plain(node).begin().await.unwrap();
+    let request = lookup(&["a"], Some(ConsistencyType::Transaction(transaction)));
+    let mut raw = Raw::open(node).await;
+    let first = raw.call(Some(&lookup(&["a"], None)));
+    raw.send(&first).await;
+    while raw.frames.recv().await != Some(HEADERS) {}
+    running.demo.inject(Fault::Slow { region: node.region, ms: 3000 }).await.unwrap();
+
+    let before = memory(node, "VmRSS");
+    for _ in 0..CALLS {
+        // A frame of an unknown kind is ignored.
+        let padded = [raw.call(Some(&request)), frame(0xf0, 0, 0, &[0; 7800])].concat();
+        raw.send(&padded).await;
+    }
+    raw.settle().await;
+    let each = (memory(node, "VmHWM").saturating_sub(before) << 20) / CALLS;
+    println!("each call takes {each} bytes");
+    assert!(each < 14_000, "each call takes {each} bytes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cancelled_read_ends_the_transaction_that_it_has_begun() {
+    const CALLS: u64 = 50;
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let node = &running.nodes[0];
+    let open = async || metric(node, "quorate_open_transactions{worker=\"0\"}").await;
+    // These reads wait for seconds, and then succeed.
+    running.demo.inject(Fault::Slow { region: node.region, ms: 3000 }).await.unwrap();
+    let (mut raw, request) =
+        (Raw::open(node).await, lookup(&["a"], Some(ConsistencyType::NewTransaction(Default::default()))));
+    let calls = Vec::from_iter((0..CALLS).flat_map(|_| raw.call(Some(&request))));
+    raw.send(&calls).await;
+    raw.settle().await;
+    while open().await.unwrap_or(0) == 0 && !raw.settle().await {
+        sleep(Duration::from_millis(20)).await;
+    }
+    drop(raw);
+
+    // One that is left idle would be ended after 60 s.
+    let ended = async {
+        while open().await != Some(0) {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    timeout(PATIENCE / 2, ended).await.expect("the transactions are still open");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_that_get_no_time_do_not_keep_their_workers_ids() {
+    let running = Running::start(|options| options.settings = vec!["workers=1".into()]).await;
+    let (node, keys) = (&running.nodes[0], vec![key("?")]);
+    let client = Client::plain(node);
+    client.commit(None, &[add("a", 1)]).await.unwrap();
+    // Their calls queue up while the first block is being fetched.
+    running.demo.inject(Fault::Slow { region: node.region, ms: 3000 }).await.unwrap();
+    let request =
+        pb::AllocateIdsRequest { project_id: "hostile".into(), keys: keys.clone(), ..Default::default() };
+    let _attack =
+        waste_time(&node.endpoint, "/google.datastore.v1.Datastore/AllocateIds", |_| request.encode_to_vec());
+    sleep(Duration::from_secs(3)).await;
+    running.demo.inject(Fault::Heal).await.unwrap();
+    // The first block may take a while. It then lasts for the whole test, so no call has anything to wait for.
+    patiently(async || client.allocate(keys.clone()).await).await.unwrap();
+    for _ in 0..10 {
+        sleep(Duration::from_millis(300)).await;
+        client.allocate(keys.clone()).await.unwrap();
+    }
+}
+
+/// Half of the connections are at another worker than the one that has the transaction.
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_that_wait_for_connections_that_get_no_time_are_counted() {
+    let running =
+        Running::start(|it| (it.partitions, it.settings) = (Some(2), vec!["workers=2".into()])).await;
+    let (node, paths) = (&running.nodes[0], ["a/1", "a/2", "a/3"]);
+    let client = Client::plain(node);
+    for path in paths {
+        patiently(async || client.commit(None, &[put(path, blob(1_000_000))]).await).await.unwrap();
+    }
+    let begun = patiently(async || client.lookup_read_only(None, vec![key("a")]).await).await.unwrap();
+    let request = lookup(&paths, Some(ConsistencyType::Transaction(begun.transaction))).encode_to_vec();
+
+    let before = memory(node, "VmRSS");
+    let _attack = Vec::from_iter((0..4).map(|_| waste_time(&node.endpoint, LOOKUP, |_| request.clone())));
+    sleep(Duration::from_secs(6)).await;
+    // This is 256 MiB for unsent replies, 384 for those that wait to be passed on, and 100 for the connections.
+    let grown = memory(node, "VmHWM").saturating_sub(before);
+    println!("the node has grown by {grown} MiB");
+    assert!(grown <= 740, "the node has grown by {grown} MiB");
+}
