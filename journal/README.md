@@ -114,6 +114,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [bugs-found-by-review](bugs-found-by-review.md) | What reading found: all of it about sizes |
 | [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |
 | [suspicions-about-waiting-and-memory](suspicions-about-waiting-and-memory.md) | What became of the suspicions that reviews of the protocol and the workers left |
+| [suspicions-about-the-store](suspicions-about-the-store.md) | The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
@@ -312,3 +313,11 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [512](bug-512-the-old-node-of-a-move-is-retired-with-the-last-copy-of-a-group.md) | The old node of a move could be retired with the last copy of a group |
 | [513](bug-513-a-node-that-stands-by-never-finds-peers-that-have-moved.md) | A node that stood by never found peers that had all moved |
 | [514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md) | A node that was not copied follows a fork while it is alone |
+| [530](bug-530-a-restart-forgets-what-a-replica-lacks.md) | A restart forgets what a replica lacks |
+| [532](bug-532-a-segment-that-is-cut-short-passes-for-a-power-cut.md) | A segment that is cut short passes for a power cut |
+| [533](bug-533-two-lost-disks-take-the-proof-of-who-served.md) | Two lost disks take the proof of who served |
+| [534](bug-534-damage-hides-the-verdict-on-an-outvoted-copy.md) | Damage hides the verdict on an outvoted copy |
+| [535](bug-535-rows-that-make-no-sense-stop-the-node.md) | Rows that make no sense stop the node |
+| [536](bug-536-a-client-waits-for-ever-for-a-load-that-hangs.md) | A client waits for ever for a load that hangs |
+| [537](bug-537-a-transfer-loses-the-entries-that-were-voted-on-before-it.md) | A transfer loses the entries that were voted on before it |
+| [538](bug-538-a-small-state-reads-all-of-a-large-one.md) | A small state reads all of the large one that it replaces |

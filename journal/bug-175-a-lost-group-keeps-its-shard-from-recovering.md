@@ -13,8 +13,8 @@ and it compares its first copy with three peers before it fences, since one peer
 whatever groups are lost.
 
 **What a review found.** At a node that had recovered without the group, an `EVENTUAL` read said for good that its entities did not exist. Such a read is now sent to
-another region, and fails if none can serve it (`a_lost_group_does_not_look_empty_at_a_node_that_has_recovered_without_it`). After a restart the group can still look empty until
-the node has begun to catch up with it. A replica that has an older state goes on showing that, since it is a committed prefix and may be all that is left.
+another region, and fails if none can serve it (`a_lost_group_does_not_look_empty_at_a_node_that_has_recovered_without_it`). A restart used to forget that for a while
+([530](bug-530-a-restart-forgets-what-a-replica-lacks.md)). A replica that has an older state goes on showing that, since it is a committed prefix and may be all that is left.
 
 It also found that a move which had fenced before the other copies were damaged ended without the group, and that the old node then deleted the last readable copy. That node now keeps
 the shard while its successor lacks any group (`a_copy_is_kept_while_its_successor_lacks_a_group`, and the script `damage/the_old_node_keeps_what_a_move_has_left_behind`). The group is refused

@@ -5,7 +5,7 @@
 **The cause.** A gap was noticed only if a later frame existed.
 
 **The fix.** A frame is written only once durable segments exist for all of it and for the beginning of the next frame. Opening takes it for damage if no segment holds the place where the log would go on.
-A last segment that is cut short or zeroed still looks like a torn write, and counts as an old disk.
+A last segment that was cut short went unnoticed until [532](bug-532-a-segment-that-is-cut-short-passes-for-a-power-cut.md) was fixed.
 
 **The test.** `a_log_that_has_lost_its_newest_segments_is_damage`.
 

@@ -9,7 +9,7 @@ node's old disk, or on the predecessor that it had named. That disk lacked the l
 
 **How it was fixed.** Replicas already tell each other which holder of each region was last in good standing. A disk now counts as a copy, and can be vouched
 for, only if it is that node's. A node that is moving in names such a holder as its predecessor once it hears of it, so the recovery finds the votes.
-The proof is missing only while every node that has heard of that holder's service, the holder included, is lost or out of reach.
+Since [533](bug-533-two-lost-disks-take-the-proof-of-who-served.md), three peers know of a holder before it votes.
 
 The simulated map used to have the displaced node write its own disk off. It now has it take the replica back by a rebuild, as the real map does, unless the rival is dead.
 

@@ -55,8 +55,8 @@ would have been cheaper, but would pass what is already garbage on the sender's 
 | Rows not looked into (as in the first table) | 7.9 to 8.4 s | 8.5 to 8.8 s |
 | Every row decoded | 9.0 to 9.9 s | 9.3 to 10.6 s |
 
-Each row is judged alone. Rows that decode but contradict each other, such as an index row without its entity, still stop the node that
-reads them. And if every peer's copy is garbage, the group stays stale, or its shard in recovery, with a warning in the log.
+Each row is judged alone. Rows that decode but contradict each other, such as an index row without its entity, stopped the node that
+read them, until [bug 535](bug-535-rows-that-make-no-sense-stop-the-node.md) was fixed. And if every peer's copy is garbage, the group stays stale, or its shard in recovery, with a warning in the log.
 
 `crates/quorate/tests/cluster/recovery.rs` has wiped, old, flipped and full disks under load. Once, by hand, under
 `quorate bench mail --writes 400 --users 50000 --seconds 150`: two regions wiped, then two others, an older folder with its

@@ -384,6 +384,10 @@ pub struct Saved {
     pub unsettled: Vec<(GroupId, Slot)>,
     /// The groups that this replica does not serve, each with the reason.
     pub stopped: Vec<(GroupId, Stop)>,
+    /// The groups whose copies are damaged.
+    pub damaged: Vec<GroupId>,
+    /// The groups whose acceptor states have a [`decided`](AcceptorState::decided).
+    pub left_behind: Vec<GroupId>,
 }
 
 impl Saved {

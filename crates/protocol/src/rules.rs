@@ -59,6 +59,8 @@ rules! {
     FreshnessCounter,
     /// Recovery needs three replicas in good standing, or all four.
     ThreeGoodOrAllFour,
+    /// A node that takes a replica from another votes only once its counted peers have saved that.
+    PeersKnowWhoServes,
     /// Recovery refuses if three disks are blank.
     RefuseThreeBlank,
     /// A disk that the freshness counter has proved to be old counts as a blank one for that refusal.

@@ -29,6 +29,8 @@ pub struct Group {
     pub installed: Slot,
     /// Whether the rows cannot be read. Here too they stay right for the oracle, but no job is given them.
     pub is_damaged: bool,
+    /// The last slot that was executed before the rows were found damaged.
+    executed: Slot,
     /// A running hash of all the entries up to the head.
     log_digest: u64,
     /// The last entries up to the head, each with the digest and the log's digest before it.
@@ -97,6 +99,8 @@ pub enum Change {
     Install(GroupId, Rows, Head, Mistake, u64),
     /// The disk finds that it cannot read some of the group's rows.
     Damage(GroupId),
+    /// It can read them again, and has executed the entries that the group had passed over.
+    Mend(GroupId),
 }
 
 /// All that is on a disk at one moment.
@@ -148,7 +152,20 @@ impl Image {
                 group.passing = None;
                 group.log.clear();
             }
-            Change::Damage(group) => self.groups.entry(*group).or_default().is_damaged = true,
+            Change::Damage(group) => {
+                let group = self.groups.entry(*group).or_default();
+                if !std::mem::replace(&mut group.is_damaged, true) {
+                    group.executed = group.head.applied;
+                }
+            }
+            Change::Mend(group) => {
+                let group = self.groups.entry(*group).or_default();
+                group.is_damaged = false;
+                // The log has no digests of the entries that were passed over, as if the state had been installed.
+                if group.executed < group.head.applied {
+                    group.installed = group.head.applied;
+                }
+            }
         }
         outcomes
     }
@@ -205,7 +222,11 @@ impl Image {
 
     pub fn saved(&self, counter: &Trail) -> Saved {
         let unsettled = |(id, group): (&GroupId, &Group)| Some((*id, group.undecided().next_back()?.slot));
+        let those =
+            |is: fn(&Group) -> bool| self.groups.iter().filter(|it| is(it.1)).map(|it| *it.0).collect();
         Saved {
+            damaged: those(|group| group.is_damaged),
+            left_behind: those(|group| group.acceptor.decided.is_some()),
             stamp: self.stamp,
             counter: counter.last(),
             is_old: counter.proves_old(self.stamp),

@@ -1,5 +1,7 @@
 //! What can go wrong, sorted by what the caller should do about it.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use rocksdb::ErrorKind;
 
 pub type Result<T> = std::result::Result<T, Error>;
@@ -77,8 +79,16 @@ impl From<postcard::Error> for Error {
     }
 }
 
+/// Rows that make no sense cost only their group. A read of them goes to another region, and an apply marks the group. That
+/// mark is not final, since all five copies may share a bug that a later release gets past.
 impl From<quorate_entity::Corrupt> for Error {
     fn from(error: quorate_entity::Corrupt) -> Error {
-        Error::Unreadable(error.to_string())
+        // A client can make this happen as often as it likes.
+        static TIMES: AtomicU64 = AtomicU64::new(0);
+        let times = TIMES.fetch_add(1, Relaxed) + 1;
+        if times.is_power_of_two() {
+            tracing::error!(%error, times, "a group's rows make no sense; `quorate verify` compares its copies");
+        }
+        Error::GroupDamaged(error.to_string())
     }
 }

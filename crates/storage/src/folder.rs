@@ -186,7 +186,8 @@ pub(crate) fn read_through(file: &mut File) -> io::Result<u64> {
 
 fn bytes_in(folder: &Path) -> u64 {
     let files = fs::read_dir(folder).into_iter().flatten().flatten();
-    files.flat_map(|file| file.metadata()).map(|file| file.len()).sum()
+    // A segment of the vote log may be sparse.
+    files.flat_map(|file| file.metadata()).map(|file| file.len().min(file.blocks() * 512)).sum()
 }
 
 fn remove_if_present(folder: &Path) -> io::Result<()> {

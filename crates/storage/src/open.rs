@@ -173,5 +173,7 @@ fn saved(memory: &Memory) -> Saved {
         replicas: metadata.replicas.clone().into_iter().collect(),
         unsettled,
         stopped: metadata.stopped.clone().into_iter().collect(),
+        damaged: metadata.damaged.keys().copied().collect(),
+        left_behind: metadata.left_behind.iter().copied().collect(),
     }
 }

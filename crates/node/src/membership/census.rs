@@ -20,6 +20,8 @@ impl Membership {
     pub(super) async fn holdings(&self) -> Option<Holdings> {
         let shards = self.node.config.cluster.shards;
         let held = move |driver: &Driver| -> Vec<_> {
+            // The host would hear of the newest marks only within a second.
+            driver.report_damage();
             let of = |host: &Host, shard| Some((shard, host.replica(shard)?, host.table(shard)?));
             driver.look(|host, _| (0..shards).filter_map(|shard| of(host, Shard(shard))).collect())
         };

@@ -70,7 +70,8 @@ impl Account {
     /// Whether this copy has been outvoted, and the other shares its mistake. No digest need differ from that other's, since
     /// the right copies may be gone. Script: divergence/a_copy_of_an_outvoted_copy_stops_too
     pub(super) fn condemns(&self, other: &History) -> bool {
-        matches!(self.stop, Some(Stop::Outvoted(slot, _)) if self.history.agrees_from(other, slot))
+        matches!(self.stop, Some(Stop::Outvoted(slot, digest))
+            if other.after(slot) == Some(digest) || self.history.agrees_from(other, slot))
     }
 }
 
@@ -132,10 +133,13 @@ impl Accounts {
     pub fn refute(&self, copy: &History) -> Option<Slot> {
         self.outvote(copy).or_else(|| {
             self.all().find_map(|(_, Account { history, stop })| {
-                let wrong_from = match stop {
+                let wrong_from = match *stop {
+                    Some(Stop::Outvoted(slot, digest)) if copy.after(slot) == Some(digest) => {
+                        return Some(slot);
+                    }
                     // A verdict speaks only of the copy that it was passed on, which the replica may no longer hold.
                     // Script: divergence/a_verdict_does_not_outlive_its_copy
-                    &Some(Stop::Outvoted(slot, digest))
+                    Some(Stop::Outvoted(slot, digest))
                         if history.installed < slot && history.after(slot).is_none_or(|it| it == digest) =>
                     {
                         slot

@@ -296,7 +296,10 @@ impl Env {
     }
 
     pub fn on_history_read(&mut self, replica: &Replica, group: GroupId, purpose: Purpose, history: History) {
-        let account = Account { history, stop: self.disputes.stop(group) };
+        // Damage does not hide a verdict, which may be all that is left to speak against a copy of this one.
+        // Script: divergence/a_verdict_outlasts_damage_to_the_outvoted_copy
+        let verdict = self.disputes.ruling(group).filter(|stop| matches!(stop, Stop::Outvoted(..)));
+        let account = Account { history, stop: verdict.or(self.disputes.stop(group)) };
         match purpose {
             Purpose::Ask { token } => {
                 for peer in replica.peers() {

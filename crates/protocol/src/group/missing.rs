@@ -123,6 +123,11 @@ impl Group {
     /// it first records that they are decided. No leader can then fill them with anything else on its word.
     /// Scripts: damage/a_lost_group_holds_up_no_recovery, damage/a_move_keeps_the_last_readable_copy
     pub(super) fn review_stranding(&mut self, cx: &mut Cx) {
+        if self.state.acceptor.decided.take_if(|it| it.head.applied <= self.state.head.applied).is_some() {
+            // The head stands in for the votes again, and reaches the disk before this does.
+            cx.replica.left_behind.remove(&self.id);
+            self.save_acceptor_state(cx);
+        }
         let Some(missing) = self.catch_up.missing.as_ref().filter(|_| self.catch_up.is_stranded()) else {
             cx.env.backlog.stranded.remove(&self.id);
             // A repair that finds no state far enough on holds its entries back, so it would keep its place for ever too.
@@ -138,6 +143,7 @@ impl Group {
             if furthest.head.applied > self.decided().applied && !Rule::MissingSlotsStayDecided.is_off() {
                 cx.env.count(Event::LeftMissing);
                 self.state.acceptor.decided = Some(furthest);
+                cx.replica.left_behind.insert(self.id);
                 self.state.acceptor.highest = self.state.acceptor.highest.max(furthest.head.applied);
                 self.save_acceptor_state(cx);
             }

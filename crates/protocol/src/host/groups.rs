@@ -1,6 +1,7 @@
 //! Brings groups into memory when something happens in them, and lets them go when it is over.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -51,6 +52,8 @@ struct Loading {
     mark: Slot,
     /// The size of the peers' messages that have been kept.
     bytes: usize,
+    /// When the first of the clients that wait arrived.
+    awaited_since: Option<Instant>,
 }
 
 impl Loading {
@@ -67,6 +70,9 @@ impl Loading {
             }
             self.bytes += bytes;
             *bytes_in_all += bytes;
+        }
+        if matches!(input, Input::Read(..) | Input::Commit(..)) {
+            self.awaited_since.get_or_insert(env.now);
         }
         // A group is polled anyway once it has been loaded.
         if !matches!(input, Input::Poll) {
@@ -152,7 +158,13 @@ impl Groups {
 impl Host {
     /// Whether the group only looks empty here, because no peer has been able to send it. That may never change.
     pub fn lacks(&self, id: GroupId) -> bool {
-        self.groups.busy.get(&id).is_some_and(|busy| busy.group.lacks_everything())
+        match self.groups.busy.get(&id) {
+            Some(busy) => busy.group.lacks_everything(),
+            None => self
+                .replicas
+                .get(id.shard(self.env.settings.shards))
+                .is_some_and(|it| it.left_behind.contains(&id)),
+        }
     }
 
     /// Hands an input to a group, which is first woken or loaded if need be. If the group is marked as stale,
@@ -227,7 +239,7 @@ impl Host {
     pub(super) fn on_loaded(&mut self, id: GroupId, stored: Stored) {
         self.env.count(Event::Loaded);
         self.env.note_loaded(id, stored.head.applied);
-        let Loading { mut inputs, mark, bytes } =
+        let Loading { mut inputs, mark, bytes, .. } =
             self.groups.loading.remove(&id).expect("only a loading group is loaded");
         self.groups.loading_bytes -= bytes;
         let replica =
@@ -259,9 +271,12 @@ impl Host {
     }
 
     /// Sends the clients of groups that are being loaded to another region. That is safe, because nothing has
-    /// been done for them yet.
-    pub(super) fn redirect_loading(&mut self) {
-        for Loading { inputs, .. } in self.groups.loading.values_mut() {
+    /// been done for them yet. It spares the groups in which no client has waited for `patience`.
+    pub(super) fn redirect_loading(&mut self, patience: Duration) {
+        for Loading { inputs, awaited_since, .. } in self.groups.loading.values_mut() {
+            if awaited_since.take_if(|since| self.env.now.since(*since) >= patience).is_none() {
+                continue;
+            }
             inputs.retain(|input| {
                 let Some(ticket) = input.ticket() else { return true };
                 self.env.count(Event::Elsewhere);

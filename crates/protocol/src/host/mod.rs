@@ -114,6 +114,14 @@ impl Host {
         for _ in 0..host.env.disputes.differing().filter(|it| matches!(it.1, Stop::Unrepeatable(_))).count() {
             host.env.count(Event::GroupStopped);
         }
+        // Nothing may take this node for a whole copy in the time that it would need to find these again.
+        // Script: damage/a_restart_does_not_forget_what_a_replica_lacks
+        for group in saved.left_behind {
+            let replica = host.replicas.get_mut(group.shard(host.env.settings.shards));
+            replica.into_iter().for_each(|replica| _ = replica.left_behind.insert(group));
+            host.enter(group, Input::Poll);
+        }
+        saved.damaged.into_iter().for_each(|group| host.damaged(now, group));
         for (group, _) in saved.unsettled {
             host.enter(group, Input::Poll);
         }
@@ -393,7 +401,10 @@ impl Host {
         }
         self.env.review_links();
         if self.env.is_disk_hung() || self.env.gives_way_to_peers() {
-            self.redirect_loading();
+            self.redirect_loading(Duration::ZERO);
+        } else if self.housekeeping_due <= now {
+            // Script: health/a_client_does_not_wait_for_ever_for_a_load_that_hangs
+            self.redirect_loading(self.env.settings.request_timeout / 2);
         }
         // A ruling that is due comes before any answer that the groups would give now.
         // Script: divergence/a_ruling_comes_before_the_answers_of_its_tick

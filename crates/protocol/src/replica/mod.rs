@@ -79,6 +79,8 @@ pub(crate) struct Replica {
     pub heard_news: bool,
     /// Stale groups that are not in memory, and the slot that each is known to have reached.
     pub marks: Marks,
+    /// The groups that a recovery has ended without, and that have not been fetched since.
+    pub left_behind: BTreeSet<GroupId>,
     /// Until the marks are gone, the catch-up window is at least this wide for them, whatever the setting.
     pub least_window: usize,
     /// What peers hold of some groups, still to be merged into this replica's own.
@@ -122,6 +124,7 @@ impl Replica {
             checkpoint: None,
             heard_news: false,
             marks: Marks::default(),
+            left_behind: BTreeSet::new(),
             least_window: 0,
             copies: VecDeque::new(),
             barriers: VecDeque::new(),
@@ -253,6 +256,7 @@ impl Replica {
     fn confirm_record(&self, env: &mut Env, peer: NodeId, token: u64) {
         let grants = self.grants(env, env.now);
         let recorded = Message::Shard(self.shard, ShardMessage::Recorded { token, grants });
+        env.writer.flush(env.now);
         env.writer.after_sync(AfterSync::Send(Lane::Stream, peer, recorded));
     }
 
@@ -438,8 +442,8 @@ impl Replica {
         let &Replica { table, served, salvage, saved_cursors: cursors, .. } = self;
         let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank());
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
-        if let Some(holder) = self.recovery.as_ref().and_then(Recovery::ends_as) {
-            record.status = ReplicaStatus::Good;
+        if let Some((holder, status)) = self.recovery.as_ref().and_then(Recovery::ends_as) {
+            record.status = status;
             record.served[holder.node.region.index()] = Some(holder);
             return Record::Replica(self.shard, record.into());
         }
@@ -506,7 +510,7 @@ impl Replica {
 
     fn has_damage(&self, env: &Env) -> bool {
         let (first, last) = self.shard.bounds(env.settings.shards);
-        env.disputes.has_damage(first..=last) || self.stranded_groups(env) > 0
+        env.disputes.has_damage(first..=last) || !self.left_behind.is_empty() || self.stranded_groups(env) > 0
     }
 
     /// Tells the peers if the replica has come to lack a group, or no longer does.

@@ -17,7 +17,7 @@ use crate::rules::Rule;
 use crate::writer::AfterSync;
 use crate::{
     Claim, Consent, Grants, Holder, Incarnation, Instant, LONGEST_LEASE, MAJORITY, NodeId, REGIONS, RegionId,
-    ReplicaStatus, Scope, Seq, ShardMessage,
+    ReplicaStatus, Scope, Seq, ShardMessage, Table,
 };
 
 /// A peer that holds an attempt up for this long is passed over, if another can take its place. A new attempt lists every
@@ -65,6 +65,10 @@ enum Step {
     Copying {
         until: Instant,
     },
+    /// Waits for the disk to say that it is the replica's, in place of another node's.
+    Settling,
+    /// Waits for the counted peers to save that.
+    Introducing,
     /// Waits for the disk to say that it is in good standing.
     Ending,
     /// The replica has bidden farewell, and this process takes no further step.
@@ -95,12 +99,17 @@ impl Recovery {
     }
 
     pub fn is_ending(&self) -> bool {
-        self.step == Step::Ending
+        matches!(self.step, Step::Settling | Step::Ending)
     }
 
-    /// The holder that the replica is about to be in good standing as.
-    pub fn ends_as(&self) -> Option<Holder> {
-        self.drawn.filter(|_| self.is_ending())
+    /// The holder whose every vote the disk is about to have, and the status that it gets with that.
+    pub fn ends_as(&self) -> Option<(Holder, ReplicaStatus)> {
+        let status = if self.step == Step::Settling {
+            ReplicaStatus::Recovering { blank: false }
+        } else {
+            ReplicaStatus::Good
+        };
+        Some((self.drawn.filter(|_| self.is_ending())?, status))
     }
 
     fn is_about_to_displace(&self, replica: &Replica, me: NodeId) -> bool {
@@ -256,7 +265,9 @@ impl Replica {
                 (recovery.counted, recovery.drawn) = (witnesses, self.table[env.me.region.index()]);
                 recovery.step = Step::TakingBack;
             }
-            Step::TakingBack if recovery.counted.iter().all(|peer| peer.recorded.is_some()) => {
+            Step::TakingBack | Step::Introducing
+                if recovery.counted.iter().all(|peer| peer.recorded.is_some()) =>
+            {
                 recovery.step = Step::Ending
             }
             Step::Gathering if !recovery.warm => self.begin_warming(env, recovery),
@@ -274,13 +285,28 @@ impl Replica {
                 recovery.step = Step::Copying { until: recovery.old_leases_end(env.now) };
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
-                recovery.step = Step::Ending;
+                recovery.step =
+                    if self.is_new_to_peers(env, recovery) { Step::Settling } else { Step::Ending };
                 if let Some(name) = recovery.salvage {
                     self.complete_salvage(name);
                 }
             }
             _ => {}
         }
+    }
+
+    /// Whether a counted peer may take another node for the last to have served. It must learn better before this one votes.
+    /// If only the voters knew, two lost disks could take the proof that the other node's disk lacks a write. A salvage
+    /// leaves every other disk out anyway. Script: recovery/a_holder_serves_only_once_three_peers_know_it
+    fn is_new_to_peers(&self, env: &Env, recovery: &Recovery) -> bool {
+        let names_another = |served: &Table| served[env.me.region.index()].is_none_or(|it| it.node != env.me);
+        let is_new = |peer: &Counted| {
+            names_another(&self.served)
+                || self.claim_of(peer).is_none_or(|claim| names_another(&claim.served))
+        };
+        recovery.salvage.is_none()
+            && recovery.counted.iter().any(is_new)
+            && !Rule::PeersKnowWhoServes.is_off()
     }
 
     /// Whether one of these witnesses has held an attempt up, and an ordinary recovery can do without it.
@@ -417,7 +443,11 @@ impl Replica {
         for peer in &mut recovery.counted {
             let others = good.iter().filter(|&&node| node != peer.node);
             let owed = match recovery.inventories.iter().find(|pull| pull.peer == peer.node) {
-                _ if recovery.step == Step::Recording && peer.recorded.is_none() => Some(recovery.token),
+                _ if matches!(recovery.step, Step::Recording | Step::Introducing)
+                    && peer.recorded.is_none() =>
+                {
+                    Some(recovery.token)
+                }
                 // An attempt that counts all four waits until each is its region's holder.
                 _ if !peer.good
                     && !peer.is_predecessor
@@ -454,8 +484,20 @@ impl Replica {
     }
 
     /// Ends the recovery. The record of good standing is durable now, and with it everything that was copied.
+    /// After [`Step::Settling`], the replica is instead like one that has been rebooted before its first vote.
     pub fn reinstate(&mut self, env: &mut Env, token: u64) {
-        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.token == token) {
+        if let Some(recovery) =
+            self.recovery.as_mut().filter(|it| it.token == token && it.step == Step::Settling)
+        {
+            (self.served[env.me.region.index()], recovery.step) = (recovery.drawn, Step::Introducing);
+            recovery.counted.iter_mut().for_each(|peer| peer.recorded = None);
+            let counted = recovery.counted.clone();
+            (self.has_lost_writes, self.has_been_doubled) = (false, false);
+            self.stand(env, ReplicaStatus::Recovering { blank: false }, None);
+            for peer in counted {
+                self.tell(env, peer.node, ShardMessage::Record { token, salvage: None });
+            }
+        } else if let Some(recovery) = self.recovery.take_if(|recovery| recovery.token == token) {
             self.served[env.me.region.index()] = recovery.drawn;
             env.count(Event::Recovered);
             self.has_been_doubled = false;
@@ -480,7 +522,8 @@ impl Replica {
                 "the holder of another replica, or the node that is to take that replica from it".into()
             }
             Step::Copying { .. } => "a copy of its peers' votes, and old leases to run out".into(),
-            Step::Ending => "its disk".into(),
+            Step::Introducing => "its peers to record that it has the replica".into(),
+            Step::Settling | Step::Ending => "its disk".into(),
         })
     }
 }

@@ -9,6 +9,7 @@ mod bench;
 mod client;
 mod copies;
 mod creation;
+mod decay;
 mod demo;
 mod disks;
 mod divergence;

@@ -12,6 +12,7 @@ use std::panic::{self, AssertUnwindSafe};
 
 use quorate_protocol::{REGIONS, RegionId, Shard};
 
+use self::draw::Draw;
 use self::episode::Episode;
 pub use self::plan::Plan;
 use self::users::Users;
@@ -108,6 +109,23 @@ impl Plan {
                 Fault::Damage(!spared, random.u8(..self.groups)),
             ];
             all.insert(random.u64(..=self.length), faults);
+        }
+        // Half of the errors pass, before, during or after a repair. A crash may bring the mark back.
+        for (at, faults) in all.clone() {
+            for fault in faults {
+                if let Fault::Damage(nodes, group) = fault
+                    && random.bool()
+                {
+                    let nodes = nodes.iter().filter(|_| random.u8(..4) > 0).collect();
+                    let mended = at + random.u64(1..3_000_000);
+                    all.entry(mended).or_default().push(Fault::Mend(nodes, group));
+                    if random.u8(..4) == 0 {
+                        let nodes = nodes & Nodes::of_regions(random.regions());
+                        let again = [Fault::Crash(nodes), Fault::Start(nodes), Fault::Damage(nodes, group)];
+                        all.entry(mended + random.u64(1..1_000_000)).or_default().extend(again);
+                    }
+                }
+            }
         }
         all
     }

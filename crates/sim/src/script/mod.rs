@@ -77,6 +77,8 @@ pub enum Command {
     Status(Nodes),
     /// Whether each node's copy of the group is right, whether it serves it, and what it has kept aside.
     Copies(Nodes),
+    /// Whether each node would answer a snapshot read of the group, and says that it has all of the shard's groups.
+    Offers(Nodes),
     /// The regions that have confirmed to this node that they follow the last order.
     Confirmed(Node),
     /// How often these paths have been taken.
@@ -240,6 +242,7 @@ impl Stage {
             Command::Roles => return Ok(self.roles()),
             Command::Status(nodes) => return Ok(nodes.iter().filter_map(|node| self.status(node)).collect()),
             Command::Copies(nodes) => return Ok(nodes.iter().map(|node| self.copy(node)).collect()),
+            Command::Offers(nodes) => return Ok(nodes.iter().filter_map(|node| self.offer(node)).collect()),
             Command::Confirmed(node) => {
                 let order = self.world.host(node).zip(self.world.last_order);
                 let confirmed = order.and_then(|(host, number)| host.overruled(self.group, number));
@@ -397,6 +400,15 @@ impl Stage {
             kept.map(|mistake| format!(", has kept a {} copy aside", quality(mistake))).collect();
         let state = if copy.is_damaged { "unreadable" } else { quality(copy.mistake) };
         format!("{node}: {state} at slot {}{stop}{kept}\n", copy.head.applied.0)
+    }
+
+    fn offer(&self, node: Node) -> Option<String> {
+        let host = self.world.host(node)?;
+        let is_refused = host.stop(self.group).is_some() || host.lacks(self.group);
+        let group = if is_refused { "refuses" } else { "shows" };
+        let shard =
+            if host.replica(self.world.shard_of(self.group))?.has_damage { "not whole" } else { "whole" };
+        Some(format!("{node} {group} the group, and is {shard}\n"))
     }
 
     fn status(&self, node: Node) -> Option<String> {

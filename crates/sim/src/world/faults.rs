@@ -71,6 +71,8 @@ pub enum Fault {
     Glitch(Nodes),
     /// Each of these nodes finds a bad block among the rows of the group with that number, if it has any.
     Damage(Nodes, u8),
+    /// Each of these nodes can read its damaged copy of that group again.
+    Mend(Nodes, u8),
     /// A flipped bit makes this node vote for a no-op in that slot of the first group, at the ballot that it has promised.
     Misvote(Node, u64),
     /// An operator chooses this node's copy of the group with that number.
@@ -248,6 +250,15 @@ impl World {
                     if self.disk(node).applied(group) > Slot(0) {
                         self.oracle.damaged.insert(group);
                         self.machine(node).drive.change(Change::Damage(group));
+                    }
+                }
+            }
+            Fault::Mend(nodes, group) => {
+                let group = names::group(group);
+                for node in (nodes & self.awake()).iter() {
+                    if self.disk(node).is_damaged(group) {
+                        self.count("run: a damaged copy could be read again");
+                        self.machine(node).drive.change(Change::Mend(group));
                     }
                 }
             }

@@ -19,6 +19,8 @@ pub struct Placement {
     /// The latest incarnation that has been in good standing, and its node.
     incarnation: Incarnation,
     last_holder: Node,
+    /// That holder, while it waits for its peers to save that it has the replica.
+    introduced: Option<Holder>,
     /// Whether that node still has the disk that it had.
     intact: bool,
     /// The replica is moving away from its last holder, and nothing else has happened to either node's disk.
@@ -39,6 +41,7 @@ impl Placement {
             mandate: Mandate::Resume,
             incarnation,
             last_holder: node,
+            introduced: None,
             intact: true,
             handing_over: false,
             heirs: Nodes::default(),
@@ -299,6 +302,25 @@ impl World {
                 if let Some(holder) =
                     record.table[node.region().index()].filter(|holder| holder.node == node.id())
                 {
+                    let is_new = self.became_holder(*shard, node, holder.incarnation);
+                    let placement = self.placement(*shard, node.region());
+                    if placement.introduced.take_if(|it| *it == holder).is_some() || is_new {
+                        self.cues.push((Cue::Recovers, node, None));
+                    }
+                }
+            }
+            // A node that takes a replica from another counts as its disk a moment before it is in good standing.
+            Record::Replica(shard, record)
+                if record.status == (ReplicaStatus::Recovering { blank: false }) =>
+            {
+                let placement = self.placement(*shard, node.region());
+                if let Some(holder) = record.served[node.region().index()]
+                    && holder.node == node.id()
+                    && record.table[node.region().index()] == Some(holder)
+                    && holder.incarnation > placement.incarnation
+                    && node != placement.last_holder
+                {
+                    placement.introduced = Some(holder);
                     self.became_holder(*shard, node, holder.incarnation);
                 }
             }
@@ -310,15 +332,16 @@ impl World {
         }
     }
 
-    fn became_holder(&mut self, shard: Shard, node: Node, incarnation: Incarnation) {
+    fn became_holder(&mut self, shard: Shard, node: Node, incarnation: Incarnation) -> bool {
         let placement = self.placement(shard, node.region());
         let (new, old) = ((incarnation, node), (placement.incarnation, placement.last_holder));
-        if new > old || (new == old && !placement.intact) {
+        let is_new = new > old || (new == old && !placement.intact);
+        if is_new {
             (placement.incarnation, placement.last_holder, placement.intact) = (incarnation, node, true);
             placement.handing_over &= placement.mapped != node;
-            self.cues.push((Cue::Recovers, node, None));
             self.check_shard(shard);
         }
+        is_new
     }
 
     /// Whether every decided entry, and every leader's ballot, is on at least one disk that counts.

@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 
 use quorate_protocol::{
-    Ballot, Batch, GroupId, GroupMessage, Head, Items, Job, Message, Record, ShardMessage, Slot, Stamp, Vote,
+    Ballot, Batch, GroupId, GroupMessage, Head, Host, Items, Job, Message, Record, ShardMessage, Slot, Stamp,
+    Vote,
 };
 
 use super::{Cue, Local, World};
@@ -173,15 +174,21 @@ impl World {
                     self.changed(node, group, asked);
                     self.cues.push((Cue::Installs, node, Some(group)));
                 }
-                Change::Batch(_) | Change::Damage(_) => unreachable!("no job makes such a change"),
+                Change::Batch(_) | Change::Damage(_) | Change::Mend(_) => {
+                    unreachable!("no job makes such a change")
+                }
             }
         }
         self.schedule(node, self.setup.pace.job, Local::Done(Box::new(done)));
     }
 
-    /// Each process tells its host which groups its disk holds damaged copies of.
+    /// Each process tells its host which groups its disk holds damaged copies of, and which it no longer does.
     pub(super) fn report_damage(&mut self) {
         for node in self.awake().iter() {
+            let reported = self.host(node).into_iter().flat_map(Host::damaged_groups);
+            for group in Vec::from_iter(reported.filter(|&group| !self.disk(node).is_damaged(group))) {
+                self.call(node, |host, now| host.mended(now, group));
+            }
             let damaged = self.disk(node).groups.iter().filter(|(_, copy)| copy.is_damaged);
             for group in Vec::from_iter(damaged.map(|(&group, _)| group)) {
                 self.call(node, |host, now| host.damaged(now, group));

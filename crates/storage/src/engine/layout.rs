@@ -13,6 +13,7 @@
 //! | `meta`    | `vote/`, group, slot       | `LoggedVote`, if the slot was undecided at the cut     |
 //! | `meta`    | `staged/`, group           | whether the rows in the spare generation are spoiled   |
 //! | `meta`    | `damaged/`, group          | `Damage`: the mark that hides the group's record       |
+//! | `meta`    | `left/`, group             | nothing: the group's acceptor state has a `decided`    |
 //! | `meta`    | `stopped/`, group          | `Stop`: why the group is not served                    |
 //! | `meta`    | `node/catalog`             | `Catalog`: the declared indexes                        |
 //! | `meta`    | `node/sweep`               | which of those are built                               |
@@ -44,6 +45,7 @@ pub const REPLICA: &[u8] = b"replica/";
 pub const VOTE: &[u8] = b"vote/";
 pub const STAGED: &[u8] = b"staged/";
 pub const DAMAGED: &[u8] = b"damaged/";
+pub const LEFT_BEHIND: &[u8] = b"left/";
 pub const LOCAL: &[u8] = b"node/local/";
 pub const STOPPED: &[u8] = b"stopped/";
 
@@ -184,6 +186,10 @@ pub fn staged_key(group: GroupId) -> Vec<u8> {
 
 pub fn damaged_key(group: GroupId) -> Vec<u8> {
     [DAMAGED, &group.0].concat()
+}
+
+pub fn left_behind_key(group: GroupId) -> Vec<u8> {
+    [LEFT_BEHIND, &group.0].concat()
 }
 
 pub fn stopped_key(group: GroupId) -> Vec<u8> {

@@ -65,6 +65,10 @@ impl Memory {
             &Logged::AcceptorState(group, state) => {
                 self.metadata.drop_votes_after(group, state.highest);
                 self.active.touch(self.shard_of(group), group).acceptor_state = Some(state);
+                match state.decided {
+                    Some(_) => self.metadata.left_behind.insert(group),
+                    None => self.metadata.left_behind.remove(&group),
+                };
                 if let Some(mut cached) = self.cache.peek_mut(&group) {
                     cached.acceptor_state = Some(state);
                 }
@@ -101,6 +105,7 @@ impl Memory {
         self.metadata.replicas.remove(&shard);
         self.metadata.votes.retain(|group, _| !is_gone(group));
         self.metadata.damaged.retain(|group, _| !is_gone(group));
+        self.metadata.left_behind.retain(|group| !is_gone(group));
         self.metadata.staged.retain(|group, _| !is_gone(group));
         self.active.shards.insert(shard, ShardChanges { is_cleared: true, ..ShardChanges::default() });
         self.cache.retain(|group, _| !is_gone(group));

@@ -43,6 +43,8 @@ impl Maintenance {
         let is_sound = || mark::count(&self.parts) == 0 && self.parts.mended.lock().is_empty();
         let may_expire = || self.opened.elapsed() > most_age && is_sound();
         Ok(self.parts.log.segments.take_oldest(spared, |oldest, total_bytes| {
+            // If the log has filled only just now, the segments that must be spared have not been looked for.
+            let total_bytes = if is_full { total_bytes } else { 0 };
             match oldest.end > needed_from {
                 true => total_bytes > most_bytes + most_bytes.max(MIN_TRANSFER_BYTES),
                 false => total_bytes > most_bytes || (oldest.age() > most_age && may_expire()),

@@ -1,6 +1,6 @@
 //! The small things that a partition always has in memory, and that each checkpoint saves in the `meta` family.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use quorate_protocol::{GroupId, Partition, ReplicaRecord, Shard, Slot, Stamp, Stop, Vote};
@@ -52,6 +52,8 @@ pub struct Metadata {
     /// The groups whose spare generation has rows.
     pub staged: BTreeMap<GroupId, Staging>,
     pub damaged: BTreeMap<GroupId, Damage>,
+    /// The groups that a recovery has ended without. A start could not find their acceptor states among all others.
+    pub left_behind: BTreeSet<GroupId>,
     /// What belongs to the whole node, by its key. Only the first partition has any.
     pub node_values: BTreeMap<Bytes, Bytes>,
 }
@@ -130,6 +132,9 @@ impl SavedMetadata {
             } else if let Some(rest) = key.strip_prefix(layout::DAMAGED) {
                 let (partition, group) = of_group(rest)?;
                 all[partition].damaged.insert(group, postcard::from_bytes(value)?);
+            } else if let Some(rest) = key.strip_prefix(layout::LEFT_BEHIND) {
+                let (partition, group) = of_group(rest)?;
+                all[partition].left_behind.insert(group);
             } else if key.starts_with(layout::NODE) {
                 all[0].node_values.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
             } else {
@@ -165,6 +170,7 @@ impl SavedMetadata {
                 save(layout::staged_key(group), &layout::encode(&staging.is_spoiled));
             }
             metadata.damaged.iter().for_each(|(&id, it)| save(layout::damaged_key(id), &layout::encode(it)));
+            metadata.left_behind.iter().for_each(|&id| save(layout::left_behind_key(id), &[]));
             metadata.node_values.iter().for_each(|(key, value)| save(key.to_vec(), value));
         }
         before.into_keys().for_each(|key| batch.delete(key));

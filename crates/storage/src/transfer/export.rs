@@ -33,7 +33,7 @@ struct Export {
     group: GroupId,
     /// `None` once the last page has been sent.
     view: Option<View>,
-    /// Where the log was when the transfer began.
+    /// Where the log was when the transfer began, or the place of the group's first vote that was undecided then.
     began_at: u64,
     idle_rounds: u32,
 }
@@ -45,7 +45,12 @@ pub struct Exports(Mutex<HashMap<u64, Export>>);
 impl Exports {
     /// The first page of a group, or the one that a bookmark names. `None` if that transfer has expired.
     pub fn page(&self, parts: &Parts, group: GroupId, from: Option<&Bytes>) -> Result<Option<Page>> {
-        let position = parts.log.synced();
+        // The entries that are applied next may be in the log already, as votes. A restored vote has no position.
+        let position = {
+            let (synced, memory) = (parts.log.synced(), parts.memory_of(group));
+            let votes = memory.metadata.votes.get(&group).into_iter().flatten();
+            votes.map(|vote| vote.position.0).filter(|&at| at > 0).fold(synced, u64::min)
+        };
         let (view, start) = match from {
             None => {
                 // Random, so that a bookmark from before a restart names no transfer after it.

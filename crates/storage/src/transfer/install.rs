@@ -26,6 +26,8 @@ use crate::{Error, Result, View};
 const MAX_IDLE_ROUNDS: u32 = 1800;
 /// A group with more rows than this is replaced through its spare generation, not row by row.
 const MAX_ROWS_REPLACED: usize = 10_000;
+/// So is one with more bytes than this, since a quick job that read them all could pass for a disk that hangs.
+const MAX_BYTES_REPLACED: usize = 8 << 20;
 
 /// Where a page comes from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -116,15 +118,18 @@ fn replace(old: &View, state: State, new: &Content, write: &mut GroupWrite) -> R
     let (mut wanted, mut absent) = (BTreeMap::from_iter(overflow), Vec::new());
     // All rows of a damaged group are deleted without being read.
     let old_keys = if old.record().state.is_damaged { ALL_KEYS.end..ALL_KEYS.end } else { ALL_KEYS };
+    let (mut bytes, mut is_too_large) = (0, false);
     old.scan_overflow(old_keys, false, &mut |row, value| {
         match wanted.get(row) {
             Some(&new) if new == Some(value) => drop(wanted.remove(row)),
             Some(_) => {}
             None => absent.push(row.to_vec()),
         }
-        if absent.len() > MAX_ROWS_REPLACED { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        bytes += row.len() + value.len();
+        is_too_large = absent.len() > MAX_ROWS_REPLACED || bytes > MAX_BYTES_REPLACED;
+        if is_too_large { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
-    if absent.len() > MAX_ROWS_REPLACED {
+    if is_too_large {
         return Ok(false);
     }
     let changes = Vec::from_iter(absent.iter().map(|row| (&row[..], None)).chain(wanted));

@@ -6,7 +6,7 @@
 //! costs the store its newest stamps, and the freshness counter notices that.
 //!
 //! A frame is also written only once there are segments for it and for the beginning of the next. So a log that
-//! ends where its segments end has lost a file.
+//! ends where its segments end has lost a file, or the end of one.
 
 use std::collections::BTreeMap;
 
@@ -79,8 +79,8 @@ pub fn read_from(
     let lacks = |what: String| {
         Ok(Ending { position, gap: Some(Error::Damaged(format!("the vote log lacks {what}"))) })
     };
-    if let Some(missing) = segments.first_missing(position, end) {
-        return lacks(format!("the file that holds position {missing}"));
+    if let Some(missing) = segments.first_missing(position, end)? {
+        return lacks(format!("position {missing}, whose file is missing or has been cut short"));
     }
     // A later run begins beyond the end that it found, so its frames count as later ones too.
     if let Some(at) = window.next_frame(cut.salt, position) {

@@ -4,7 +4,8 @@
 //! covers it, it is renamed to end in `.old`. It then only serves peers that catch up, and may be lost.
 //!
 //! A segment is filled with zeros before it is used, or else is an old one under a new name. Either way its
-//! blocks are allocated already, so a sync does not have to wait for the file system's journal.
+//! blocks are allocated already, so a sync does not have to wait for the file system's journal. One that is
+//! needed sooner is a sparse file. So every segment has its full length before it is written, and no crash shortens it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -155,8 +156,7 @@ impl SegmentLog {
             Some(segment) => segment,
             None => {
                 let _adding = self.adding.lock();
-                let create = |path: &Path| File::create_new(path).map(drop);
-                self.holding(position).map_or_else(|| self.add(position, size, create), Ok)?
+                self.holding(position).map_or_else(|| self.add_empty(position, size), Ok)?
             }
         };
         SegmentWriter::open(self.path(&segment), segment.start, segment.end)
@@ -168,21 +168,29 @@ impl SegmentLog {
             return Ok(());
         }
         let _adding = self.adding.lock();
-        let (end, create) = (self.end(), |path: &Path| File::create_new(path).map(drop));
-        if end > position {
-            Ok(())
-        } else {
-            self.add(end, size.max(position + BLOCK - end), create).map(drop)
-        }
+        let end = self.end();
+        if end > position { Ok(()) } else { self.add_empty(end, size.max(position + BLOCK - end)).map(drop) }
     }
 
-    /// The first position in a range that no segment holds, if there is one.
-    pub fn first_missing(&self, mut from: u64, through: u64) -> Option<u64> {
-        while from <= through {
-            let Some(segment) = self.holding(from) else { return Some(from) };
+    /// The first position in a range of blocks that no file holds, if there is one.
+    pub fn first_missing(&self, mut from: u64, last_block: u64) -> io::Result<Option<u64>> {
+        while from <= last_block {
+            let Some(segment) = self.holding(from) else { return Ok(Some(from)) };
+            let end = segment.start + segment.file.metadata()?.len();
+            if end < segment.end.min(last_block + BLOCK) {
+                return Ok(Some(end.max(from)));
+            }
             from = segment.end;
         }
-        None
+        Ok(None)
+    }
+
+    /// Adds a segment whose blocks are not allocated yet. It has its full length all the same.
+    fn add_empty(&self, start: u64, size: u64) -> io::Result<Segment> {
+        self.add(start, size, |path| {
+            let file = File::create_new(path)?;
+            file.set_len(size).and_then(|()| file.sync_all())
+        })
     }
 
     /// Adds the file that `make` puts at a path. It is used only once its name is durable.

@@ -8,7 +8,7 @@ use quorate_protocol::{Disk, GroupId, Saved, Seq, Slot};
 use quorate_storage::{Checksum, Error, Reach, Result, Store, set_aside};
 use tempfile::TempDir;
 
-use crate::fixture::{Fixture, OPTIONS, delivery, files, group, tables_of};
+use crate::fixture::{Fixture, OPTIONS, delivery, files, group, tables_of, written_length};
 
 const USERS: i64 = 40;
 
@@ -43,9 +43,26 @@ fn read_all(dir: &Path) -> Result<(Saved, Vec<Checksum>)> {
 
 fn flip(file: &Path, fraction: f64) {
     let mut bytes = fs::read(file).unwrap();
-    let at = (bytes.len() as f64 * fraction) as usize;
+    let at = (written_length(file, &bytes) as f64 * fraction) as usize;
     bytes[at] ^= 0x10;
     fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn rows_that_have_good_checksums_and_make_no_sense_cost_only_their_group() {
+    let (peer, disk) = (Fixture::new(), Fixture::new());
+    peer.apply(1, delivery(1, 1, 10));
+    let page = peer.store.export(group(1), None).unwrap().unwrap();
+    let spoil = |row: &[u8], value: &mut Vec<u8>| value.retain(|_| !quorate_entity::is_entity(row));
+    disk.store.install(group(1), &quorate_storage::rewrite_page(&page, spoil).unwrap()).unwrap();
+
+    let entry = delivery(1, 1, 20);
+    [&peer, &disk].iter().for_each(|disk| disk.apply(1, entry.clone()));
+    disk.apply(2, delivery(2, 1, 10));
+    let disk = disk.reopen();
+    assert_eq!(disk.saved.damaged, [group(1)]);
+    disk.store.install(group(1), &peer.store.export(group(1), None).unwrap().unwrap()).unwrap();
+    assert_eq!(disk.checksum(1), peer.checksum(1));
 }
 
 /// A torn log is what a crash leaves, too. Then the stamp is old, and the freshness counter notices.

@@ -137,6 +137,14 @@ pub fn files(dir: &Path, extension: &str) -> Vec<PathBuf> {
     files
 }
 
+/// The length of a file, without the room at the end of a segment of the vote log that has yet to be written.
+pub fn written_length(path: &Path, bytes: &[u8]) -> usize {
+    if path.extension().is_none_or(|it| it != "log") {
+        return bytes.len();
+    }
+    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| (last + 1).next_multiple_of(4096))
+}
+
 /// The tables of one column family, oldest first. Each has the family's name among its properties.
 pub fn tables_of(dir: &Path, family: &str) -> Vec<PathBuf> {
     let name = format!("name{family}");

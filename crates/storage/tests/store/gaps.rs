@@ -9,7 +9,7 @@ use std::path::Path;
 use quorate_protocol::Seq;
 use quorate_storage::{Error, Options, Store};
 
-use crate::fixture::{Fixture, OPTIONS, delivery};
+use crate::fixture::{Fixture, OPTIONS, delivery, written_length};
 use crate::history::{Files, History, USERS, contents, folder_with, read_files};
 
 const SECTOR: usize = 512;
@@ -161,7 +161,8 @@ fn a_power_cut_that_tears_unsynced_writes_is_only_a_crash() {
     for trial in 0..30 {
         let mut files = written.clone();
         for (path, bytes) in &mut files {
-            let unsynced = synced.get(path).map_or(0, Vec::len)..bytes.len();
+            let unsynced =
+                synced.get(path).map_or(0, |old| written_length(path, old))..written_length(path, bytes);
             // Small changes are those of background work, which syncs what it writes.
             if unsynced.len() > 200_000 {
                 tear(bytes, unsynced, trial, &mut random);
@@ -176,14 +177,15 @@ fn a_power_cut_that_tears_unsynced_writes_is_only_a_crash() {
     }
 }
 
-fn tear(bytes: &mut Vec<u8>, unsynced: Range<usize>, trial: u32, random: &mut fastrand::Rng) {
+fn tear(bytes: &mut [u8], unsynced: Range<usize>, trial: u32, random: &mut fastrand::Rng) {
     for _ in 0..=trial % 3 {
         let start = if trial.is_multiple_of(5) { unsynced.start } else { random.usize(unsynced.clone()) };
         let lost = &mut bytes[start..unsynced.end.min(start + 4096)];
         if trial.is_multiple_of(2) { lost.fill(0) } else { random.fill(lost) }
     }
     if trial.is_multiple_of(7) {
-        bytes.truncate(random.usize(unsynced));
+        // A segment's length is synced before it is written, so a write that is cut short leaves zeros.
+        bytes[random.usize(unsynced)..].fill(0);
     }
 }
 

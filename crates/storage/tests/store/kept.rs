@@ -9,7 +9,7 @@ use quorate_storage::{
 };
 use tempfile::TempDir;
 
-use crate::fixture::{Fixture, OPTIONS, delivery, files, group};
+use crate::fixture::{Fixture, OPTIONS, delivery, files, group, written_length};
 use crate::history::{Contents, History, contents, folder_with, load, read_files, seat};
 
 const OLD: ReplicaStatus = ReplicaStatus::Recovering { blank: false };
@@ -26,7 +26,7 @@ pub fn in_good_standing() -> (TempDir, Contents) {
 
 fn flip_the_middle(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
-    let middle = bytes.len() / 2;
+    let middle = written_length(file, &bytes) / 2;
     bytes[middle] ^= 1;
     fs::write(file, bytes).unwrap();
 }

@@ -10,7 +10,9 @@ use quorate_storage::{Error, Store};
 
 use crate::bad_blocks::{LARGE, OFTEN, Pair, SMALL, length};
 use crate::failing_disk::{Call, Fault};
-use crate::fixture::{CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of};
+use crate::fixture::{
+    CRAMPED, Fixture, OPTIONS, deletion, delivery, eventually, files, group, tables_of, written_length,
+};
 
 fn await_mending(pair: &Pair) {
     eventually("no group is damaged", || pair.refused().is_empty() && pair.damaged().is_empty());
@@ -140,9 +142,7 @@ fn a_bad_sector_beyond_the_end_of_the_log_costs_nothing_and_one_within_it_is_nev
     disk.write(2, Vec::new());
     let dir = disk.close();
     let segment = files(dir.path(), "log").remove(0);
-    let end = length(&segment);
-    // As if the segment had been prepared.
-    fs::File::options().write(true).open(&segment).unwrap().set_len(end + (64 << 10)).unwrap();
+    let end = written_length(&segment, &fs::read(&segment).unwrap()) as u64;
     let fault = Fault::bad_sector(&segment, end - 1);
     assert!(Store::open(dir.path(), &OPTIONS).is_err());
     drop(fault);

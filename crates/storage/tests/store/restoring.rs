@@ -3,12 +3,12 @@
 use std::fs;
 use std::path::Path;
 
-use quorate_protocol::{Disk, Entry, ReplicaStatus, Shard, Slot};
+use quorate_protocol::{AcceptorState, Disk, Entry, Landmark, Record, ReplicaStatus, Shard, Slot};
 use quorate_storage::{Error, Reach, Store, restore, set_aside};
 use tempfile::TempDir;
 
 use crate::bad_blocks::{LARGE, flip};
-use crate::fixture::{Fixture, OPTIONS, delivery, eventually, files, group, tables_of, vote_for};
+use crate::fixture::{Fixture, OPTIONS, delivery, eventually, files, group, head, tables_of, vote_for};
 use crate::history::seat;
 
 fn in_good_standing(dir: TempDir) -> Fixture {
@@ -26,11 +26,17 @@ fn has_lost_writes(disk: &Fixture) -> bool {
     disk.saved.replicas.iter().all(|(_, replica)| replica.has_lost_writes)
 }
 
-fn flip_in_the_log(dir: &Path, entry: &Entry) {
+/// Where in which segment the log has an entry.
+fn find_in_the_log(dir: &Path, entry: &Entry) -> (u64, std::path::PathBuf) {
     let body = &entry.txns[0].body[300..332];
     let find = |file| Some((fs::read(&file).ok()?.windows(32).position(|part| part == body)?, file));
     let (at, segment): (_, std::path::PathBuf) = files(dir, "log").into_iter().find_map(find).unwrap();
-    flip(&segment, at as u64);
+    (at as u64, segment)
+}
+
+fn flip_in_the_log(dir: &Path, entry: &Entry) {
+    let (at, segment) = find_in_the_log(dir, entry);
+    flip(&segment, at);
 }
 
 #[test]
@@ -178,5 +184,77 @@ fn a_log_that_has_lost_its_newest_segments_is_damage() {
         segments[newest..].iter().for_each(|file| fs::remove_file(file).unwrap());
         assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))), "{size}");
         assert!(has_lost_writes(&set_aside_and_restore(dir)));
+    }
+}
+
+#[test]
+fn a_log_whose_last_segment_is_cut_short_is_damage() {
+    // The first segment of a run is begun without preparation, and the later ones are not.
+    for frames in [20, 200] {
+        // The file may end in the middle of a frame, or exactly between two.
+        for is_between in [false, true] {
+            let disk = in_good_standing(TempDir::new().unwrap());
+            let entries = Vec::from_iter((1..=frames).map(|user| delivery(user, 1, 600)));
+            for (user, entry) in (1..).zip(&entries) {
+                disk.write(1 + user as u64, vote_for(user, 1, entry));
+            }
+            let dir = disk.close();
+            let (at, segment) = find_in_the_log(dir.path(), &entries[entries.len() - 3]);
+            let length = if is_between { at - at % 4096 } else { at };
+            fs::File::options().write(true).open(segment).unwrap().set_len(length).unwrap();
+            assert!(matches!(Store::open(dir.path(), &OPTIONS), Err(Error::Damaged(_))), "{frames}");
+            assert!(has_lost_writes(&set_aside_and_restore(dir)));
+        }
+    }
+}
+
+#[test]
+fn a_store_says_at_once_which_groups_it_lacks_and_so_does_one_that_is_restored() {
+    let disk = in_good_standing(TempDir::new().unwrap());
+    let decided = Some(Landmark { head: head(3), hash: 7 });
+    let state =
+        |user, decided| Record::AcceptorState(group(user), AcceptorState { decided, ..Default::default() });
+    disk.write(2, vec![state(1, decided), state(2, decided)]);
+    let disk = disk.reopen();
+    assert_eq!(disk.saved.left_behind.len(), 2);
+    disk.write(3, vec![state(2, None)]);
+    let disk = disk.reopen().reopen();
+    assert_eq!(disk.saved.left_behind, [group(1)]);
+    assert_eq!(set_aside_and_restore(disk.close()).saved.left_behind, [group(1)]);
+}
+
+/// Each trial flips one bit anywhere in one of the store's tables.
+#[test]
+fn whichever_table_has_a_bad_bit_a_restore_gives_no_wrong_rows_and_keeps_quiet_about_no_loss() {
+    let disk = in_good_standing(TempDir::new().unwrap());
+    for message in 1..=3 {
+        for user in 1..=60 {
+            disk.apply(user, delivery(user, message, [10, 900, LARGE][user as usize % 3]));
+        }
+        if message < 3 {
+            disk.store.checkpoint().unwrap();
+        }
+    }
+    let held = Vec::from_iter((1..=60).map(|user| disk.checksum(user)));
+    let (original, mut random) = (disk.close(), fastrand::Rng::with_seed(431));
+    for family in ["groups", "records", "rows"].into_iter().cycle().take(12) {
+        let dir = TempDir::new().unwrap();
+        fs::create_dir(dir.path().join("state")).unwrap();
+        for file in fs::read_dir(original.path().join("state")).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), dir.path().join("state").join(file.file_name())).unwrap();
+        }
+        let table = random.choice(tables_of(dir.path(), family)).unwrap();
+        let at = random.u64(..table.metadata().unwrap().len());
+        flip(&table, at);
+        let kept = set_aside(dir.path()).unwrap();
+        let restored = restore(dir.path(), &kept, &OPTIONS).unwrap();
+        let disk = Fixture::open(dir);
+        for (user, held) in (1..).zip(&held) {
+            match disk.store.view(group(user), Reach::Sweep).and_then(|view| view.checksum()) {
+                Ok(found) if found == *held => {}
+                Err(Error::GroupDamaged(_)) if family != "groups" => {}
+                found => panic!("{family}, byte {at}, user {user}: {found:?} after {restored:?}"),
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use quorate_protocol::{Disk, Page, Record, Slot};
 use quorate_storage::{Error, validate_page};
 
-use crate::fixture::{CRAMPED, Fixture, OPTIONS, delivery, group, has_message};
+use crate::fixture::{CRAMPED, Fixture, OPTIONS, delivery, eventually, group, has_message, vote_for};
 use crate::history::folder_with;
 
 /// A store whose user 1 has these messages.
@@ -87,6 +87,44 @@ fn the_entries_that_follow_a_state_stay_in_the_log_while_it_is_fetched() {
         assert!(!has(&idle, slot), "the log is never trimmed");
     }
     assert!((4..8).all(|slot| has(&source, slot)));
+}
+
+#[test]
+fn the_log_keeps_an_entry_that_was_voted_on_before_a_transfer_and_is_applied_during_it() {
+    let disk = Fixture::open_with(folder_with(&Default::default()), &CRAMPED);
+    let (entry, mut seqs) = (delivery(1, 4, 10), 1..);
+    let mut write = |records| disk.write(seqs.next().unwrap(), records);
+    for message in 1..=3 {
+        disk.apply(1, delivery(1, message, 500_000));
+        write(Vec::new());
+    }
+    write(vote_for(1, 4, &entry));
+    // The segment with the vote ends before the transfer begins.
+    write(vote_for(2, 1, &delivery(2, 1, 70_000)));
+    let first = disk.store.export(group(1), None).unwrap().unwrap();
+    disk.apply(1, entry.clone());
+    eventually("the log has been trimmed up to the transfer", || {
+        disk.apply(3, delivery(3, 1, 50_000));
+        write(Vec::new());
+        disk.store.export(group(1), first.next.as_ref()).unwrap();
+        disk.store.entry(group(1), Slot(1)).unwrap().is_none() && disk.store.sizes().log > 2 << 20
+    });
+    assert_eq!(disk.store.entry(group(1), Slot(4)).unwrap(), Some(entry));
+}
+
+#[test]
+fn a_small_state_replaces_a_large_one_without_reading_all_of_it() {
+    let (source, target) = (Fixture::new(), holding(1..=60, 500_000));
+    source.store.apply(group(1), &vec![Default::default(); 60], crate::fixture::head(60)).unwrap();
+    let target = target.reopen();
+    let bytes_read = || -> u64 {
+        let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+    };
+    let (pages, before) = (pages(&source), bytes_read());
+    install(&target, &pages);
+    assert!(bytes_read() - before < 15 << 20, "{} bytes were read", bytes_read() - before);
+    assert_eq!(target.reopen().checksum(1), source.checksum(1));
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# Bug 533: two lost disks take the proof of who served
+
+**How it showed.** The fix of [441](bug-441-a-late-incarnation-hides-the-holder-that-served.md) relies on somebody having heard that a new holder was in good standing. In a script, only the two peers that voted with it
+on a write had heard. They lost their disks while the holder was out of reach, and the old node came back with a later incarnation. The shard recovered from the old node's disk, and the acknowledged write was lost.
+
+**What caused it.** A holder voted as soon as its own disk said that it was in good standing. Its peers saved that whenever they came to hear of it.
+
+**How it was fixed.** A node that takes a replica from another first saves that its disk is now the replica's, which leaves it like a node that has been rebooted. It then has its counted peers save that too, and only afterwards
+comes into good standing (`PeersKnowWhoServes`). Those are at least three, so one outlives any two lost disks. An operator who vouches for a node that was interrupted between these two steps skips the second.
+
+**Which test shows it.** The script `recovery/a_holder_serves_only_once_three_peers_know_it`. The shard now waits for a salvage, which finds the write on the displaced holder.
+
+**What the fix cost.** A replica that changes nodes is out of use for one more round trip and two more syncs. Other recoveries take no longer, and no message has changed.
