@@ -34,7 +34,7 @@ any write to the group meant `ABORTED`. So did the loss of the snapshot's node. 
 If the hash is the same, all the batches are true of its state, and the query goes on there. A current query without a limit tries that first, after each of its first four batches.
 And a full batch now looks for one more result before it says `NOT_FINISHED`, so that the cursor which a Go program has after the last result is a plain one, unless a long scan has paused.
 
-Two cases remain that no node can tell from others: [414](bug-414-ndb-hides-a-whole-batch.md) and [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md).
+Two further cases have files of their own: [414](bug-414-ndb-hides-a-whole-batch.md), which is fixed, and [415](bug-415-a-stored-cursor-is-taken-for-a-continuation.md), of which a part is open.
 
 ## The test
 

@@ -15,7 +15,8 @@ A node that answers at all now says `UNKNOWN`, as [bug 304](bug-304-ndb-applies-
 
 **A part stays open, and no server can close it.** If the node is down for all of the client's commits and rollbacks, the client makes
 `UNAVAILABLE` of the failed connections itself. Its second run is a new transaction, which by default does not name the first, and so cannot
-be told from a program's next one. An address that fails over to another node prevents it.
+be told from a program's next one. A program can ask for `previous_transaction` to be sent, but the client notes that id only after a `Rollback` that has
+succeeded, so not in this case. An address that fails over to another node prevents it.
 
 ## The test
 

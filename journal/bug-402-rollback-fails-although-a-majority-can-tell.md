@@ -17,7 +17,7 @@ If the home answers `UNAVAILABLE` or runs out of time, the node has the logs dec
 refuses waits up to ten seconds for a reserved place. A cancellation that is refused is sent again for four seconds, as work that has
 waited already.
 
-`Rollback` still gets `UNKNOWN` if an overload outlasts those times, or if it waits for over a second while the class `stalled` is full.
+An overload that outlasted those times was [bug 403](bug-403-rollback-fails-under-an-overload-that-lasts.md), whose fix has changed the figures.
 
 ## The tests
 

@@ -18,4 +18,4 @@ mod tls;
 mod transaction;
 
 pub use auth::{Access, Grant, Hash, Protection, Security};
-pub use server::{PROTOBUF, RpcStatus, explain_wait, serve};
+pub use server::{Listener, PROTOBUF, RpcStatus, explain_wait, serve};

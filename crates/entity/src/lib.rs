@@ -75,7 +75,7 @@ pub use index::{Catalog, Index, IndexRequest, drop_indexes, make_room, upkeep, w
 pub use key::{Scope, describe, group_of, tenant_of};
 pub use layout::{HEAD as HEAD_ROW, is_busy, is_entity};
 pub use meter::{Meter, Signal, Stopped};
-pub use query::{Continuation, CursorNote};
+pub use query::{Continuation, CursorNote, Habits, are_the_same_batch};
 pub use read::{Read, Reply, Unanswered, read, read_metered};
 pub use read_set::ReadSet;
 pub use rows::{Changes, MemoryRows, RowChange, Rows, Visit, scan_changed};

@@ -15,7 +15,7 @@ use crate::mask::Mask;
 use crate::message::{Key, Partition};
 use crate::meter::{Meter, Stopped};
 use crate::ordered::Edge;
-use crate::query::{Aggregation, Continuation, CursorNote, Listing, Query, Searcher};
+use crate::query::{Aggregation, Continuation, CursorNote, Habits, Listing, Query, Searcher};
 use crate::{Index, IndexRequest, Invalid, ReadSet, Rows, Scope, layout, pb};
 
 const MAX_KEYS: usize = 1000;
@@ -93,20 +93,21 @@ impl Read {
         query: pb::Query,
         mask: Option<pb::PropertyMask>,
     ) -> Result<(GroupId, Read), Invalid> {
-        Read::parse_query(scope, partition, &query.encode_to_vec(), mask)
+        Read::parse_query(scope, partition, &query.encode_to_vec(), mask, Habits::default())
     }
 
-    /// Does the same as [`Read::query`] for an encoded query, without decoding it. After an error, the caller
+    /// Does the same as [`Read::query`] for an encoded query of a client with these habits, without decoding it. After an error, the caller
     /// must try again as for [`Read::parse_lookups`].
     pub fn parse_query(
         scope: Scope,
         partition: Option<&pb::PartitionId>,
         query: &[u8],
         mask: Option<pb::PropertyMask>,
+        habits: Habits,
     ) -> Result<(GroupId, Read), Invalid> {
         let (group, listing) =
             Listing::parse(scope, partition.map(Partition::from), query, Mask::parse(mask)?)?;
-        Ok(Read::of(scope, group, Request::Listing(Box::new(listing.continued()))))
+        Ok(Read::of(scope, group, Request::Listing(Box::new(listing.continued(habits)))))
     }
 
     /// Checks an aggregation query, and returns its ancestor's group with the read.

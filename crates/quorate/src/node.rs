@@ -73,17 +73,18 @@ fn start_logging(json: bool) {
 }
 
 async fn serve(config: Config, security: Security) -> Result<()> {
-    let listener = quorate_node::listen(config.client_listen).context("cannot listen for clients")?;
+    let listener = quorate_api::Listener::bind(config.client_listen).context("cannot listen for clients")?;
     if let Ok(why) = std::env::var(REFUSED) {
         // Exiting would make a supervisor start the node again, and a copy must not keep trying.
         tracing::error!("the cluster has refused this node, so it serves nobody: {why}");
         let why = Waiting::new(Some(format!("the cluster has refused this node: {why}")));
-        tokio::select! {
-            never = quorate_api::explain_wait(&listener, &security, why.subscribe()) => match never {},
-            () = crate::stop_signal()? => return Ok(()),
-        }
+        let stop = crate::stop_signal()?;
+        let _explaining = quorate_api::explain_wait(listener, &security, why.subscribe());
+        stop.await;
+        return Ok(());
     }
     let waiting = Waiting::new(None);
+    let explaining = quorate_api::explain_wait(listener, &security, waiting.subscribe());
     let start = async {
         let data = config.data.clone();
         let displaced =
@@ -103,10 +104,7 @@ async fn serve(config: Config, security: Security) -> Result<()> {
         let refused = displaced.map(|(standby, why)| Refused { why, standby: Some(standby) });
         Err(if had_no_room { restart(refused).into() } else { error })
     };
-    let started = tokio::select! {
-        started = start => started,
-        never = quorate_api::explain_wait(&listener, &security, waiting.subscribe()) => match never {},
-    };
+    let (started, listener) = (start.await, explaining.await);
     let (node, protection) = started.map_err(|error| match error.downcast::<Refused>() {
         Ok(refused) => restart(Some(*refused)),
         Err(error) => anyhow!(error),

@@ -2,9 +2,10 @@
 //!
 //! What it reads next may have been sent long ago, and a call that it is working on may have been cancelled since.
 
-use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quorate_protocol::Instant;
 
 use crate::uptime;
@@ -39,15 +40,86 @@ impl Beats {
     }
 }
 
-thread_local! {
-    static BEATS: Cell<Option<Beats>> = const { Cell::new(None) };
+/// A reading of both clocks. The boot clock counts the time for which the machine is suspended, and the clock of
+/// timers and of calls' deadlines does not.
+#[derive(Clone, Copy)]
+struct Clocks {
+    monotonic: std::time::Instant,
+    boot: Instant,
 }
 
-/// Keeps [`attentive_until`] up to date on a worker.
-pub(crate) async fn keep_watch() {
-    let mut beats = Beats::begin();
+impl Clocks {
+    /// They are read in such an order that a pause of the thread between them does not look like a suspension.
+    fn read() -> Clocks {
+        Clocks { monotonic: std::time::Instant::now(), boot: uptime() }
+    }
+
+    /// The boot clock may also run a little fast, as far as leases allow.
+    fn show_a_suspension(self) -> bool {
+        uptime().since(self.boot) >= self.monotonic.elapsed() * 11 / 10 + UNNOTICED
+    }
+}
+
+/// What a worker notes at each beat.
+#[derive(Clone, Copy)]
+struct Watch {
+    beats: Beats,
+    clocks: Clocks,
+    /// How often the machine had been suspended before those clocks were read.
+    suspensions: u64,
+}
+
+/// One worker's beats, which other threads may look at.
+#[derive(Clone, Default)]
+pub struct Attention(Arc<Mutex<Option<Watch>>>);
+
+impl Attention {
+    /// That of the worker that calls it.
+    pub fn of_this_worker() -> Attention {
+        ATTENTION.with(Attention::clone)
+    }
+
+    /// [`Beats::attentive_until`] for that worker.
+    pub fn until(&self) -> Instant {
+        self.0.lock().map_or_else(uptime, |watch| watch.beats.attentive_until())
+    }
+
+    fn suspensions(&self) -> u64 {
+        self.0.lock().map_or(0, |watch| watch.suspensions + u64::from(watch.clocks.show_a_suspension()))
+    }
+}
+
+/// Tells whether the machine has been suspended since some moment.
+#[derive(Clone)]
+pub struct Awake {
+    attention: Attention,
+    suspensions: u64,
+}
+
+impl Awake {
+    /// Call it on a worker.
+    pub fn from_now() -> Awake {
+        let attention = Attention::of_this_worker();
+        Awake { suspensions: attention.suspensions(), attention }
+    }
+
+    /// Whether the machine has been suspended for long enough to matter.
+    pub fn was_interrupted(&self) -> bool {
+        self.attention.suspensions() > self.suspensions
+    }
+}
+
+thread_local! {
+    static ATTENTION: Attention = Attention::default();
+}
+
+/// Keeps [`attentive_until`] and [`Awake`] up to date on a worker.
+pub async fn keep_watch() {
+    let (attention, mut beats) = (Attention::of_this_worker(), Beats::begin());
     loop {
-        BEATS.set(Some(beats));
+        // The clocks are read first, so that no suspension falls between two beats' accounts.
+        let watch = Watch { beats, clocks: Clocks::read(), suspensions: attention.suspensions() };
+        *attention.0.lock() = Some(watch);
         tokio::time::sleep(BEAT_EVERY).await;
         beats.beat();
     }
@@ -55,7 +127,7 @@ pub(crate) async fn keep_watch() {
 
 /// [`Beats::attentive_until`] for the worker that calls it.
 pub fn attentive_until() -> Instant {
-    BEATS.get().map_or_else(uptime, Beats::attentive_until)
+    ATTENTION.with(Attention::until)
 }
 
 /// Ends at once, unless the thread has just been held up. It then waits until what arrived meanwhile has been noticed.

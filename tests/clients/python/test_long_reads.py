@@ -110,6 +110,16 @@ def test_a_long_query_of_ndb_shows_one_state(monkeypatch, client, user, limit):
     assert len(messages) >= 2499 and {message.edition for message in messages} == {0}
 
 
+def test_a_query_of_ndb_shows_one_state_although_its_cache_hides_a_whole_batch(monkeypatch, client, user):
+    with ndb.Client(project="demo").context():
+        parent = ndb.Key(*user.flat_path)
+        assert not any(ndb.get_multi([ndb.Key("Message", n, parent=parent) for n in range(1001, 2001)]))
+        keys, editions = mailbox(client, user, 2100), itertools.count(1)
+        after_each_batch(monkeypatch, lambda: client.put_multi([entity(keys[-1], edition=next(editions))]))
+        messages = Message.query(ancestor=parent).fetch(2500)
+    assert len(messages) == 1100 and {message.edition for message in messages} == {0}
+
+
 def test_ndb_counts_one_state_up_to_an_end_cursor(monkeypatch, client, user):
     keys = mailbox(client, user, 12_000)
     with ndb.Client(project="demo").context():

@@ -13,6 +13,7 @@ use quorate_protocol::{GroupId, Txn, TxnId};
 use quorate_worker::{CommitRequest, in_own_task, uptime};
 use tonic::{Code, Status};
 
+use super::fence::Patience;
 use super::lifecycle::{MAY_STILL_COMMIT, is_read_only};
 use super::{Call, MAX_INLINE_WEIGHT, PAUSE_AFTER_REFUSAL, errors, in_slices};
 use crate::auth::Pass;
@@ -143,7 +144,8 @@ impl Call<'_> {
         source: Source,
     ) -> Result<Outcome, Error> {
         let (router, tenant, deadline) = (self.router.clone(), self.tenant, self.deadline);
-        let pass = self.pass.filter(|_| source == Source::SingleCall).cloned();
+        let (caller, pass) =
+            (self.caller.clone(), self.pass.filter(|_| source == Source::SingleCall).cloned());
         let sending = async move {
             let txn = if bytes > MAX_INLINE_WEIGHT {
                 let request = Request::new(Class::Prepare, tenant).holding(bytes).with(Priority::Prepaid);
@@ -155,12 +157,16 @@ impl Call<'_> {
             };
             let (txn, is_prepaid) = (Txn { tenant, ..txn }, source == Source::ReferredTransaction);
             let request = CommitRequest { group, txn, is_prepaid, max_result_bytes: bytes };
+            let (router, caller) = (&router, &caller);
+            let send = |request, deadline| async move {
+                router.commit(request, caller.deadline_of_write(deadline).await).await
+            };
             match source {
                 Source::SingleCall => {
-                    let send = |deadline| router.commit(request.clone(), deadline);
-                    commit_patiently(send, pass.as_ref(), deadline).await
+                    commit_patiently(|deadline| send(request.clone(), deadline), pass.as_ref(), deadline)
+                        .await
                 }
-                _ => router.commit(request, deadline).await,
+                _ => send(request, deadline).await,
             }
         };
         let is_large = bytes > self.router.worker().options().protocol.large_entry;
@@ -249,7 +255,7 @@ impl Call<'_> {
             Some(TxnStatus::Sent | TxnStatus::Committed | TxnStatus::Refused) | None => {}
         }
         let fingerprint = self.in_proportion(size, move || Fingerprint::of(&mutations)).await;
-        match errors::verdict(self.settle(handle, written, size).await?)? {
+        match errors::verdict(self.settle(handle, written, size, Patience::Brief).await?)? {
             committed if committed.fingerprint == fingerprint => Ok(committed),
             _ => Err(errors::another_commit()),
         }

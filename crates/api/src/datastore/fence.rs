@@ -34,8 +34,19 @@ const MAX_SKEW: u64 = 60_000_000;
 /// A referral can outlive the call that has sent it. The router gives up before this time is over.
 const REFERRAL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// For so long a cancellation is sent again while admission control refuses it.
+/// For so long a read or a commit sends its cancellation again while there is no room for it. Its client can ask again.
 const MAX_WAIT_FOR_ROOM: Duration = Duration::from_secs(4);
+/// The pause after a refusal doubles up to this, so that thousands of cancellations do not keep the worker busy.
+const MAX_PAUSE: Duration = Duration::from_millis(800);
+
+/// How long a cancellation waits for room in its log.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Patience {
+    /// For [`MAX_WAIT_FOR_ROOM`].
+    Brief,
+    /// For a `Rollback`, after whose failure no client goes on.
+    ToTheDeadline,
+}
 
 impl Call<'_> {
     /// The hidden group that holds a transaction's fence. Projects share none, and no key hashes to one.
@@ -97,12 +108,13 @@ impl Call<'_> {
         handle: Handle,
         written: Option<GroupId>,
         results: usize,
+        patience: Patience,
     ) -> Result<Outcome, Status> {
-        let outcome = match (self.cancel(handle, self.fence_group(handle), 0).await?, written) {
-            (Outcome::Referred(group), _) => self.cancel(handle, group, results).await?,
+        let outcome = match (self.cancel(handle, self.fence_group(handle), 0, patience).await?, written) {
+            (Outcome::Referred(group), _) => self.cancel(handle, group, results, patience).await?,
             // A quiet group remembers for longer than a fence does. But if it has never seen the transaction, that
             // may have committed in another group.
-            (Outcome::Forgotten, Some(group)) => match self.cancel(handle, group, results).await? {
+            (Outcome::Forgotten, Some(group)) => match self.cancel(handle, group, results, patience).await? {
                 Outcome::Cancelled => Outcome::Forgotten,
                 outcome => outcome,
             },
@@ -113,7 +125,13 @@ impl Call<'_> {
     }
 
     /// Asks one group's log about a transaction. If that log has not seen it, it never will take it.
-    async fn cancel(&self, handle: Handle, group: GroupId, results: usize) -> Result<Outcome, Status> {
+    async fn cancel(
+        &self,
+        handle: Handle,
+        group: GroupId,
+        results: usize,
+        patience: Patience,
+    ) -> Result<Outcome, Status> {
         let unknown = |error| errors::failed(error, MAY_STILL_COMMIT);
         self.node.confirmed_stamp(self.deadline).await.map_err(unknown)?;
         if handle.begun > self.node.running_time() + MAX_SKEW {
@@ -122,15 +140,27 @@ impl Call<'_> {
         }
         let txn = Txn { tenant: self.tenant, ..Commit::cancel(handle.id, handle.begun).into_txn() };
         let mut request = CommitRequest { group, txn, is_prepaid: false, max_result_bytes: results };
-        let give_up = self.deadline.min(Instant::now() + MAX_WAIT_FOR_ROOM);
+        let give_up = match patience {
+            Patience::Brief => self.deadline.min(Instant::now() + MAX_WAIT_FOR_ROOM),
+            Patience::ToTheDeadline => self.deadline,
+        };
+        let mut pause = PAUSE_AFTER_REFUSAL;
         loop {
-            match self.router.commit(request.clone(), self.deadline).await {
-                // Shedding this would leave a client in doubt, although a majority can tell.
-                Err(Error::Overloaded { .. }) if Instant::now() + PAUSE_AFTER_REFUSAL < give_up => {}
-                answer => return answer.map_err(unknown),
+            let error = match self.router.commit(request.clone(), self.deadline).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(error) => error,
+            };
+            // Shedding this would leave a client in doubt, although a majority can tell. A search that is slow is shed too.
+            let is_shed = match error {
+                Error::Overloaded { .. } => true,
+                Error::Unavailable { .. } => patience == Patience::ToTheDeadline && !self.router.is_cut_off(),
+                _ => false,
+            };
+            if !is_shed || Instant::now() + pause >= give_up {
+                return Err(unknown(error));
             }
-            tokio::time::sleep(PAUSE_AFTER_REFUSAL).await;
-            request.is_prepaid = true;
+            tokio::time::sleep(pause).await;
+            (request.is_prepaid, pause) = (true, MAX_PAUSE.min(2 * pause));
         }
     }
 

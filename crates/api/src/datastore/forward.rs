@@ -12,7 +12,7 @@ use quorate_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
-use super::{Call, Datastore, Envelope, Library, Method, refusal};
+use super::{Call, Caller, Datastore, Envelope, Library, Method, refusal};
 use crate::auth::{Hash, Pass};
 use crate::message::Message;
 use crate::transaction::TxnStatus;
@@ -20,7 +20,7 @@ use crate::transaction::TxnStatus;
 #[derive(Serialize, Deserialize)]
 enum Question {
     /// A client's call, for the home to answer, with the hash of the token that it showed.
-    V1(Method, Bytes, Option<Hash>),
+    V1(Method, Library, Bytes, Option<Hash>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,11 +45,11 @@ impl Datastore {
     }
 
     async fn answer(self: &Rc<Self>, question: Bytes, deadline: Instant) -> Option<Bytes> {
-        let Question::V1(method, request, token) = postcard::from_bytes(&question).ok()?;
+        let Question::V1(method, library, request, token) = postcard::from_bytes(&question).ok()?;
+        let caller = Caller::new(library, None);
         let answer = match self.pass_of(token).await {
             Ok(pass) => {
-                self.call(method, Library::None, request.clone(), pass.as_ref(), Priority::Normal, deadline)
-                    .await
+                self.call(method, caller, request.clone(), pass.as_ref(), Priority::Normal, deadline).await
             }
             Err(status) => Err(status),
         };
@@ -93,10 +93,16 @@ impl Call<'_> {
         method: Method,
         request: Bytes,
     ) -> Option<Result<Message, Status>> {
-        let question = encode(&Question::V1(method, request, self.pass.map(|pass| pass.hash)));
-        // A commit must not wait for long at a home that may never hear that this call has ended.
-        let deadline =
-            if method.writes() { self.deadline.min(Instant::now() + WRITE_LIFE) } else { self.deadline };
+        let question =
+            encode(&Question::V1(method, self.caller.library, request, self.pass.map(|pass| pass.hash)));
+        let now = Instant::now();
+        let deadline = match method {
+            // A commit must not wait for long at a home that may never hear that this call has ended.
+            _ if method.writes() => self.caller.deadline_of_write(self.deadline).await.min(now + WRITE_LIFE),
+            // The logs must be left time to answer in the home's place.
+            Method::Rollback => now + self.deadline.saturating_duration_since(now) / 2,
+            _ => self.deadline,
+        };
         let answer = self.router.ask_about_transaction(home, question, deadline).await?;
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),

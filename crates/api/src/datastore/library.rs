@@ -3,43 +3,80 @@
 //! A read may begin a transaction, and its reply then has the id. Most of the libraries can lose that id, and so commit
 //! a transaction that has not made all of the program's reads. The node cannot see that at the commit, so it refuses
 //! the read. See journal/bug-302-two-first-reads-begin-two-transactions.md.
+//!
+//! They also differ in how they ask for a query's next batch, and in which cursors they give to their programs.
 
 use http::HeaderMap;
+use http::header::USER_AGENT;
+use quorate_entity::Habits;
+use serde::{Deserialize, Serialize};
 use tonic::Status;
 
 use super::{Method, errors};
 
-/// Every official client names itself in this header.
+/// Every official client but ndb names itself in this header.
 const HEADER: &str = "x-goog-api-client";
+/// Every official client over gRPC sends this, for Google's load balancers.
+const ROUTING_HEADER: &str = "x-goog-request-params";
 
 /// The library that has sent a call.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Library {
     /// None: the caller uses the API itself, and is trusted to use the ids that it is given.
     None,
     /// Python's, which keeps the id that a lookup returns, and drops that of a query or an aggregation.
     Python,
-    /// Go's or Node's, which begin two transactions for two first reads at once, or one that has not been examined.
+    /// Python's ndb, which never begins a transaction with a read.
+    Ndb,
+    /// Go's, which begins two transactions for two first reads at once.
+    Go,
+    /// Node's, which does that too, or Java's, which never begins one with a read.
+    NodeOrJava,
+    /// One that has not been examined.
     Other,
 }
 
 impl Library {
     /// The library that a call's headers name.
     pub fn of(headers: &HeaderMap) -> Library {
-        let Some(name) = headers.get(HEADER) else { return Library::None };
-        let is_python =
-            name.as_bytes().split(|&byte| byte == b' ').any(|part| part.starts_with(b"gl-python/"));
-        if is_python { Library::Python } else { Library::Other }
+        let has = |header: &str, prefix: &str| {
+            let mut parts =
+                headers.get(header).into_iter().flat_map(|it| it.as_bytes().split(|&byte| byte == b' '));
+            parts.any(|part| part.starts_with(prefix.as_bytes()))
+        };
+        // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
+        let is_ndb = || {
+            has(USER_AGENT.as_str(), "google-cloud-ndb/")
+                || (has(USER_AGENT.as_str(), "grpc-python/") && headers.contains_key(ROUTING_HEADER))
+        };
+        match headers.contains_key(HEADER) {
+            false if is_ndb() => Library::Ndb,
+            false => Library::None,
+            true if has(HEADER, "gl-python/") => Library::Python,
+            true if has(HEADER, "gl-go/") => Library::Go,
+            true if has(HEADER, "gl-node/") || has(HEADER, "gl-java/") => Library::NodeOrJava,
+            true => Library::Other,
+        }
+    }
+
+    /// How it asks for the next batch of a query.
+    pub fn habits(self) -> Habits {
+        Habits { repeats_the_end: self == Library::Go, may_hide_a_batch: self == Library::Ndb }
+    }
+
+    /// Whether its programs can get hold of the cursor of an unfinished batch, and begin a new query from it.
+    pub fn hands_out_unfinished_cursors(self) -> bool {
+        !matches!(self, Library::Ndb | Library::NodeOrJava)
     }
 
     /// Fails unless the library is sure to commit the transaction that a read of this method begins.
     pub fn may_begin_with(self, method: Method) -> Result<(), Status> {
         match (self, method) {
-            (Library::None, _) | (Library::Python, Method::Lookup) => Ok(()),
+            (Library::None | Library::Ndb, _) | (Library::Python, Method::Lookup) => Ok(()),
             (Library::Python, _) => {
                 Err(errors::begin_first("Python's client would leave a first query out of its transaction"))
             }
-            (Library::Other, _) => Err(errors::begin_first(
+            (Library::Go | Library::NodeOrJava | Library::Other, _) => Err(errors::begin_first(
                 "this client can leave a first read out of its transaction, and so lose updates",
             )),
         }

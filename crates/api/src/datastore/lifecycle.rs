@@ -6,6 +6,7 @@ use quorate_entity::pb::transaction_options::Mode;
 use quorate_worker::uptime;
 use tonic::Status;
 
+use super::fence::Patience;
 use super::{Call, errors};
 use crate::auth::Access;
 use crate::transaction::{Handle, Open, TxnStatus};
@@ -58,9 +59,9 @@ impl Call<'_> {
 
     /// How a read-write transaction that is not open here has ended, which the logs are made to decide if need be.
     /// It is [`TxnStatus::Sent`] only if they have forgotten.
-    async fn fate(&self, handle: Handle) -> Result<TxnStatus, Status> {
+    async fn fate(&self, handle: Handle, patience: Patience) -> Result<TxnStatus, Status> {
         if matches!(self.status(handle), None | Some(TxnStatus::Sent)) {
-            self.settle(handle, None, 0).await?;
+            self.settle(handle, None, 0, patience).await?;
         }
         Ok(self.status(handle).unwrap_or(TxnStatus::Sent))
     }
@@ -72,7 +73,7 @@ impl Call<'_> {
         if self.close(handle, TxnStatus::RolledBack) || handle.read_only {
             return Ok(pb::RollbackResponse {});
         }
-        match self.fate(handle).await? {
+        match self.fate(handle, Patience::ToTheDeadline).await? {
             TxnStatus::Refused | TxnStatus::Abandoned | TxnStatus::RolledBack => Ok(pb::RollbackResponse {}),
             TxnStatus::Committed => Err(Status::unknown(
                 "the transaction has committed, so it cannot be rolled back. Do not run it again.",
@@ -86,7 +87,7 @@ impl Call<'_> {
         let status = match self.status(handle) {
             Some(status) => status,
             None if handle.read_only => TxnStatus::Abandoned,
-            None => match self.fate(handle).await {
+            None => match self.fate(handle, Patience::Brief).await {
                 Ok(status) => status,
                 Err(failure) => {
                     let advice = "the node that held this transaction is out of reach, or no longer knows it, and no \

@@ -1,6 +1,7 @@
 //! What each Datastore method means, whichever protocol carried it.
 
 mod batches;
+mod caller;
 mod commit;
 mod envelope;
 mod errors;
@@ -35,6 +36,7 @@ use crate::auth::{Access, Keeper, Pass};
 use crate::message::Message;
 use crate::metrics::{CallKind, Stopwatch};
 use crate::transaction::{Handle, Table};
+pub use caller::Caller;
 use envelope::{Envelope, Part};
 pub use errors::{failed_harmlessly, invalid};
 pub use library::Library;
@@ -49,11 +51,13 @@ const ORDINARY_BYTES: usize = 16 << 10;
 /// memory, and must not push that worker's ordinary calls out.
 const LARGE_CALL_BYTES: usize = 256 << 10;
 /// So many small calls of `Rollback` may be in progress at a worker without admission. A refusal would keep its
-/// client from running the transaction again, and most of them only free memory.
-const RESERVED_ROLLBACKS: usize = 64;
+/// client from running the transaction again. Most of them only free memory. The others wait for a log, which takes
+/// many cancellations in one entry, so the more there are at once, the less each costs.
+const RESERVED_ROLLBACKS: usize = 2048;
 const MAX_ROLLBACK_BYTES: usize = 1 << 10;
-/// A further one that admission refuses waits so long for one of those places. Java's client waits for 20 s.
-const MAX_WAIT_TO_ROLL_BACK: Duration = Duration::from_secs(10);
+/// A `Rollback` waits for room for so long in all. Java's client stops waiting after 20 s, and may then run the
+/// transaction again.
+const MAX_ROLLBACK_TIME: Duration = Duration::from_secs(17);
 /// A request to a log that leaves its client in doubt is sent again after this pause, if it has found no room.
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(100);
 /// A call that has many groups starts this many, and then lets other calls have the thread.
@@ -95,6 +99,7 @@ struct Call<'a> {
     tenant: Tenant,
     /// The transaction that the request names.
     handle: Option<Handle>,
+    caller: Caller,
     /// The caller's token. Without one, the caller may do anything.
     pass: Option<&'a Pass>,
     /// Its place among the calls in progress, unless that is with the worker that has its connection.
@@ -105,7 +110,7 @@ struct Call<'a> {
 /// A call as it came from its client.
 struct Incoming {
     method: Method,
-    library: Library,
+    caller: Caller,
     bytes: Bytes,
     tenant: Tenant,
     deadline: Instant,
@@ -147,7 +152,7 @@ impl Datastore {
     pub async fn call(
         self: &Rc<Self>,
         method: Method,
-        library: Library,
+        caller: Caller,
         bytes: Bytes,
         pass: Option<&Pass>,
         priority: Priority,
@@ -169,6 +174,8 @@ impl Datastore {
                 Request::new(Class::Call, tenant).holding(bytes.len().min(LARGE_CALL_BYTES)).costing(1);
             let request = request.with(if ends_a_transaction { Priority::Prepaid } else { priority });
             let is_rollback = method == Method::Rollback && bytes.len() <= MAX_ROLLBACK_BYTES;
+            let deadline =
+                if is_rollback { deadline.min(Instant::now() + MAX_ROLLBACK_TIME) } else { deadline };
             let reserved = is_rollback.then(|| self.places_for_rollbacks.try_acquire().ok()).flatten();
             let (_reserved, permit) = match reserved {
                 Some(_) => (reserved, None),
@@ -182,14 +189,13 @@ impl Datastore {
                 },
             };
             self.node.check_open().map_err(failed_harmlessly)?;
-            Box::pin(self.serve(Incoming { method, library, bytes, tenant, deadline }, pass, permit)).await
+            Box::pin(self.serve(Incoming { method, caller, bytes, tenant, deadline }, pass, permit)).await
         };
         watch.stop(answer.await)
     }
 
     /// What waits here is small, and is charged to its connection.
     async fn await_place_for_rollback(&self, deadline: Instant) -> Option<SemaphorePermit<'_>> {
-        let deadline = deadline.min(Instant::now() + MAX_WAIT_TO_ROLL_BACK);
         tokio::time::timeout_at(deadline.into(), self.places_for_rollbacks.acquire()).await.ok()?.ok()
     }
 
@@ -201,20 +207,21 @@ impl Datastore {
         mut permit: Option<Permit>,
     ) -> Result<Message, Status> {
         let (&Incoming { method, ref bytes, tenant, deadline, .. }, worker) = (&call, self.router.worker());
+        let habits = call.caller.library.habits();
         let (prepared, large_call) = if Part::Request(method).outweighs(bytes, MAX_INLINE_WEIGHT) {
             let (router, bytes) = (self.router.clone(), bytes.clone());
             let grant = pass.map(|pass| pass.grant.clone());
             Box::pin(in_own_task(async move {
                 let (worker, arrived) = (router.worker(), bytes.len());
                 let request = Request::new(Class::Prepare, tenant).holding(arrived).by(deadline);
-                let step =
-                    worker.run_in_background(request, move |_| prepare(method, &bytes, grant.as_deref()));
+                let step = worker
+                    .run_in_background(request, move |_| prepare(method, &bytes, grant.as_deref(), habits));
                 let prepared = step.await.map_err(|why| refusal(&router, why))??;
                 count_if_large(&router, tenant, arrived, prepared).await
             }))
             .await?
         } else {
-            let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant))?;
+            let prepared = prepare(method, bytes, pass.map(|pass| &*pass.grant), habits)?;
             count_if_large(&self.router, tenant, bytes.len(), prepared).await?
         };
         if let Some(permit) =
@@ -254,21 +261,29 @@ impl Datastore {
     /// Answers a call, or passes it to the node that holds its transaction.
     async fn execute(
         self: &Rc<Self>,
-        Incoming { method, library, bytes, tenant, deadline }: Incoming,
+        Incoming { method, caller, bytes, tenant, deadline }: Incoming,
         Prepared { database, handle, action, size, .. }: Prepared,
         pass: Option<&Pass>,
         permit: Option<Permit>,
     ) -> Result<Message, Status> {
         let begins = action.begins_with_a_read();
         if begins {
-            library.may_begin_with(method)?;
+            caller.library.may_begin_with(method)?;
         }
         let database = database.each_ref().map(String::as_str);
+        let (Datastore { node, router, transactions, .. }, permit) = (&**self, permit.map(RefCell::new));
         let call = Call {
+            node,
+            router,
+            transactions,
+            datastore: self,
+            database,
+            tenant,
             handle,
+            caller,
             pass,
-            permit: permit.map(RefCell::new),
-            ..self.own_call(database, tenant, deadline)
+            permit,
+            deadline,
         };
         let answer = async {
             if let Some(home) = call.distant_home()
@@ -294,8 +309,20 @@ impl Datastore {
         deadline: Instant,
     ) -> Call<'a> {
         let Datastore { node, router, transactions, .. } = &**self;
-        let (handle, pass, permit) = (None, None, None);
-        Call { node, router, transactions, datastore: self, database, tenant, handle, pass, permit, deadline }
+        let (handle, caller, pass, permit) = (None, Caller::new(Library::None, None), None, None);
+        Call {
+            node,
+            router,
+            transactions,
+            datastore: self,
+            database,
+            tenant,
+            handle,
+            caller,
+            pass,
+            permit,
+            deadline,
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use prost::Message;
 use quorate_entity::pb::run_aggregation_query_request;
-use quorate_entity::{Mutation, ParseError, Read, Scope, pb};
+use quorate_entity::{Habits, Mutation, ParseError, Read, Scope, pb};
 use quorate_protocol::{GroupId, TxnId};
 use smallvec::SmallVec;
 use tonic::Status;
@@ -60,16 +60,21 @@ pub enum Action {
 type Bulk<'a> = SmallVec<[&'a [u8]; 4]>;
 
 /// Decodes and checks a request. With no `grant`, the caller may do anything.
-pub fn prepare(method: Method, bytes: &Bytes, grant: Option<&Grant>) -> Result<Prepared, Status> {
+pub fn prepare(
+    method: Method,
+    bytes: &Bytes,
+    grant: Option<&Grant>,
+    habits: Habits,
+) -> Result<Prepared, Status> {
     // A commit is weighed one mutation at a time, since all of them together may take a gigabyte.
     if method != Method::Commit {
         check_weight(Part::Request(method), bytes)?;
     }
     let named = method.reads().then(|| named_transaction(bytes)).flatten();
-    match prepare_encoded(method, bytes, named, grant) {
+    match prepare_encoded(method, bytes, named, grant, habits) {
         // The bytes may be malformed, or valid but in an unusual encoding. Only decoding them can tell.
         Err(_) if matches!(method, Method::Lookup | Method::RunQuery) => {
-            prepare_encoded(method, &Request::encode_again(method, bytes)?, named, grant)
+            prepare_encoded(method, &Request::encode_again(method, bytes)?, named, grant, habits)
         }
         prepared => prepared,
     }
@@ -95,6 +100,7 @@ fn prepare_encoded(
     bytes: &[u8],
     named: Option<&[u8]>,
     grant: Option<&Grant>,
+    habits: Habits,
 ) -> Result<Prepared, Status> {
     let (mut others, mut bulk) = (SmallVec::new(), Bulk::new());
     let others = match method.bulk_field() {
@@ -127,7 +133,7 @@ fn prepare_encoded(
             let reads = Read::parse_lookups(scope, &bulk, request.property_mask).map_err(invalid)?;
             Action::Read(reads, request.read_options)
         }
-        Request::RunQuery(request) => query(scope, request, &bulk)?,
+        Request::RunQuery(request) => query(scope, request, &bulk, habits)?,
         Request::RunAggregationQuery(request) => aggregation(scope, request)?,
         Request::BeginTransaction(request) => Action::Begin(request.transaction_options.unwrap_or_default()),
         Request::Commit(request) => Action::Commit(commit(scope, handle, &request, &bulk)?),
@@ -210,7 +216,12 @@ fn commit(
 }
 
 /// `queries` are the fields that were set apart, so `request` itself can hold only a query in GQL.
-fn query(scope: Scope, request: pb::RunQueryRequest, queries: &[&[u8]]) -> Result<Action, Status> {
+fn query(
+    scope: Scope,
+    request: pb::RunQueryRequest,
+    queries: &[&[u8]],
+    habits: Habits,
+) -> Result<Action, Status> {
     let query = match queries {
         _ if request.explain_options.is_some() => return Err(errors::explain()),
         _ if request.query_type.is_some() => return Err(errors::gql()),
@@ -218,7 +229,7 @@ fn query(scope: Scope, request: pb::RunQueryRequest, queries: &[&[u8]]) -> Resul
         // Several queries are merged into one when the request is decoded and encoded again.
         _ => return Err(Status::invalid_argument("the request has no query.")),
     };
-    let read = Read::parse_query(scope, request.partition_id.as_ref(), query, request.property_mask);
+    let read = Read::parse_query(scope, request.partition_id.as_ref(), query, request.property_mask, habits);
     Ok(Action::Read(vec![read.map_err(invalid)?], request.read_options))
 }
 
@@ -266,7 +277,10 @@ mod tests {
     }
 
     fn reads(method: Method, request: Vec<u8>) -> Result<Vec<(GroupId, Read)>, String> {
-        match prepare(method, &request.into(), None).map_err(|status| status.message().to_owned())?.action {
+        match prepare(method, &request.into(), None, Habits::default())
+            .map_err(|status| status.message().to_owned())?
+            .action
+        {
             Action::Read(reads, _) => Ok(reads),
             _ => unreachable!("the request is a read"),
         }

@@ -4,7 +4,7 @@
 //! late would look new, and could undo what its client has written elsewhere since it gave up.
 //!
 //! Once the socket is full, further requests wait in their sender's buffer, and are just as old. Over HTTP/2 the answer
-//! to a ping shows where those end. Over HTTP/1.1 they can only be the rest of one request, whose head has told its age.
+//! to a ping shows where those end. HTTP/1.1 has no pings, so there a write begins only if nothing lies behind it.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -15,12 +15,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::Instant;
-use quorate_worker::attention::{BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
+use quorate_worker::attention::{Attention, BEAT_EVERY, MAX_BEATS_TO_CATCH_UP, UNNOTICED, attentive_until};
 use quorate_worker::uptime;
 use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::task::yield_now;
 
 /// A socket that has not been empty for this long is asked how much it holds.
 const MEASURE_AFTER: Duration = Duration::from_millis(350);
@@ -30,12 +31,16 @@ const BUFFERED_ABOVE: u64 = 32 << 10;
 const MAY_BE_FULL: u64 = 16 << 10;
 /// After this long, an empty socket stands in for the answer to a ping.
 const PONG_WITHIN: Duration = Duration::from_secs(5);
+/// A connection that has nothing more to read finds that out within so many rounds.
+const ROUNDS_TO_DRAIN: u64 = 3;
 
 /// What one connection knows of the age of the bytes that it has not read.
 #[derive(Clone, Default)]
 pub struct Arrivals {
     state: Arc<Mutex<State>>,
     far_behind: Arc<Notify>,
+    /// That of the worker which reads the connection.
+    attention: Attention,
 }
 
 #[derive(Default)]
@@ -44,8 +49,14 @@ struct State {
     unread_since: Option<Instant>,
     /// The same, when this round of the connection began.
     round_since: Instant,
+    /// How many rounds have begun.
+    rounds: u64,
+    /// Whether the connection has been woken, and has not had its turn yet.
+    awaits_turn: bool,
     /// Whether the socket may hold more.
     is_behind: bool,
+    /// Whether more may have left the socket, and wait in the buffers of TLS or HTTP.
+    is_buffered: bool,
     /// Once so many more bytes have been read, the rest arrived after that time. A busy socket is never empty.
     mark: Option<(u64, Instant)>,
     can_ping: bool,
@@ -53,19 +64,30 @@ struct State {
     dammed_at: Option<Instant>,
 }
 
+impl State {
+    fn may_have_unread(&self) -> bool {
+        self.is_behind || self.is_buffered || self.dammed_at.is_some()
+    }
+}
+
 impl Arrivals {
     /// For a connection that has waited to be accepted `since` then.
     pub fn new(socket: &TcpStream, since: Instant) -> Arrivals {
         let is_behind = ioctl_fionread(socket) != Ok(0);
         let state = State { unread_since: is_behind.then_some(since), is_behind, ..State::default() };
-        Arrivals { state: Arc::new(Mutex::new(state)), far_behind: Arc::default() }
+        Arrivals {
+            state: Arc::new(Mutex::new(state)),
+            far_behind: Arc::default(),
+            attention: Attention::of_this_worker(),
+        }
     }
 
     /// Call it when the connection's task has been woken, before it waits for its turn.
     pub fn begin_round(&self) {
         let state = &mut *self.state.lock();
+        (state.rounds, state.awaits_turn) = (state.rounds + 1, true);
         state.dammed_at = state.dammed_at.filter(|&at| state.is_behind || uptime().since(at) < PONG_WITHIN);
-        state.unread_since = state.unread_since.filter(|_| state.is_behind || state.dammed_at.is_some());
+        state.unread_since = state.unread_since.filter(|_| state.may_have_unread());
         state.round_since = *state.unread_since.get_or_insert_with(attentive_until);
         if state.dammed_at.is_some() && uptime().since(state.round_since) >= WRITE_LIFE {
             self.far_behind.notify_waiters();
@@ -75,6 +97,34 @@ impl Arrivals {
     /// Ends when a cancellation may have waited for [`WRITE_LIFE`], behind more than can be read in a moment.
     pub async fn far_behind(&self) {
         self.far_behind.notified().await
+    }
+
+    /// Call it after the connection has been polled, with whether its last attempt to read found nothing.
+    pub fn note_drained(&self, is_drained: bool) {
+        let state = &mut *self.state.lock();
+        (state.is_buffered, state.awaits_turn) = (!is_drained, false);
+    }
+
+    /// For how long a cancellation may have lain unread, unless that is too short to matter. Any thread may ask.
+    pub fn behind(&self) -> Option<Duration> {
+        let state = self.state.lock();
+        let since = match state.awaits_turn || state.may_have_unread() {
+            true => state.unread_since.unwrap_or(state.round_since),
+            false => self.attention.until(),
+        };
+        Some(uptime().since(since)).filter(|&behind| behind >= UNNOTICED)
+    }
+
+    /// Whether nothing follows the request that has just been read over HTTP/1.1, not even the connection's end.
+    pub async fn is_last_request(&self) -> bool {
+        let first = self.state.lock().rounds;
+        loop {
+            yield_now().await;
+            let state = self.state.lock();
+            if state.rounds > first + ROUNDS_TO_DRAIN || (state.rounds > first && !state.may_have_unread()) {
+                return !state.may_have_unread();
+            }
+        }
     }
 
     /// How long ago a request that is read in this round may have arrived, unless that is too short to matter.
@@ -117,18 +167,18 @@ impl Arrivals {
         match &mut state.mark {
             Some((left, _)) if *left > bytes as u64 => *left -= bytes as u64,
             Some((_, at)) => (state.unread_since, state.mark) = (Some(*at), None),
-            None if state.dammed_at.is_some() => {}
-            None => {
-                let now = uptime();
-                let waited = now.since(state.unread_since.unwrap_or(state.round_since));
-                if waited >= MEASURE_AFTER
-                    && let Ok(left) = ioctl_fionread(socket)
-                {
-                    match state.can_ping && waited >= UNNOTICED && left + bytes as u64 >= MAY_BE_FULL {
-                        true => state.dammed_at = Some(now),
-                        false => state.mark = Some((left + BUFFERED_ABOVE, now)),
-                    }
-                }
+            None => {}
+        }
+        let now = uptime();
+        if state.dammed_at.is_none()
+            && now.since(state.unread_since.unwrap_or(state.round_since)) >= MEASURE_AFTER
+            && let Ok(left) = ioctl_fionread(socket)
+        {
+            // What a full socket holds says nothing about the age of what waits behind it.
+            if state.can_ping && left + bytes as u64 >= MAY_BE_FULL {
+                (state.dammed_at, state.mark) = (Some(now), None);
+            } else {
+                state.mark.get_or_insert((left + BUFFERED_ABOVE, now));
             }
         }
     }
@@ -200,7 +250,7 @@ impl AsyncWrite for Watched {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -220,5 +270,44 @@ mod tests {
         tokio::time::sleep(UNNOTICED).await;
         arrivals.begin_round();
         assert!(arrivals.waited().is_some());
+    }
+
+    /// A commit goes on in a task of its own, or on another worker, while its connection waits.
+    #[tokio::test]
+    async fn a_cancellation_may_lie_unread_while_its_connection_or_its_worker_does_not_run() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let _client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let arrivals = Arrivals::new(&listener.accept().await.unwrap().0, uptime());
+        arrivals.begin_round();
+        tokio::time::sleep(UNNOTICED).await;
+        assert!(arrivals.behind().is_some());
+        arrivals.note_drained(true);
+        assert!(arrivals.behind().is_none());
+
+        quorate_worker::attention::keep_watch().now_or_never();
+        tokio::time::sleep(UNNOTICED).await;
+        assert!(std::thread::spawn(move || arrivals.behind()).join().unwrap().is_some());
+    }
+
+    /// All was sent at once. The socket is read quickly enough that nothing stays in it for long, but most of the
+    /// requests wait in their sender's buffer.
+    #[tokio::test]
+    async fn requests_age_behind_a_socket_that_is_read_steadily() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&listener, 64 << 10).unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        let arrivals = Arrivals::new(&socket, uptime());
+        arrivals.offer_pings();
+        tokio::spawn(async move { client.write_all(&vec![0; 64 << 20]).await });
+        socket.peek(&mut [0]).await.unwrap();
+
+        let (mut watched, began) = (Watched { socket, arrivals: arrivals.clone() }, uptime());
+        while uptime().since(began) < 2 * UNNOTICED {
+            arrivals.begin_round();
+            watched.read_exact(&mut [0; 8 << 10]).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        assert!(arrivals.needs_ping() && arrivals.waited().is_some());
     }
 }

@@ -5,8 +5,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ pub struct Ration {
     /// How many rounds in a row have ended with more to read.
     behind: AtomicUsize,
     halvings: AtomicUsize,
+    is_drained: AtomicBool,
 }
 
 impl Ration {
@@ -53,6 +54,11 @@ impl Ration {
     /// The bytes that may be read in this round.
     pub fn size(&self) -> usize {
         (RATION * (1 + self.behind.load(Relaxed))) >> self.halvings.load(Relaxed)
+    }
+
+    /// Whether the last read that was let through found nothing.
+    pub fn is_drained(&self) -> bool {
+        self.is_drained.load(Relaxed)
     }
 
     /// The ration is used up, so more requests are probably waiting.
@@ -99,6 +105,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Backpressure<'_, S> {
             Pin::new(&mut self.socket).poll_read(cx, into)
         };
         self.ration.read.fetch_add(into.filled().len() - before, Relaxed);
+        self.ration.is_drained.store(read.is_pending(), Relaxed);
         read
     }
 }

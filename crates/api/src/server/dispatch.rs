@@ -1,6 +1,7 @@
 //! Takes each request to whoever answers it: Datastore, the health check, or the other routes.
 
 use std::cell::Cell;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use quorate_entity::tenant_of;
 use quorate_node::{Error, Node, WRITE_LIFE};
 use quorate_protocol::Tenant;
 use quorate_worker::Admission;
+use tokio::time::timeout_at;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::{Code, Status};
 use tower_service::Service;
@@ -29,7 +31,7 @@ use super::credit::Credit;
 use super::{body, grpc, health, rest};
 use crate::admin::{REVOKE, VOUCH};
 use crate::auth::{Access, Grant, Guard, Pass};
-use crate::datastore::{Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly};
+use crate::datastore::{Caller, Datastore, Library, Method, PROJECT_FIELD, failed_harmlessly};
 use crate::message::Message;
 
 const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
@@ -37,6 +39,10 @@ const GRPC_SERVICE: &str = "/google.datastore.v1.Datastore/";
 const MAX_CALL_TIME: Duration = Duration::from_secs(60);
 /// No project has a longer name, so a header that claims one is not kept.
 const MAX_PROJECT_BYTES: usize = 256;
+/// Most gRPC clients send their first calls only when the node has greeted them. Those arrive within this time.
+const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(1);
+/// A read that has waited for the node to start is given at least this long.
+const MIN_READ_TIME: Duration = Duration::from_secs(1);
 
 /// Answers the requests of one connection.
 pub struct Dispatcher {
@@ -45,6 +51,8 @@ pub struct Dispatcher {
     pub credit: Credit,
     pub arrivals: Arrivals,
     pub is_encrypted: Cell<bool>,
+    /// If the connection has waited for the node to start: when it was accepted, and when its first reads must end.
+    waited_for_start: Option<(Instant, Instant)>,
 }
 
 /// What all the connections of one worker use.
@@ -64,7 +72,14 @@ impl Dispatcher {
             credit: Credit::default(),
             arrivals,
             is_encrypted: Cell::new(false),
+            waited_for_start: None,
         }
+    }
+
+    /// The connection has `waited` so long for the node to start, which counts against the time of its first reads.
+    pub fn note_wait_for_start(&mut self, waited: Duration) {
+        let now = Instant::now();
+        self.waited_for_start = Some((now, now + WRITE_LIFE.saturating_sub(waited).max(MIN_READ_TIME)));
     }
 
     pub fn admission(&self) -> &Admission {
@@ -86,7 +101,14 @@ impl Dispatcher {
         waited: Option<Duration>,
     ) -> Result<Bytes, Status> {
         let failure = failure_of(request.uri().path());
-        self.answer_grpc(request, waited).await.map_err(failure)
+        let give_up = self.end_of_first_read(request.uri().path());
+        read_until(give_up, pin!(self.answer_grpc(request, waited))).await.map_err(failure)
+    }
+
+    /// When a call to this path must end, if it is a read that has waited for the node to start.
+    fn end_of_first_read(&self, path: &str) -> Option<Instant> {
+        let (accepted, give_up) = self.waited_for_start?;
+        (accepted.elapsed() < FIRST_CALLS_WITHIN && method_of(path)?.reads()).then_some(give_up)
     }
 
     async fn answer_grpc(
@@ -146,13 +168,14 @@ impl Dispatcher {
         let deadline =
             if method.writes() { self.deadline_of_write(deadline, waited).await? } else { deadline };
         let priority = if self.connection.is_light() { Priority::Normal } else { Priority::Bulk };
+        let caller = Caller::new(library, method.writes().then(|| self.arrivals.clone()));
         let answer = tokio::select! {
             biased;
-            // It would otherwise be sent, or sent again, although its client may have cancelled it long ago.
+            // Its client may have cancelled it long ago.
             () = self.arrivals.far_behind(), if method.writes() => Err(Status::deadline_exceeded(
                 "this node was paused or busy, and cannot tell whether the call has been cancelled meanwhile. The write may have committed.",
             )),
-            answer = self.services.datastore.call(method, library, request, pass.as_ref(), priority, deadline) => answer,
+            answer = self.services.datastore.call(method, caller, request, pass.as_ref(), priority, deadline) => answer,
         };
         match answer.as_ref().map_err(Status::code) {
             Ok(_) if self.connection.is_deaf() => self.credit.note_bad_call(),
@@ -187,7 +210,8 @@ impl Dispatcher {
     pub async fn over_http(&self, request: Request<Incoming>) -> Response<Body> {
         if request.uri().path().starts_with(rest::PREFIX) {
             let failure = failure_of(request.uri().path());
-            return rest::respond(self.over_rest(request).await.map_err(failure));
+            let give_up = self.end_of_first_read(request.uri().path());
+            return rest::respond(read_until(give_up, pin!(self.over_rest(request))).await.map_err(failure));
         }
         self.route(request).await.unwrap_or_else(|status| {
             let mut refusal =
@@ -211,6 +235,11 @@ impl Dispatcher {
         charge.bill(tenant);
         let mut request =
             Vec::from(body::collect(incoming, body::MAX_BYTES, tenant, &mut charge, self.router()).await?);
+        if method.writes() && !self.arrivals.is_last_request().await {
+            let why = "another request follows this one on its connection, which could hide that the client has \
+                       given up: do not pipeline commits";
+            return Err(failed_harmlessly(Error::Unavailable { why: why.into(), sent: false }));
+        }
         // The path names the project. Of two values for a field, protobuf keeps the last.
         string::encode(PROJECT_FIELD, &project, &mut request);
         let (library, deadline) = (Library::of(&head.headers), Instant::now() + MAX_CALL_TIME);
@@ -258,10 +287,26 @@ impl Dispatcher {
     }
 }
 
+/// Ends a read at `give_up`, whatever it is waiting for, which may be the list of tokens.
+async fn read_until(
+    give_up: Option<Instant>,
+    answer: Pin<&mut impl Future<Output = Result<Bytes, Status>>>,
+) -> Result<Bytes, Status> {
+    let Some(give_up) = give_up else { return answer.await };
+    Box::pin(timeout_at(give_up.into(), answer)).await.unwrap_or_else(|_| {
+        let why = "this node has just started, and no region could serve this read in time".into();
+        Err(failed_harmlessly(Error::Unavailable { why, sent: false }))
+    })
+}
+
+fn method_of(path: &str) -> Option<Method> {
+    Method::named(path.rsplit(['/', ':']).next()?).ok()
+}
+
 /// What turns a failure into the error for a call to this path, over either protocol. Every refusal of a call must go
 /// through it, also one that comes before the call has been looked at.
 pub fn failure_of(path: &str) -> impl Fn(Status) -> Status + use<> {
-    let method = path.rsplit(['/', ':']).next().and_then(|name| Method::named(name).ok());
+    let method = method_of(path);
     move |failure| match method {
         Some(method) => method.failure(failure),
         None => failure,

@@ -65,6 +65,7 @@ pub async fn converse(
             };
             calls.push(call(dispatcher, request, respond, dispatcher.arrivals.waited()));
         }
+        dispatcher.arrivals.note_drained(ration.is_drained());
         pings.poll(cx, &dispatcher.arrivals);
         if let Poll::Ready(Err(_gone)) = socket.poll_send(cx) {
             return Poll::Ready(Ok(()));

@@ -10,6 +10,7 @@ mod gather;
 mod grpc;
 mod health;
 mod http2;
+mod listener;
 mod rest;
 mod turns;
 mod waiting;
@@ -28,24 +29,27 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use quorate_node::Node;
 use quorate_protocol::Instant;
-use quorate_worker::attention::{BEAT_EVERY, Beats};
+use quorate_worker::attention::UNNOTICED;
+use quorate_worker::uptime;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::spawn_local;
-use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{interval, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::auth::Protection;
 use crate::datastore::Datastore;
 use crate::routes::routes;
 use crate::tls;
-use arrivals::{Arrivals, Watched};
+pub(crate) use arrivals::Arrivals;
+use arrivals::Watched;
 use backpressure::{Backpressure, Ration};
 use connections::{Connections, Registration};
 use dispatch::{Dispatcher, Services};
+pub use listener::Listener;
 pub use rest::{PROTOBUF, RpcStatus};
 pub use waiting::explain_wait;
 
@@ -65,7 +69,7 @@ const LINGER: Duration = Duration::from_millis(100);
 /// Answers clients until `shutdown` ends, which should be after the node has answered what it admitted.
 pub async fn serve(
     node: Arc<Node>,
-    listener: TcpListener,
+    mut listener: Listener,
     Protection { guard, mut tls }: Protection,
     shutdown: impl Future<Output = ()>,
 ) -> io::Result<()> {
@@ -80,38 +84,29 @@ pub async fn serve(
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let connections = Connections::new(MAX_CONNECTIONS.min(files / 2) as usize, services.workers());
     let (mut shutdown, unstarted) = (pin!(shutdown), Arc::new(Semaphore::new(MAX_UNSTARTED)));
-    let (mut beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
-    beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    // A connection and its first request may have waited in the kernel ever since its queue was last seen empty.
-    let mut queued_since = beats.attentive_until();
-    let accept = async |queued_since: &mut Instant, beats: Beats| {
-        let place = unstarted.clone().acquire_owned().await.map_err(io::Error::other)?;
-        let accepting = poll_fn(|cx| {
-            let accepted = listener.poll_accept(cx);
-            if accepted.is_pending() {
-                *queued_since = beats.attentive_until();
-            }
-            accepted
-        });
-        Ok::<_, io::Error>((accepting.await?.0.into_std()?, place))
+    let serving_since = uptime();
+    let accept = async |listener: &mut Listener| {
+        let place = listener.idle_until(unstarted.clone().acquire_owned()).await.map_err(io::Error::other)?;
+        let (socket, since) = listener.accept().await?;
+        let is_from_the_start = serving_since.since(since) >= UNNOTICED;
+        Ok::<_, io::Error>((socket.into_std()?, Queued { since, is_from_the_start }, place))
     };
     let (mut second, mut reload) = (interval(Duration::from_secs(1)), interval(RELOAD_CERTIFICATE));
     let mut day = interval(WARN_OF_EXPIRY_EVERY);
     loop {
         tokio::select! {
             () = &mut shutdown => break,
-            _ = beat.tick() => beats.beat(),
             _ = day.tick() => tls::expiry_warning(node.config()).into_iter().for_each(|it| tracing::warn!("{it}")),
             _ = second.tick() => connections.sweep(),
             _ = reload.tick() => match tls::reload(node.config()) {
                 Ok(fresh) => tls = fresh,
                 Err(error) => tracing::warn!(%error, "the old certificate stays in use"),
             },
-            accepted = accept(&mut queued_since, beats) => match accepted {
-                Ok((socket, place)) => {
+            accepted = accept(&mut listener) => match accepted {
+                Ok((socket, queued, place)) => {
                     let (registration, tls) = (connections.open(), tls.clone());
                     services.post(registration.worker, move |services| {
-                        spawn_local(attend(socket, queued_since, place, registration, tls, services));
+                        spawn_local(attend(socket, queued, place, registration, tls, services));
                     });
                 }
                 Err(error) => {
@@ -127,10 +122,18 @@ pub async fn serve(
     Ok(())
 }
 
+/// How a connection has waited to be accepted.
+#[derive(Clone, Copy)]
+struct Queued {
+    since: Instant,
+    /// Whether it may have waited for the node to start.
+    is_from_the_start: bool,
+}
+
 /// Serves one connection on its worker, until it ends or has to make room.
 async fn attend(
     socket: std::net::TcpStream,
-    queued_since: Instant,
+    queued: Queued,
     place: OwnedSemaphorePermit,
     mut registration: Registration,
     tls: Option<TlsAcceptor>,
@@ -138,8 +141,11 @@ async fn attend(
 ) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     quorate_worker::wake_for(&socket);
-    let arrivals = Arrivals::new(&socket, queued_since);
-    let dispatcher = Dispatcher::new(services, registration.connection.clone(), arrivals);
+    let arrivals = Arrivals::new(&socket, queued.since);
+    let mut dispatcher = Dispatcher::new(services, registration.connection.clone(), arrivals);
+    if queued.is_from_the_start {
+        dispatcher.note_wait_for_start(uptime().since(queued.since));
+    }
     tokio::select! {
         biased;
         () = registration.closed() => {}
@@ -192,7 +198,9 @@ async fn converse(
             .serve_connection(TokioIo::new(Backpressure::new(socket, &ration)), service);
         let in_turns = poll_fn(|cx| {
             ration.begin(false);
-            conversation.poll_unpin(cx)
+            let polled = conversation.poll_unpin(cx);
+            dispatcher.arrivals.note_drained(ration.is_drained());
+            polled
         });
         in_turns.await.err().map(|error| error.to_string())
     };

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use quorate_admission::{Class, Request};
 use quorate_protocol::Tenant;
+use quorate_worker::attention::Awake;
 use quorate_worker::{Admission, thread_time};
 use tokio::task::{unconstrained, yield_now};
 
@@ -23,7 +24,7 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
     let (admission, credit): (&Admission, _) = (dispatcher.admission(), &dispatcher.credit);
     // The calls of a connection would otherwise share one of Tokio's budgets, and be polled in vain once it is spent.
     let (mut conversation, mut first_round) = (pin!(unconstrained(conversation)), Some(first_round));
-    let mut last_began = Instant::now();
+    let (mut last_began, awake) = (Instant::now(), Awake::from_now());
     loop {
         dispatcher.arrivals.begin_round();
         let is_light = dispatcher.connection.is_light() && credit.last_round() <= LIGHT_ROUND;
@@ -38,6 +39,10 @@ pub async fn run(dispatcher: &Dispatcher, first_round: impl Sized, conversation:
         };
         let permit = admission.admit(Request::new(class, Tenant::default())).await;
         first_round.take();
+        // What was sent while the machine was suspended arrives only afterwards, and would look new.
+        if awake.was_interrupted() {
+            return;
+        }
         let began = Instant::now();
         let (round, took) = poll_fn(|cx| Poll::Ready(timed(class, || conversation.as_mut().poll(cx)))).await;
         if round.is_ready() {

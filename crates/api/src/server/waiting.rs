@@ -1,5 +1,5 @@
 //! The client port of a node that cannot serve: it has an empty disk and no cluster yet, or the cluster
-//! has refused it. The node is alive, is not ready, and says why in answer to every other request.
+//! has refused it, or its start takes long. The node is alive, is not ready, and says why in answer to every other request.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -11,30 +11,52 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::net::TcpStream;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use super::dispatch::failure_of;
-use super::{HANDSHAKE, MAX_HEADER_BYTES, grpc, peek_opening, rest};
+use super::{HANDSHAKE, Listener, MAX_HEADER_BYTES, grpc, peek_opening, rest};
 use crate::auth::Security;
 use crate::tls;
 
 /// Beyond this many open connections, the oldest is closed, so that idle ones keep nobody out.
 const MAX_CONNECTIONS: usize = 256;
 const MAX_CALLS: u32 = 128;
+/// A node that starts in the usual way leaves its first clients in the backlog, and then serves them. After this time
+/// too little would be left of the 4.5 s that a read may take.
+const MAX_SILENT_START: Duration = Duration::from_millis(3500);
 
-/// Answers requests from the moment that `why` holds a reason, and never returns.
-pub async fn explain_wait(
-    listener: &TcpListener,
+/// Answers requests from the moment that `why` holds a reason, or that the node's start has taken long. It does so in
+/// a task of its own, since opening a store blocks a thread. Awaiting the result ends that, and returns the listener.
+pub fn explain_wait(
+    mut listener: Listener,
     security: &Security,
+    why: watch::Receiver<Option<String>>,
+) -> impl Future<Output = Listener> + use<> {
+    let (tls, (end, ended)) = (security.acceptor(), oneshot::channel::<()>());
+    let explaining = tokio::spawn(async move {
+        tokio::select! {
+            _ = ended => listener,
+            never = refuse_all(&mut listener, tls, why) => match never {},
+        }
+    });
+    async move {
+        drop(end);
+        explaining.await.expect("nothing aborts the task")
+    }
+}
+
+async fn refuse_all(
+    listener: &mut Listener,
+    tls: Option<TlsAcceptor>,
     mut why: watch::Receiver<Option<String>>,
 ) -> Infallible {
-    // A node that starts in the usual way leaves its first clients in the backlog, and then serves them.
-    _ = why.wait_for(Option::is_some).await;
+    let has_reason = async { _ = why.wait_for(Option::is_some).await };
+    _ = listener.idle_until(timeout(MAX_SILENT_START, has_reason)).await;
     let mut conversations = VecDeque::<AbortOnDropHandle<_>>::new();
     loop {
         let Ok((socket, _)) = listener.accept().await else {
@@ -45,8 +67,8 @@ pub async fn explain_wait(
         if conversations.len() >= MAX_CONNECTIONS {
             conversations.pop_front();
         }
-        let why = why.borrow().clone().unwrap_or_default();
-        let conversation = timeout(HANDSHAKE, greet(socket, security.acceptor(), why));
+        let why = why.borrow().clone().unwrap_or_else(|| "it is starting".into());
+        let conversation = timeout(HANDSHAKE, greet(socket, tls.clone(), why));
         conversations.push_back(AbortOnDropHandle::new(tokio::spawn(conversation)));
     }
 }

@@ -31,7 +31,15 @@ pub fn lookup(request: &Bytes) -> Read {
 pub fn query(request: &Bytes) -> Read {
     let (request, query) = set_apart::<pb::RunQueryRequest>(request, 3);
     let scope = Scope::new(&request.project_id, &request.database_id).unwrap();
-    Read::parse_query(scope, request.partition_id.as_ref(), query[0], request.property_mask).unwrap().1
+    Read::parse_query(
+        scope,
+        request.partition_id.as_ref(),
+        query[0],
+        request.property_mask,
+        Default::default(),
+    )
+    .unwrap()
+    .1
 }
 
 pub fn commit(request: &Bytes) -> Vec<Mutation> {

@@ -79,6 +79,7 @@ impl Aggregation {
                 .push(pb::Projection { property: Some(pb::PropertyReference { name: name.into() }) });
         }
         let (group, mut over) = Listing::parse(scope, partition, &query.encode_to_vec(), None)?;
+        over.continuation = None;
         if !is_projection {
             // The projection that was added above only sets the order, and each entity still counts once.
             over.shape = Shape::Whole(None);

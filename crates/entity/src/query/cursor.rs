@@ -31,6 +31,15 @@ const DAMAGED: &str =
 /// Room in a [`Continuation`] for whoever sends the reply, to say where the batch's snapshot is kept. A client can forge it.
 pub type CursorNote = [u8; 24];
 
+/// How a client's request for the next batch may differ from what the API intends. By default it only leaves out the end.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    /// It sends the query's end with every request, so one without an end is a new query.
+    pub repeats_the_end: bool,
+    /// It may take none of a batch's results off its limit, and never gives its program the cursor of an unfinished batch.
+    pub may_hide_a_batch: bool,
+}
+
 /// What the next batch of a query must know of the last one, beside its position.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Continuation {
@@ -65,20 +74,28 @@ impl Continuation {
     /// Without a limit, the request may be a program's new query from a cursor that it has stored, which should see what
     /// has been written since. But trying means reading all earlier batches again, so it ends after the first few.
     pub fn prefers_the_present(&self) -> bool {
-        self.limit.is_none() && self.past.batches <= 4
+        self.is_unlimited() && self.past.batches <= 4
     }
 
-    /// Whether a request with this limit asks for the rest. Otherwise it is a new query, for which the cursor is only a
-    /// position. The clients take the batch's results off their limit, except those that ndb believes to be deleted.
-    /// A program that asks for its next page sends its full limit again.
-    pub(super) fn is_continued_by(&self, limit: Option<usize>) -> bool {
-        match (self.limit, limit) {
-            (None, None) => true,
-            (Some((last, results)), Some(next)) => last
-                .checked_sub(next)
-                .is_some_and(|taken_off| (results.min(1)..=results).contains(&taken_off)),
-            _ => false,
-        }
+    /// Whether the query has no limit, so that a new query from the same cursor would be the same request.
+    pub fn is_unlimited(&self) -> bool {
+        self.limit.is_none()
+    }
+
+    /// Whether a request with this limit and this end asks for the rest. Otherwise it is a new query, for which the
+    /// cursor is only a position. The clients take the batch's results off their limit, except those that ndb believes to
+    /// be deleted. A program that asks for its next page sends its full limit again.
+    pub(super) fn is_continued_by(&self, limit: Option<usize>, end: &Edge, habits: Habits) -> bool {
+        let has_the_end = *end == self.end || (*end == Edge::LAST && !habits.repeats_the_end);
+        has_the_end
+            && match (self.limit, limit) {
+                (None, None) => true,
+                (Some((last, results)), Some(next)) => {
+                    let fewest = if habits.may_hide_a_batch { 0 } else { results.min(1) };
+                    last.checked_sub(next).is_some_and(|taken_off| (fewest..=results).contains(&taken_off))
+                }
+                _ => false,
+            }
     }
 
     /// A checksum of all but the note, which is filled in later.
@@ -166,6 +183,15 @@ impl QueryFingerprint {
                 "the cursor is not from this query: its ancestor, kind, filters and order must stay the same"
             ),
         }
+    }
+}
+
+/// The header and the position of a cursor that a batch has ended with, without its continuation.
+pub(super) fn place_of(cursor: &[u8]) -> Option<(&[u8; HEADER], &[u8])> {
+    let (header, rest) = cursor.split_first_chunk::<HEADER>()?;
+    match header[1] & UNFINISHED {
+        0 => Some((header, rest)),
+        _ => Some((header, postcard::take_from_bytes::<(Continuation, [u8; 4])>(rest).ok()?.1)),
     }
 }
 

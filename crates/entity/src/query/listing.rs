@@ -9,7 +9,7 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::cursor::{Continuation, HEADER, Past, QueryFingerprint};
+use super::cursor::{Continuation, HEADER, Past, QueryFingerprint, place_of};
 use super::search::Hit;
 use super::{Order, Query, Searcher};
 use crate::indexed::each_indexed;
@@ -270,6 +270,17 @@ impl Listing {
         let is_whole = entity.properties.len() == sought.len() || meter.stopped().is_some();
         is_whole.then_some(entity).ok_or(DAMAGED)
     }
+}
+
+/// Whether two encoded responses to one query go equally far, and have the same results on the way.
+pub fn are_the_same_batch(responses: [&Bytes; 2]) -> bool {
+    let [Some(a), Some(b)] = responses.map(|body| pb::RunQueryResponse::decode(body.clone()).ok()?.batch)
+    else {
+        return false;
+    };
+    place_of(&a.end_cursor) == place_of(&b.end_cursor)
+        && (a.skipped_results, a.more_results, &a.entity_results)
+            == (b.skipped_results, b.more_results, &b.entity_results)
 }
 
 /// Adds an encoded `EntityResult` to a batch, with a cursor that has this header and this position.

@@ -19,8 +19,8 @@ mod top_results;
 
 pub use aggregation::Aggregation;
 use compact_str::CompactString;
-pub use cursor::{Continuation, CursorNote};
-pub use listing::Listing;
+pub use cursor::{Continuation, CursorNote, Habits};
+pub use listing::{Listing, are_the_same_batch};
 pub use probe::{Probe, UNITS_PER_WORK, ValueRange};
 pub use search::{Order, Searcher};
 use serde::{Deserialize, Serialize};

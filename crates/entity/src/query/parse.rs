@@ -73,13 +73,12 @@ impl Listing {
         else {
             refuse!("a query's offset and limit cannot be negative")
         };
-        let continuation = continuation
-            .filter(|rest| rest.is_continued_by(limit) && [&Edge::LAST, &rest.end].contains(&&query.end));
         Ok((group, Listing { query, shape, fingerprint, offset, limit, continuation }))
     }
 
-    /// Gives a query that continues another that one's end. An aggregation continues nothing.
-    pub fn continued(mut self) -> Listing {
+    /// Decides whether the query continues another, and if so gives it that one's end. An aggregation continues nothing.
+    pub fn continued(mut self, habits: cursor::Habits) -> Listing {
+        self.continuation.take_if(|rest| !rest.is_continued_by(self.limit, &self.query.end, habits));
         if let Some(continuation) = &mut self.continuation {
             self.query.end = std::mem::replace(&mut continuation.end, Edge::LAST);
         }

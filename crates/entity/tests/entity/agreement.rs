@@ -54,7 +54,7 @@ pub fn check_query(bytes: &[u8]) -> bool {
         _ => None,
     };
     assert!(!matches!(&expected, Some(Err(why)) if why.to_string().contains("a message is malformed")));
-    let Ok(direct) = Read::parse_query(scope(), None, bytes, None) else { return false };
+    let Ok(direct) = Read::parse_query(scope(), None, bytes, None, Default::default()) else { return false };
     assert_eq!(expected, Some(Ok(direct)), "{bytes:?}");
     true
 }

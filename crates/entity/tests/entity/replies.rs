@@ -2,7 +2,7 @@
 
 use prost::Message;
 use quorate_entity::pb::query_result_batch::MoreResultsType as More;
-use quorate_entity::{Read, pb};
+use quorate_entity::{Habits, Read, pb};
 
 use crate::build::*;
 use crate::cost::mailbox;
@@ -224,14 +224,29 @@ fn a_query_goes_on_in_a_later_state_exactly_if_that_has_the_same_results_so_far(
 
 /// The ndb client takes off its limit only the results that its cache does not hide, and here it hides them all.
 #[test]
-#[should_panic(expected = "known issue 414:")]
-fn known_issue_414_a_query_of_ndb_goes_on_in_one_state_although_its_cache_has_hidden_a_whole_batch() {
+fn a_query_of_ndb_goes_on_in_one_state_although_its_cache_has_hidden_a_whole_batch() {
     let (replica, _) = bodies(6, "b", 900_000);
     let bodies = pb::Query { limit: Some(5), ..query("User/ada", "Body", vec![], &[]) };
     let first = replica.batch(&bodies);
     assert_eq!(first.more_results(), More::NotFinished);
-    let next = listing(&pb::Query { start_cursor: first.end_cursor, ..bodies });
-    assert!(next.continuation().is_some(), "known issue 414: the request is taken for a program's next page");
+    let next = pb::Query { start_cursor: first.end_cursor, ..bodies };
+    assert!(continues(&next, Habits { may_hide_a_batch: true, ..Habits::default() }));
+    assert!(!continues(&next, Habits::default()), "any other client's program is asking for its next page");
+}
+
+fn continues(query: &pb::Query, habits: Habits) -> bool {
+    let (_, read) = Read::parse_query(scope(), None, &query.encode_to_vec(), None, habits).unwrap();
+    read.continuation().is_some()
+}
+
+#[test]
+fn a_request_without_the_end_is_a_new_query_if_its_client_repeats_the_end() {
+    let replica = mailbox("", 1500);
+    let end_cursor = replica.results(&messages())[1099].cursor.clone();
+    let start_cursor = replica.batch(&pb::Query { end_cursor: end_cursor.clone(), ..messages() }).end_cursor;
+    let (next, habits) =
+        (pb::Query { start_cursor, ..messages() }, Habits { repeats_the_end: true, ..Habits::default() });
+    assert!(!continues(&next, habits) && continues(&pb::Query { end_cursor, ..next }, habits));
 }
 
 /// The order of a few keys cannot count the replies, however often each of them is repeated.

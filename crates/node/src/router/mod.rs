@@ -100,6 +100,11 @@ impl Router {
         &self.worker
     }
 
+    /// Whether no majority of the regions is in reach.
+    pub fn is_cut_off(&self) -> bool {
+        self.reachability.is_cut_off()
+    }
+
     fn shard_of(&self, group: GroupId) -> Shard {
         group.shard(self.config.cluster.shards)
     }

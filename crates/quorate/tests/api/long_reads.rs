@@ -139,6 +139,42 @@ async fn a_stored_cursor_reads_the_present_state_if_the_results_before_it_are_un
     panic!("a new query from the cursor lacks an acknowledged write");
 }
 
+/// After a pause, a request without a limit may be a new query or the rest of an old one. Its answer must suit both.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_pause_a_cursor_gives_only_results_that_are_current_and_of_one_state() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let next = async |cursor: &Bytes| patiently(async || batch(&client, Strong, cursor, None).await).await;
+    let change = async |path| write(&client, [put(path, value(ValueType::IntegerValue(2)))]).await;
+    rewrite(&client, 1).await;
+    let cursor = next(&Bytes::new()).await.unwrap().end_cursor;
+    tokio::time::sleep(std::time::Duration::from_secs(11)).await;
+
+    // A program that changes what it has read goes on.
+    change("ada/0001").await;
+    change("ada/2400").await;
+    let second = next(&cursor).await.unwrap();
+    assert_eq!((editions(&second), second.entity_results.len()), ([1].into(), 1000));
+    // This request comes at once, but the query may have begun after the writes.
+    assert_eq!(code(next(&second.end_cursor).await), Code::Aborted);
+    change("ada/1500").await;
+    assert_eq!(code(next(&cursor).await), Code::Aborted);
+}
+
+/// An iterator's request for its next batch is the same, comes as soon, and must get the old state.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 415:")]
+async fn known_issue_415_a_new_query_from_a_cursor_of_a_moment_ago_is_current() {
+    let running = Running::start(|_| {}).await;
+    let client = Client::plain(&running.nodes[0]);
+    let next = async |cursor: &Bytes| patiently(async || batch(&client, Strong, cursor, None).await).await;
+    rewrite(&client, 1).await;
+    let cursor = next(&Bytes::new()).await.unwrap().end_cursor;
+    rewrite(&client, 2).await;
+    let page = next(&cursor).await.map(|page| editions(&page));
+    assert_eq!(page.ok(), Some([2].into()), "known issue 415: it is taken for the rest of the old query");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn only_a_transaction_that_was_begun_earlier_gets_the_keys_of_one_group_in_parts() {
     let running = Running::start(|_| {}).await;

@@ -343,8 +343,7 @@ async fn rollbacks_wait_for_room_instead_of_leaving_their_clients_in_doubt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue 403:")]
-async fn known_issue_403_every_rollback_succeeds_under_an_overload_that_lasts() {
+async fn every_rollback_succeeds_under_an_overload_that_lasts() {
     let running = Running::start(|options| {
         (options.partitions, options.settings) = (Some(1), vec!["max_requests=16".into()]);
     })
@@ -361,5 +360,5 @@ async fn known_issue_403_every_rollback_succeeds_under_an_overload_that_lasts() 
         rollbacks.spawn(async move { code(other.rollback(&transaction).await) });
     }
     let in_doubt = rollbacks.join_all().await.into_iter().filter(|&code| code == Code::Unknown).count();
-    assert_eq!(in_doubt, 0, "known issue 403: a majority could have told");
+    assert_eq!(in_doubt, 0, "a majority could have told");
 }

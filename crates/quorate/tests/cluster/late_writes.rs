@@ -1,5 +1,6 @@
 //! A write whose call has failed never comes back to undo a later one, wherever it has waited.
 
+use std::process::Command;
 use std::time::Duration;
 
 use prost::Message;
@@ -10,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::client::pb::read_options::{ConsistencyType, ReadConsistency};
-use crate::client::{Client, key, pb, upsert};
+use crate::client::{Client, key, pb, put_noise, upsert};
 use crate::rig::{Rig, eventually};
 
 /// The margin of the rule, in `docs/guarantees.md`.
@@ -48,6 +49,19 @@ async fn assert_draft_is_gone(client: &Client) {
     .await;
 }
 
+/// The head and the body of a commit of the draft over HTTP/1.1.
+fn http_commit(endpoint: &str, connection: &str) -> (String, Vec<u8>) {
+    let mode = pb::commit_request::Mode::NonTransactional.into();
+    let body =
+        pb::CommitRequest { mode, mutations: vec![upsert(draft())], ..Default::default() }.encode_to_vec();
+    let head = format!(
+        "POST /v1/projects/test:commit HTTP/1.1\r\nHost: {endpoint}\r\nConnection: {connection}\r\n\
+         Content-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    (head, body)
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_commit_that_waited_in_a_dark_link_does_not_undo_a_later_write() {
     let rig = Rig::start().await;
@@ -69,14 +83,7 @@ async fn a_commit_that_waited_in_a_dark_link_does_not_undo_a_later_write() {
 async fn a_commit_that_waited_at_a_paused_node_does_not_undo_a_later_write() {
     let rig = Rig::start().await;
     let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
-    let mode = pb::commit_request::Mode::NonTransactional.into();
-    let body =
-        pb::CommitRequest { mode, mutations: vec![upsert(draft())], ..Default::default() }.encode_to_vec();
-    let head = format!(
-        "POST /v1/projects/test:commit HTTP/1.1\r\nHost: {endpoint}\r\nConnection: close\r\n\
-         Content-Type: application/x-protobuf\r\nContent-Length: {}\r\n\r\n",
-        body.len()
-    );
+    let (head, body) = http_commit(endpoint, "close");
     let mut old = TcpStream::connect(endpoint).await.unwrap();
     old.write_all(format!("GET /livez HTTP/1.1\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await.unwrap();
     old.read_u8().await.unwrap();
@@ -104,8 +111,10 @@ async fn a_commit_that_waited_at_a_paused_node_does_not_undo_a_later_write() {
 
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RESET: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const WINDOW_UPDATE: u8 = 8;
 const END_STREAM: u8 = 1;
 const ACK: u8 = 1;
 const END_HEADERS: u8 = 4;
@@ -114,19 +123,20 @@ fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
     [&(body.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), body].concat()
 }
 
-fn grpc_commit(stream: u32, mutation: pb::Mutation) -> Vec<u8> {
-    let fields = [
-        (":method", "POST"),
-        (":scheme", "http"),
-        (":path", "/google.datastore.v1.Datastore/Commit"),
-        ("content-type", "application/grpc"),
-    ];
+fn grpc_call(stream: u32, method: &str, request: impl Message) -> Vec<u8> {
+    let path = format!("/google.datastore.v1.Datastore/{method}");
+    let fields =
+        [(":method", "POST"), (":scheme", "http"), (":path", &path), ("content-type", "application/grpc")];
     let text = |text: &str| [&[text.len() as u8], text.as_bytes()].concat();
     let head = fields.map(|(name, value)| [vec![0], text(name), text(value)].concat()).concat();
-    let (project_id, mode) = ("test".into(), pb::commit_request::Mode::NonTransactional.into());
-    let request = pb::CommitRequest { project_id, mode, mutations: vec![mutation], ..Default::default() };
     let body = [&[0][..], &(request.encoded_len() as u32).to_be_bytes(), &request.encode_to_vec()].concat();
     [frame(HEADERS, END_HEADERS, stream, &head), frame(DATA, END_STREAM, stream, &body)].concat()
+}
+
+fn grpc_commit(stream: u32, mutation: pb::Mutation) -> Vec<u8> {
+    let (project_id, mode) = ("test".into(), pb::commit_request::Mode::NonTransactional.into());
+    let request = pb::CommitRequest { project_id, mode, mutations: vec![mutation], ..Default::default() };
+    grpc_call(stream, "Commit", request)
 }
 
 /// Reads up to the end of the answer to a call, and returns whether that had a message. Pings are answered.
@@ -186,4 +196,122 @@ async fn commits_that_waited_behind_the_full_socket_of_a_paused_node_do_not_undo
     }
     insist(&rig.client(UsEast), user).await;
     assert_draft_is_gone(&rig.client(EuWest)).await;
+}
+
+/// Deletes the draft once the margin has passed, lets the node's commits through, and looks whether the draft is back.
+async fn assert_no_commit_comes_late(rig: &Rig, meanwhile: impl AsyncFnOnce()) {
+    sleep(MARGIN).await;
+    delete_draft(rig, EuWest).await;
+    rig.inject(Fault::Heal).await;
+    meanwhile().await;
+    for mark in 1..=5 {
+        insist(&rig.client(UsEast), upsert(key(&[("User", 1), ("Mark", mark)]))).await;
+    }
+    assert_draft_is_gone(&rig.client(EuWest)).await;
+}
+
+/// A node listens before it opens its store, which can take any time. A pause stands in for that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_waited_for_a_node_to_start_does_not_undo_a_later_write() {
+    let rig = Rig::start().await;
+    let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
+    rig.inject(Fault::Kill { node: node.clone() }).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    rig.inject(Fault::Start { node: node.clone() }).await;
+    pause(&rig, UsEast).await;
+    let ((head, body), mut socket) =
+        (http_commit(endpoint, "close"), TcpStream::connect(endpoint).await.unwrap());
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    assert_no_commit_comes_late(&rig, async || {
+        rig.inject(Fault::Resume { node }).await;
+        _ = socket.read_to_end(&mut Vec::new()).await;
+    })
+    .await;
+}
+
+/// A node that has a further request in hand does not read on, and so does not see that the connection has ended.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_whose_end_lies_behind_a_pipelined_request_does_not_undo_a_later_write() {
+    let rig = Rig::start().await;
+    let endpoint = &rig.node(UsEast).endpoint;
+    let (head, body) = http_commit(endpoint, "keep-alive");
+    let commit = [head.as_bytes(), &body].concat();
+    insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    for first in [commit.clone(), commit.repeat(2)] {
+        let mut socket = TcpStream::connect(endpoint).await.unwrap();
+        socket.write_all(&first).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        _ = socket.write_all(&commit).await;
+    }
+    assert_no_commit_comes_late(&rig, async || {}).await;
+}
+
+/// The client asks for more than the sockets hold, and reads none of it. So the node does not read its cancellation.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_commit_that_was_cancelled_on_a_clogged_connection_does_not_undo_a_later_write() {
+    let rig = Rig::start().await;
+    let noise = put_noise(1, 1, 900_000);
+    let Some(pb::mutation::Operation::Upsert(large)) = noise.operation.clone() else { unreachable!() };
+    insist(&rig.client(UsEast), noise).await;
+    let mut socket = TcpStream::connect(&rig.node(UsEast).endpoint).await.unwrap();
+    let window = (1u32 << 30).to_be_bytes();
+    let windows =
+        [frame(SETTINGS, 0, 0, &[&[0, 4][..], &window].concat()), frame(WINDOW_UPDATE, 0, 0, &window)];
+    socket.write_all(&[&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &windows.concat()].concat()).await.unwrap();
+    let mut streams = (1..).step_by(2);
+    for stream in &mut streams {
+        socket.write_all(&grpc_commit(stream, upsert(key(&[("User", 1)])))).await.unwrap();
+        if succeeds(&mut socket, stream).await.unwrap() {
+            break;
+        }
+    }
+
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let commit = streams.next().unwrap();
+    let consistency_type = Some(ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into()));
+    let lookup = pb::LookupRequest {
+        project_id: "test".into(),
+        read_options: Some(pb::ReadOptions { consistency_type }),
+        keys: Vec::from_iter(large.key),
+        ..Default::default()
+    };
+    let lookups = streams.take(20).flat_map(|stream| grpc_call(stream, "Lookup", lookup.clone()));
+    socket.write_all(&[grpc_commit(commit, upsert(draft())), lookups.collect()].concat()).await.unwrap();
+    sleep(Duration::from_millis(500)).await;
+    socket.write_all(&frame(RESET, 0, commit, &8u32.to_be_bytes())).await.unwrap();
+    assert_no_commit_comes_late(&rig, async || {}).await;
+}
+
+/// A suspended machine receives nothing, so the node never hears that the client of its commit has given up. And what
+/// was sent to it meanwhile arrives only afterwards, when TCP sends it again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_from_before_a_machine_woke_up_do_not_undo_a_later_write() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (source, library) = (scratch.path().join("suspend.c"), scratch.path().join("suspend.so"));
+    std::fs::write(&source, include_str!("suspend.c")).unwrap();
+    let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
+    assert!(compiled.unwrap().success());
+    let preload = (format!("{UsEast}-1"), "LD_PRELOAD".into(), library.into());
+    let rig = Rig::start_with(|options| options.environment.push(preload)).await;
+    let (endpoint, node) = (&rig.node(UsEast).endpoint, rig.name(UsEast));
+    let (head, body) = http_commit(endpoint, "close");
+    let commit = [head.as_bytes(), &body].concat();
+    insist(&rig.client(UsEast), upsert(key(&[("User", 1)]))).await;
+    let mut idle = TcpStream::connect(endpoint).await.unwrap();
+    idle.write_all(format!("GET /livez HTTP/1.1\r\nHost: {endpoint}\r\n\r\n").as_bytes()).await.unwrap();
+    idle.read_u8().await.unwrap();
+
+    rig.inject(Fault::Dark { region: UsEast }).await;
+    let mut begun = TcpStream::connect(endpoint).await.unwrap();
+    begun.write_all(&commit).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    pause(&rig, UsEast).await;
+    assert_no_commit_comes_late(&rig, async || {
+        rig.inject(Fault::Resume { node }).await;
+        _ = begun.read_to_end(&mut Vec::new()).await;
+        _ = idle.write_all(&commit).await;
+        _ = idle.read_to_end(&mut Vec::new()).await;
+    })
+    .await;
 }

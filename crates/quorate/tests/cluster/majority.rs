@@ -247,8 +247,7 @@ async fn copies_that_overtake_a_lossy_stream_change_no_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue 490:")]
-async fn known_issue_490_a_read_at_a_node_that_is_starting_ends_in_its_time() {
+async fn a_read_at_a_node_that_is_starting_ends_in_its_time() {
     let rig = Rig::start().await;
     rig.inject(Fault::Kill { node: rig.name(UsEast) }).await;
     rig.inject(Fault::Dark { region: UsEast }).await;
@@ -256,5 +255,5 @@ async fn known_issue_490_a_read_at_a_node_that_is_starting_ends_in_its_time() {
     rig.inject(Fault::Start { node: rig.name(UsEast) }).await;
     assert!(rig.client(UsEast).count(1).await.is_err());
     // A read has 4.5 s, and the rest is for the process to start.
-    assert!(began.elapsed().as_millis() < 5500, "known issue 490: the read took {:?}", began.elapsed());
+    assert!(began.elapsed().as_millis() < 5500, "the read took {:?}", began.elapsed());
 }

@@ -1,0 +1,42 @@
+//! Who has sent a call, and whether the node would know if they had given it up.
+
+use std::time::Instant;
+
+use quorate_node::WRITE_LIFE;
+use quorate_worker::attention::{Awake, caught_up};
+
+use super::Library;
+use crate::server::Arrivals;
+
+/// What a node knows of the sender of a call.
+#[derive(Clone)]
+pub struct Caller {
+    pub library: Library,
+    /// Those of the client's connection, if that ends at this node.
+    arrivals: Option<Arrivals>,
+    awake: Awake,
+}
+
+impl Caller {
+    /// For a call that begins now.
+    pub fn new(library: Library, arrivals: Option<Arrivals>) -> Caller {
+        Caller { library, arrivals, awake: Awake::from_now() }
+    }
+
+    /// The deadline for a write that is sent now, on behalf of a call that has this `deadline`. Ask for it before each
+    /// copy is sent.
+    ///
+    /// A write may live for [`WRITE_LIFE`] after its call has ended. So if a cancellation may be lying unread, that time
+    /// counts from when it may have arrived. A machine that was suspended has not even received it.
+    pub async fn deadline_of_write(&self, deadline: Instant) -> Instant {
+        caught_up().await;
+        let now = Instant::now();
+        if self.awake.was_interrupted() {
+            return deadline.min(now);
+        }
+        match self.arrivals.as_ref().and_then(Arrivals::behind) {
+            Some(behind) => deadline.min(now + WRITE_LIFE.saturating_sub(behind)),
+            None => deadline,
+        }
+    }
+}

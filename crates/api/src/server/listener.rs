@@ -1,0 +1,58 @@
+//! The queue of connections that have not been accepted, and how long they may have waited in it.
+
+use std::future::poll_fn;
+use std::io;
+use std::task::Context;
+
+use quorate_protocol::Instant;
+use quorate_worker::attention::{BEAT_EVERY, Beats};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Interval, MissedTickBehavior, interval};
+
+/// The client port. It listens while its node starts, which can take any time.
+pub struct Listener {
+    socket: TcpListener,
+    beats: Beats,
+    beat: Interval,
+    /// When the queue was last seen empty.
+    queued_since: Instant,
+}
+
+impl Listener {
+    /// Listens at this address.
+    pub fn bind(address: std::net::SocketAddr) -> io::Result<Listener> {
+        let (beats, mut beat) = (Beats::begin(), interval(BEAT_EVERY));
+        beat.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let socket = quorate_node::listen(address)?;
+        Ok(Listener { socket, beats, beat, queued_since: beats.attentive_until() })
+    }
+
+    /// Returns the next connection, and the time since which it and its first request may have waited.
+    pub(super) async fn accept(&mut self) -> io::Result<(TcpStream, Instant)> {
+        poll_fn(|cx| {
+            self.poll_beats(cx);
+            let accepted = self.socket.poll_accept(cx);
+            if accepted.is_pending() {
+                self.queued_since = self.beats.attentive_until();
+            }
+            accepted.map_ok(|(socket, _)| (socket, self.queued_since))
+        })
+        .await
+    }
+
+    /// Accepts nothing until `wait` ends, but goes on noting that its thread runs.
+    pub(super) async fn idle_until<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let mut wait = std::pin::pin!(wait);
+        poll_fn(|cx| {
+            self.poll_beats(cx);
+            wait.as_mut().poll(cx)
+        })
+        .await
+    }
+
+    fn poll_beats(&mut self, cx: &mut Context<'_>) {
+        while self.beat.poll_tick(cx).is_ready() {
+            self.beats.beat();
+        }
+    }
+}

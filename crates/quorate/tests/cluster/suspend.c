@@ -1,0 +1,26 @@
+// Preloaded into a node by `late_writes.rs`. It makes a pause of the process look like a suspension of its machine:
+// CLOCK_MONOTONIC leaves out any gap of over four seconds between two readings, and CLOCK_BOOTTIME does not.
+
+#define _GNU_SOURCE
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+static const long long SECOND = 1000000000;
+static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+static long long last, left_out;
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    if (clock != CLOCK_MONOTONIC) {
+        return syscall(SYS_clock_gettime, clock, time);
+    }
+    pthread_mutex_lock(&lock);
+    syscall(SYS_clock_gettime, clock, time);
+    long long now = time->tv_sec * SECOND + time->tv_nsec;
+    left_out += last && now - last > 4 * SECOND ? now - last : 0;
+    last = now;
+    *time = (struct timespec){(now - left_out) / SECOND, (now - left_out) % SECOND};
+    pthread_mutex_unlock(&lock);
+    return 0;
+}
