@@ -1,14 +1,15 @@
 # Bug 541: waiting calls hold more than they are charged
 
-**How it showed.** A node under overload once outgrew its 1,400 MiB, and no profile was kept. We measured what a waiting call holds. On one connection, which may hold 128 MiB, 65,000 calls took 187 MiB. Calls that came between other frames took 16.6 kB each.
+**How it showed.** A node under overload once outgrew its 1,400 MiB, and no profile was kept. We measured what a waiting call holds. On one connection, which may hold 128 MiB, 65,000 calls took 187 MiB. Calls that came between other frames took 18 kB each, of which 8 were the read buffer.
 
 **What caused it.** A call was charged 2 KiB, where its task and its stream take 2.9, and about 4 once it waits in a queue. And a request that had come in one piece was not copied, so it kept the whole buffer that it had been read into.
-The limit of 1 GiB for small calls could thus stand for two with honest clients, and for eight with hostile ones.
+The limit of 1 GiB for small calls could thus stand for two with honest clients, and for more with hostile ones.
 
-**How it was fixed.** A call is charged 4 KiB, and its request is always copied. An admitted call takes about 2.5 KiB more, which `max_requests` bounds.
+**How it was fixed.** A call is charged 4 KiB, and its request is always copied. Admitted reads in a transaction took 7 kB each when they came together, and 14 when they came between other frames. We have not found the cause of that difference.
+`max_requests` bounds those, and the table of memory in operations.md now has a line for them.
 
 This does not prove what killed that node. It had 350 MiB to spare, which 90,000 waiting calls fill, and its settings allowed over 500,000. They still allow 260,000, so such a node needs a lower `max_requests`.
 
-**Which test shows it.** `waiting_calls_take_no_more_memory_than_their_connection_may_hold` and `a_waiting_call_does_not_keep_what_was_read_together_with_it`.
+**Which test shows it.** `waiting_calls_take_no_more_memory_than_their_connection_may_hold` and `a_request_does_not_keep_the_buffer_that_it_was_read_into`.
 
 **What the fix cost.** A connection may have half as many small calls waiting, about 32,000, and counts as heavy from 32 calls on in place of 64. Each request is copied once more.

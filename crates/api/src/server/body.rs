@@ -66,8 +66,7 @@ pub async fn collect(
             Box::pin(await_admission(tenant, expected, charge, router)).await?;
         }
         if whole.is_empty() && body.is_end_stream() {
-            // The piece would keep the whole buffer that it was read into, with whatever else was there.
-            return Ok(Bytes::copy_from_slice(&piece));
+            return Ok(piece);
         }
         whole.extend_from_slice(&piece);
     }
@@ -93,11 +92,15 @@ async fn await_admission(
     admitted.map(drop).map_err(failed_harmlessly)
 }
 
+/// The last piece, which is usually the only one, is copied. It would otherwise keep the whole buffer that it was read into.
 async fn next_piece(body: &mut impl Source) -> Result<Option<Bytes>, Status> {
     let broken =
         || Status::unavailable("the request stopped arriving. This call did nothing. Send it again.");
     match tokio::time::timeout(SILENCE, body.frame()).await.map_err(|_| broken())? {
-        Some(frame) => Ok(frame.map_err(|_| broken())?.into_data().ok()),
+        Some(frame) => {
+            let piece = frame.map_err(|_| broken())?.into_data().ok();
+            Ok(piece.map(|piece| if body.is_end_stream() { Bytes::copy_from_slice(&piece) } else { piece }))
+        }
         None => Ok(None),
     }
 }
@@ -116,4 +119,17 @@ pub fn charged(reply: Vec<u8>, charge: Charge) -> Bytes {
     }
 
     Bytes::from_owner(Charged { reply, _charge: charge.for_reply() })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_does_not_keep_the_buffer_that_it_was_read_into() {
+        let buffer = Bytes::from(vec![7; 16 << 10]);
+        let request = next_piece(&mut http_body_util::Full::new(buffer.slice(..3))).await.unwrap();
+        assert_eq!(request.as_deref(), Some(&[7; 3][..]));
+        assert!(buffer.is_unique());
+    }
 }

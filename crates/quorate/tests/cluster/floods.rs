@@ -30,7 +30,7 @@ use crate::recovery::{restart_into_tables, run};
 use crate::rig::{Rig, eventually};
 
 const CACHE_MIB: usize = 8;
-/// The table of `docs/operations.md` for two workers, row by row, with 4,000 connections and the store's cache.
+/// The table of `docs/operations.md` for two workers, less its rows for tasks and snapshots. It adds 4,000 connections and the store's cache.
 const ALLOWED_MIB: usize =
     (1280 + 500) + 3 * 256 + 2 * 64 + 768 + 384 + 96 + 256 + 96 + 1280 + CACHE_MIB * 3 / 2;
 const LENGTH: Duration = Duration::from_secs(90);
