@@ -302,12 +302,14 @@ mod tests {
         tokio::spawn(async move { client.write_all(&vec![0; 64 << 20]).await });
         socket.peek(&mut [0]).await.unwrap();
 
-        let (mut watched, began) = (Watched { socket, arrivals: arrivals.clone() }, uptime());
-        while uptime().since(began) < 2 * UNNOTICED {
-            arrivals.begin_round();
+        let mut watched = Watched { socket, arrivals: arrivals.clone() };
+        arrivals.begin_round();
+        tokio::time::sleep(MEASURE_AFTER).await;
+        for _ in 0..64 {
             watched.read_exact(&mut [0; 8 << 10]).await.unwrap();
-            tokio::time::sleep(Duration::from_millis(5)).await;
         }
+        tokio::time::sleep(UNNOTICED - MEASURE_AFTER).await;
+        arrivals.begin_round();
         assert!(arrivals.needs_ping() && arrivals.waited().is_some());
     }
 }
