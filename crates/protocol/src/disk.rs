@@ -281,6 +281,8 @@ pub struct ReplicaRecord {
     /// recovered since. That proves no loss, because a crash can make a node forget an incarnation that it has only
     /// drawn. But nobody can vouch for such a disk.
     pub has_been_doubled: bool,
+    /// This node has taken the replica from another, and its peers may not have saved that yet. Nobody can vouch for it.
+    pub is_new_holder: bool,
     /// The newest holder of each region's replica that this node has heard of.
     pub table: Table,
     /// The newest holder of each region's replica that is known to have been in good standing.
@@ -312,6 +314,7 @@ impl ReplicaRecord {
             displaced: Vec::new(),
             has_lost_writes: false,
             has_been_doubled: false,
+            is_new_holder: false,
             table: [None; REGIONS],
             served: [None; REGIONS],
             salvage: None,

@@ -39,6 +39,8 @@ pub(crate) struct Replica {
     displaced: Vec<Holder>,
     /// As in [`ReplicaRecord::has_lost_writes`].
     has_lost_writes: bool,
+    /// As in [`ReplicaRecord::is_new_holder`].
+    is_new_holder: bool,
     /// What the claims say about damage.
     claims_damage: bool,
     pub table: Table,
@@ -101,6 +103,7 @@ impl Replica {
             handover: record.handover,
             displaced: record.displaced,
             has_lost_writes: record.has_lost_writes,
+            is_new_holder: record.is_new_holder,
             claims_damage: false,
             table: record.table,
             served: record.served,
@@ -376,6 +379,7 @@ impl Replica {
         self.witnessed = [None; REGIONS];
         self.farewell.take_if(|_| status != ReplicaStatus::Recovering { blank: false });
         self.has_lost_writes &= status != ReplicaStatus::Good;
+        self.is_new_holder &= status != ReplicaStatus::Good;
         self.replace_handover(handover);
         self.replaced = self.replaced.with(env.me.region);
         self.save(env);
@@ -442,7 +446,9 @@ impl Replica {
         let &Replica { table, served, salvage, saved_cursors: cursors, .. } = self;
         let (enlisted, blank) = (self.enlisted.clone(), ReplicaRecord::blank());
         let mut record = ReplicaRecord { table, served, salvage, enlisted, cursors, ..blank };
+        record.is_new_holder = self.is_new_holder;
         if let Some((holder, status)) = self.recovery.as_ref().and_then(Recovery::ends_as) {
+            record.is_new_holder &= status != ReplicaStatus::Good;
             record.status = status;
             record.served[holder.node.region.index()] = Some(holder);
             return Record::Replica(self.shard, record.into());

@@ -189,7 +189,8 @@ impl Replica {
         let is_own = self.status == ReplicaStatus::Recovering { blank: false }
             && self.holder(env.me.region) == Some(env.me)
             && self.was_last_to_serve(env.me)
-            && !self.has_lost_writes;
+            && !self.has_lost_writes
+            && !self.is_new_holder;
         let holder = self.table[env.me.region.index()];
         if let Some((farewell, holder)) = self.farewell.as_mut().zip(holder).filter(|_| is_own) {
             // The witnesses must still forget the token, or they would bear out a copy of this disk later.
@@ -285,6 +286,7 @@ impl Replica {
                 recovery.step = Step::Copying { until: recovery.old_leases_end(env.now) };
             }
             Step::Copying { until } if copied && until <= env.now && self.counts_only_holders(recovery) => {
+                self.is_new_holder |= !self.was_last_to_serve(env.me);
                 recovery.step =
                     if self.is_new_to_peers(env, recovery) { Step::Settling } else { Step::Ending };
                 if let Some(name) = recovery.salvage {
