@@ -321,6 +321,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [536](bug-536-a-client-waits-for-ever-for-a-load-that-hangs.md) | A client waits for ever for a load that hangs |
 | [537](bug-537-a-transfer-loses-the-entries-that-were-voted-on-before-it.md) | A transfer loses the entries that were voted on before it |
 | [538](bug-538-a-small-state-reads-all-of-a-large-one.md) | A small state reads all of the large one that it replaces |
+| [539](bug-539-a-passing-read-error-takes-a-confirmation.md) | A passing read error takes a confirmation |
 | [520](bug-520-a-commit-waits-for-its-node-to-start.md) | A commit that waited for its node to start undoes a later write |
 | [521](bug-521-a-cancellation-lies-unread.md) | A commit is sent again while its cancellation lies unread |
 | [522](bug-522-requests-age-behind-a-socket-that-is-read-steadily.md) | Requests age unnoticed behind a socket that is read steadily |

@@ -28,4 +28,5 @@ The independent examination of `ebd6ebc` ended with suspicions that it had not r
 | 442 | The outvoted copy is restarted, trimmed, written to, wiped, damaged, or damaged and mended before it can tell | Bug [534](bug-534-damage-hides-the-verdict-on-an-outvoted-copy.md), when it stays damaged |
 | 431 | 300 restores, each after a random bit in a table of heads, records or rows. Twelve are now a test | Every group was right or marked as damaged, and a bit among the heads cost no rows |
 | 322, the entries that are spared | Reading: crashes, installs, new marks and write-offs after a mending | A log that filled between two looks at its size could lose one spared segment. That is closed, with no test, since the window is microseconds |
+| 322, the original case | Run again after the fix of 450 | Bug [539](bug-539-a-passing-read-error-takes-a-confirmation.md) |
 | 491 | Reading: a second attempt after, during and without the first | Nothing |

@@ -155,7 +155,12 @@ impl Group {
     /// Nothing that was known of one copy holds for the next. Script: confirm/a_confirmation_does_not_outlive_its_copy
     fn forget_copy(&mut self, cx: &mut Cx, provenance: Option<Provenance>) {
         self.state.provenance = provenance;
-        if !Rule::ConfirmationEndsWithItsCopy.is_off() {
+        // A damaged copy answers nothing, and may turn out to be the confirmed one once it can be read again.
+        // Script: damage/a_copy_that_can_be_read_again_is_still_confirmed
+        let confirmed = self.state.acceptor.confirmed;
+        let may_hold =
+            provenance.is_none_or(|it| confirmed == Confirmed { slot: self.applied(), digest: it.digest });
+        if !may_hold && !Rule::ConfirmationEndsWithItsCopy.is_off() {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
