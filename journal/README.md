@@ -299,6 +299,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [560](bug-560-two-retired-nodes-files-plant-a-token.md) | Two retired nodes' files plant a token |
 | [561](bug-561-hearsay-lifts-a-provisional-revocation.md) | Hearsay lifts a provisional revocation |
 | [562](bug-562-a-second-start-after-an-orderly-stop-leaves-the-tokens-unconfirmed.md) | A second start after an orderly stop leaves the tokens unconfirmed |
+| [563](bug-563-slow-histories-keep-a-repair-from-beginning.md) | Slow histories keep a repair from beginning |
 | [564](bug-564-a-folder-that-cannot-be-written-stops-the-node.md) | A folder `diverged` that cannot be written stops the node |
 | [565](bug-565-a-commit-of-many-long-keys-takes-seconds.md) | A commit of many long keys takes seconds at every replica |
 | [566](bug-566-allocated-keys-are-not-counted.md) | A commit's allocated keys are not counted as memory |

@@ -181,7 +181,7 @@ impl Written {
 }
 
 /// The quick jobs that have not come back. A disk that hangs on reads need not delay any sync, so only these
-/// show it. Long jobs are not counted, or one expensive transaction would silence the whole node.
+/// show it. Long jobs and reads of histories are not counted, or one of them would silence the whole node.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Jobs {
     running: usize,
@@ -215,7 +215,7 @@ impl Env {
             self.jobs.awaited.insert(group, self.now);
         }
         let job = Job(work);
-        if job.long_for().is_none() {
+        if job.long_for().is_none() && !job.reads_a_history() {
             if self.jobs.running == 0 {
                 self.jobs.moved = self.now;
             }
@@ -346,6 +346,11 @@ impl Job {
     /// again on a miss.
     pub fn is_load(&self) -> bool {
         matches!(self.0, Work::Load { .. })
+    }
+
+    /// Whether the job reads a group's history, which can take thousands of reads of the disk.
+    pub fn reads_a_history(&self) -> bool {
+        matches!(self.0, Work::ReadHistory { .. })
     }
 
     /// Tries the job on a disk that answers only from memory, and whose failures change nothing. A job that

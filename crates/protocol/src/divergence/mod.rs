@@ -41,6 +41,8 @@ use crate::{
 const ROUND: Duration = Duration::from_millis(900);
 /// A peer that can be heard has this long to answer, beside two of its round trips.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// That time is doubled whenever it has proved too short, up to this many times.
+const MAX_DOUBLINGS: u32 = 5;
 /// A source of a repair that misses some rounds stays one for this long, so that its transfer goes on.
 const KEEP_SILENT_SOURCE: Duration = Duration::from_secs(10);
 /// One faulty node can differ in every group, and that must not take all of its peers' time.
@@ -78,6 +80,9 @@ struct Dispute {
     asked: Instant,
     /// A difference has been reported since then, which that round's answers may be too old to show.
     has_news: bool,
+    /// How often [`PATIENCE`] has been doubled, and whether a history has come too late for its round since then.
+    doublings: u32,
+    has_had_late_answer: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -100,6 +105,20 @@ pub(crate) enum Purpose {
 impl Dispute {
     fn reason(&self) -> Option<Stop> {
         if self.is_damaged { Some(Stop::Damaged) } else { self.stop }
+    }
+
+    fn patience(&self) -> Duration {
+        PATIENCE * (1 << self.doublings)
+    }
+
+    /// Long histories on busy disks can take longer than a round. Each new round would add to that work, and none would
+    /// be answered in time. Script: damage/a_repair_begins_although_histories_take_long_to_read
+    fn give_up_round(&mut self, now: Instant) {
+        let has_run_out = self.round.take().is_some_and(|round| now.since(round.began) >= self.patience());
+        if has_run_out && std::mem::take(&mut self.has_had_late_answer) {
+            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
+        }
+        self.has_news = false;
     }
 
     fn may_take_from(&self, region: RegionId) -> bool {
@@ -269,7 +288,7 @@ impl Env {
         if is_awaited && dispute.round.as_ref().is_some_and(|round| round.may_repair == may_repair) {
             return;
         }
-        (dispute.round, dispute.has_news) = (None, false);
+        dispute.give_up_round(self.now);
         if !replica.is_good() {
             // A recovery waits until the group has caught up, which it does not during a repair.
             dispute.sources = RegionSet::NONE;
@@ -284,13 +303,15 @@ impl Env {
     /// Whether answers to the round that is under way are likely to come yet. A replica whose links are slow would
     /// otherwise never hear any. Script: divergence/a_slow_region_stops_serving_its_wrong_copy
     fn awaits_answers(&self, replica: &Replica, group: GroupId) -> bool {
-        let round = self.disputes.open.get(&group).and_then(|dispute| dispute.round.as_ref());
-        let Some(Round { began, accounts, .. }) = round.filter(|_| replica.is_good()) else { return false };
+        let Some(dispute) = self.disputes.open.get(&group).filter(|_| replica.is_good()) else {
+            return false;
+        };
+        let Some(Round { began, accounts, .. }) = &dispute.round else { return false };
         let is_coming = |peer: NodeId| {
             let round_trip = self.links.get(peer).and_then(|link| link.round_trip()).unwrap_or_default();
             self.is_reachable(peer)
                 && self.links.is_up_since(peer, *began)
-                && self.now.since(*began) < PATIENCE + 2 * round_trip
+                && self.now.since(*began) < dispute.patience() + 2 * round_trip
         };
         replica.peers().filter(|peer| accounts.0[peer.region.index()].is_none()).any(is_coming)
     }
@@ -325,11 +346,12 @@ impl Env {
         token: u64,
         account: Account,
     ) {
-        let round = self.disputes.open.get_mut(&group).and_then(|dispute| dispute.round.as_mut());
-        if let Some(round) = round.filter(|round| round.token == token) {
-            round.accounts.0[from.region.index()] = Some(account);
-            self.rule(replica, group, false);
-        }
+        let Some(dispute) = self.disputes.open.get_mut(&group) else { return };
+        let Some(round) = dispute.round.as_mut().filter(|round| round.token == token) else {
+            return dispute.has_had_late_answer = true;
+        };
+        round.accounts.0[from.region.index()] = Some(account);
+        self.rule(replica, group, false);
     }
 
     /// Decides what the answers so far mean for this replica's copy. A difference stops a replica that may

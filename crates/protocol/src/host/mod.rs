@@ -341,7 +341,7 @@ impl Host {
     /// Hands back the result of a [`Job`](crate::Job).
     pub fn done(&mut self, now: Instant, done: Done) {
         self.begin(now);
-        if !matches!(done.0, Finished::WrittenAtLength(_)) {
+        if !matches!(done.0, Finished::WrittenAtLength(_) | Finished::HistoryRead { .. }) {
             self.env.jobs.finish(now, &done.0);
         }
         match done.0 {

@@ -40,6 +40,8 @@ pub enum Fault {
     HangLoads(Nodes),
     /// Ends all four. From now on syncs take this many more milliseconds.
     DiskDelay(Nodes, u64),
+    /// From now on reading a history takes this many more milliseconds, as a long one does on a cold disk.
+    HistoryDelay(Nodes, u64),
     /// Keeps only so many entries of each log, unless its group is known to be damaged.
     Trim(Nodes, usize),
     /// Forgets the state transfers that these nodes are serving.
@@ -183,6 +185,9 @@ impl World {
             Fault::HangLoads(nodes) => nodes.iter().for_each(|node| self.machine(node).hangs_on_loads = true),
             Fault::Pace(nodes) => nodes.iter().for_each(|node| self.machine(node).paced = true),
             Fault::DiskDelay(nodes, millis) => nodes.iter().for_each(|node| self.delay_disk(node, millis)),
+            Fault::HistoryDelay(nodes, millis) => {
+                nodes.iter().for_each(|node| self.machine(node).history_delay = millis * MILLIS)
+            }
             Fault::Trim(nodes, keep) => nodes.iter().for_each(|node| self.machine(node).drive.trim(keep)),
             Fault::Expire(nodes) => nodes.iter().for_each(|node| self.machine(node).drive.expire_exports()),
             Fault::Crash(nodes) => nodes.iter().for_each(|node| self.crash(node)),

@@ -28,6 +28,8 @@ pub struct Machine {
     pub rolled_back_to: Option<Stamp>,
     /// Added to every sync and job.
     pub disk_delay: Micros,
+    /// Added to every read of a history.
+    pub history_delay: Micros,
     /// Whether syncs, and jobs, are held up altogether.
     pub stalled: bool,
     pub congested: bool,
@@ -77,6 +79,7 @@ impl Machine {
             has_rebooted: false,
             rolled_back_to: None,
             disk_delay: 0,
+            history_delay: 0,
             stalled: false,
             congested: false,
             hangs_on_loads: false,
@@ -210,7 +213,8 @@ impl World {
             self.send(node, to.into(), lane, message);
         }
         for job in output.jobs.drain(..) {
-            let usual = self.setup.pace.job + self.machine(node).disk_delay / 4;
+            let extra = if job.reads_a_history() { self.machine(node).history_delay } else { 0 };
+            let usual = self.setup.pace.job + self.machine(node).disk_delay / 4 + extra;
             self.schedule(node, usual, Local::Run(Box::new(job), self.agenda.step));
         }
         for (ticket, answer) in output.answers.drain(..) {
