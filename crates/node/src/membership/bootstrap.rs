@@ -100,6 +100,7 @@ pub fn found_replicas(
     for (partition, saved) in unwritten.filter(|_| enlisted.disk == ticket.disk) {
         // The counter shows if this folder is a copy from before the node voted.
         let has_lost_writes = *enlisted != ticket && saved.counter.is_some_and(|it| it.seq > saved.stamp.seq);
+        saved.is_old |= has_lost_writes;
         for shard in map.shards().filter(|shard| shard.partition(partitions) == partition) {
             let holder = |region: RegionId| first_holder(shard, shards, founders[region.index()].len());
             let holders = RegionId::ALL.map(|region| NodeId { region, number: holder(region) });

@@ -125,6 +125,30 @@ async fn an_image_from_before_creation_recovers_before_it_votes() {
     assert_eq!(nodes[0].count(1).await, 1);
 }
 
+/// The machine has not been rebooted, so its freshness counter knows of the votes that the image lacks.
+#[tokio::test]
+async fn vouching_is_refused_for_an_image_from_before_creation_on_its_running_machine() {
+    let mut nodes = founders();
+    nodes[0].start();
+    nodes[0].complains(WAITING).await;
+    nodes[0].kill().await;
+    let image = nodes[0].duplicate();
+    create(&mut nodes).await;
+
+    for index in [0, 3, 4] {
+        nodes[index].kill().await;
+    }
+    std::fs::remove_dir_all(nodes[0].data()).unwrap();
+    std::fs::rename(image.data(), nodes[0].data()).unwrap();
+    for _ in 0..2 {
+        nodes[0].start();
+        nodes[0].complains("is recovering").await;
+        let said = nodes[0].order("vouch us-east-1").await;
+        assert!(said.as_ref().is_err_and(|why| why.contains("freshness counter")), "{said:?}");
+        nodes[0].kill().await;
+    }
+}
+
 /// Fault 25, and what becomes of a disk from the first creation.
 #[tokio::test]
 async fn a_second_creation_from_the_same_files_works_and_never_mixes_with_the_first() {
