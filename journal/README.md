@@ -115,6 +115,7 @@ and [the queue that nobody saw](the-queue-that-nobody-saw.md).
 | [the-review-of-the-fixes](the-review-of-the-fixes.md) | What independent reviews found in the fixes for the outside audit, and in their tests |
 | [suspicions-about-waiting-and-memory](suspicions-about-waiting-and-memory.md) | What became of the suspicions that reviews of the protocol and the workers left |
 | [suspicions-about-the-store](suspicions-about-the-store.md) | The verdict on each suspicion about bad blocks and the store, and attempts to break six fixes |
+| [loose-ends-of-the-examination](loose-ends-of-the-examination.md) | A verdict on each suspicion and small finding that seven reviews of `ebd6ebc` left without a reproduction |
 | [wan-emulator](wan-emulator.md) | Five regions on one machine, without root |
 | [a-load-generator-that-can-be-believed](a-load-generator-that-can-be-believed.md) | Pacing, checking every answer, and how it misled us |
 | [measuring-what-flatters-a-store](measuring-what-flatters-a-store.md) | Full mailboxes beyond memory, two commits under one generator, and a first attempt at a cheap generator |
@@ -305,6 +306,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [566](bug-566-allocated-keys-are-not-counted.md) | A commit's allocated keys are not counted as memory |
 | [567](bug-567-a-missing-entity-has-a-false-conflict.md) | A missing entity has a false conflict |
 | [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token |
+| [569](bug-569-vouch-succeeds-for-an-image-from-before-creation.md) | `vouch` succeeds for an image from before the cluster's creation |
 | [581](bug-581-a-new-token-is-called-unknown.md) | A new token is called unknown at a node that has just been cut off |
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |
 | [501](bug-501-a-group-waits-for-a-second-execution.md) | A group waits for a second execution |
