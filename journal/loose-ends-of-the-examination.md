@@ -28,7 +28,7 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 | Wrong answer | ndb splits an `IN` into queries that see different states | No bug of the store, which gets unrelated queries. [compatibility.md](../docs/compatibility.md#reads-of-several-replies) says so |
 | Wrong answer | A write that applies late leaves ndb's shared cache stale | Not examined with that cache. The time in which a failed write can apply is now bounded ([121](bug-121-a-failed-write-undoes-a-later-one.md)), but it is not zero |
 | Wrong answer | `verify` reads past the cache of records, and would pass a wrong one there | Read. It still does, but a cached record has a checksum that every use checks: [128](bug-128-a-flipped-bit-in-a-row-spreads-to-all-replicas.md) |
-| Wrong answer | RocksDB's cache hides a bad block from `verify` | Not examined |
+| Wrong answer | RocksDB's cache hides a bad block from `verify` | See [the suspicions about the store](suspicions-about-the-store.md) |
 | Crash | Rows that contradict each other stop the node that reads them | Real. Fixed: [535](bug-535-rows-that-make-no-sense-stop-the-node.md) |
 | Crash | A failure to write to `diverged/` stops the node | Run, and real. Fixed: [564](bug-564-a-folder-that-cannot-be-written-stops-the-node.md) |
 | Crash | A page that waits for half an hour stops the node | Fixed earlier: [480](bug-480-a-page-that-waits-for-half-an-hour-stops-the-node.md) |

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, ErrorKind, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
@@ -65,6 +65,9 @@ fn save(
     };
     // An error here stops all of the node's replicas, which a folder with the wrong owner must not do.
     let (file, partial, folder) = create(data.0.join(FOLDER), name.into()).or_else(|error| {
+        if !matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::AlreadyExists | ErrorKind::NotADirectory) {
+            return Err(error);
+        }
         tracing::warn!(%error, "cannot write to the folder `{FOLDER}`, so a copy of a group is saved beside it");
         create(data.0.clone(), format!("{FOLDER}-{name}"))
     })?;
