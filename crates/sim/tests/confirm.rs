@@ -42,3 +42,16 @@ fn known_issue_501_three_regions_do_not_serve_what_only_one_has_executed() {
     assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
     assert!(played.contains("b reads x=2"), "known issue 501: three sound replicas refuse a read\n{played}");
 }
+
+/// Nothing is damaged. Two regions are behind the trimmed logs, and two of the other three are lost while a write is in flight.
+/// The write before it was acknowledged, and cannot be read until a lost region returns or an operator acts.
+#[test]
+#[should_panic(expected = "known issue 501:")]
+fn known_issue_501_two_lost_regions_leave_one_execution_of_a_write_in_flight() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; isolate de; time_out; write a y=2; run 1500; trim all 0; \
+         send a x=3; until c decides; crash ab; join all all; run 20000; copies cde; read c y",
+    );
+    assert_eq!(played.matches(": right at slot 3\n").count(), 3, "{played}");
+    assert!(played.contains("c reads y=2"), "known issue 501: three sound replicas refuse a read\n{played}");
+}

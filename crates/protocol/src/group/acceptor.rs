@@ -65,8 +65,28 @@ impl Group {
             return self.refuse(cx, peer);
         }
         self.queue.seen_in_log(slot, ballot, &entry);
-        if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK {
+        if self.fetches_before_voting(cx, slot) {
+            self.confirmations.note_wanted(cx.now());
+            if has_room && self.withheld.last() < Some(&(slot, ballot)) {
+                self.withheld.push((slot, ballot));
+            }
+        } else if has_room && cx.env.writer.delay(cx.now()) < STALLED_DISK {
             self.vote(cx, Vote { slot, ballot, entry }, None);
+        }
+    }
+
+    /// Casts the votes that have waited for a fetch, as if their requests had only just arrived.
+    pub(super) fn cast_withheld(&mut self, cx: &mut Cx) {
+        if self.withheld.last().is_none_or(|&(slot, _)| self.fetches_before_voting(cx, slot)) {
+            return;
+        }
+        for (slot, ballot) in std::mem::take(&mut self.withheld) {
+            let is_open = slot > self.learner.released.applied && ballot >= self.state.acceptor.promise;
+            if let Some(entry) = self.learner.entry(slot, ballot).filter(|_| is_open).cloned()
+                && cx.env.writer.delay(cx.now()) < STALLED_DISK
+            {
+                self.vote(cx, Vote { slot, ballot, entry }, None);
+            }
         }
     }
 

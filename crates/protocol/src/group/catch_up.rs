@@ -174,6 +174,23 @@ impl Group {
         !is_wanted && (cx.env.backlog.admitted.contains_key(&self.id) || self.catch_up.is_stranded())
     }
 
+    /// Whether a vote in that slot waits until a peer has begun to send what this replica lacks. In a bare majority, that
+    /// peer may be the only one that is up to date. If it applied the slot first, and had no older entries to send, the
+    /// others could only copy its state, and nobody could confirm that.
+    /// Script: confirm/stale_replicas_fetch_before_they_vote
+    pub(super) fn fetches_before_voting(&self, cx: &Cx, slot: Slot) -> bool {
+        let (next, catch_up) = (self.learner.released.applied.next(), &self.catch_up);
+        slot > next
+            && self.learner.has_missed_next()
+            && self.learner.own_ballot(next).is_none()
+            && (cx.env.backlog.admitted.contains_key(&self.id) || cx.replica.awaits_summaries(cx.env))
+            && cx.has_none_to_spare()
+            && !catch_up.is_transferring()
+            && !catch_up.is_repairing()
+            && catch_up.missing.is_none()
+            && catch_up.misses < PEERS
+    }
+
     pub(super) fn fetch_if_behind(&mut self, cx: &mut Cx) {
         if self.catch_up.is_repairing() {
             // One bad block can damage hundreds of groups, so their repairs share the budget of catching up.

@@ -90,6 +90,10 @@ impl Confirmations {
         self.lingers_until.is_some()
     }
 
+    pub fn note_wanted(&mut self, now: Instant) {
+        self.wanted_until = now + PATIENCE;
+    }
+
     /// Votes have released a slot, so the peers are about to testify by themselves.
     pub fn expect_testimony(&mut self, now: Instant) {
         if !self.has_clients() {
@@ -197,7 +201,7 @@ impl Group {
     pub(super) fn on_ask_testimony(&mut self, cx: &mut Cx, peer: NodeId, slot: Slot) {
         self.hear_decided(peer, slot);
         if slot > self.applied() {
-            self.confirmations.wanted_until = cx.now() + PATIENCE;
+            self.confirmations.note_wanted(cx.now());
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
@@ -327,6 +331,9 @@ impl Group {
         if self.is_stopped(cx) {
             return self.drop_held(cx);
         }
+        // Peers testify only to their heads, which a replica in the middle of a transfer may not reach for minutes.
+        // Script: confirm/a_snapshot_read_does_not_wait_for_a_transfer
+        let is_out = !cx.replica.is_good() || self.catch_up.is_transferring();
         let (state, it, now) = (&self.state, &mut self.confirmations, cx.now());
         while let Some(held) = it.outcomes.pop_front_if(|held| state.is_confirmed(held.slot)) {
             held.requesters.iter().for_each(|it| it.reply(cx, self.id, held.id, Some(held.outcome.clone())));
@@ -336,7 +343,7 @@ impl Group {
             let answer = match read.if_alone {
                 _ if state.is_confirmed(read.slot) => Answer::Readable,
                 IfAlone::Serve if cx.is_alone() => Answer::Readable,
-                _ if is_gone || !cx.replica.is_good() => Answer::Elsewhere,
+                _ if is_gone || is_out => Answer::Elsewhere,
                 _ => return true,
             };
             cx.env.answer(read.ticket, answer);

@@ -145,6 +145,8 @@ pub(crate) struct Group {
     reads: Reads,
     confirmations: Confirmations,
     catch_up: CatchUp,
+    /// The votes that wait for the answer to a fetch, in order.
+    withheld: Vec<(Slot, Ballot)>,
     /// Set while the repair of this replica's copy is put off, because the group needs its vote.
     given_way: Option<GivenWay>,
     /// When a slot was last released, or there was last nothing to wait for.
@@ -163,6 +165,7 @@ impl Group {
             reads: Reads::default(),
             confirmations: Confirmations::default(),
             catch_up: CatchUp::default(),
+            withheld: Vec::new(),
             given_way: None,
             progressed: now,
             next_review: now + REVIEW_EVERY,
@@ -180,13 +183,14 @@ impl Group {
             reads,
             confirmations,
             catch_up,
+            withheld,
             given_way,
             progressed,
             next_review,
         } = self;
         (*own_id, *own_state, *progressed, *next_review) = (id, *state, now, now + REVIEW_EVERY);
         learner.reset(state.head);
-        (*proposer, *queue, *reads, *confirmations, *catch_up, *given_way) = Default::default();
+        (*proposer, *queue, *reads, *confirmations, *catch_up, *withheld, *given_way) = Default::default();
     }
 
     /// Takes up the undecided votes of a group that has just been read from the disk.
@@ -376,6 +380,7 @@ impl Group {
         self.release(cx);
         self.write_next(cx);
         if cx.replica.is_good() {
+            self.cast_withheld(cx);
             self.advance_reads(cx);
             self.place(cx);
             self.lead_or_follow(cx, is_poll, is_review);
@@ -412,6 +417,7 @@ impl Group {
     /// Forgets what was heard from these regions, whose replicas have new holders. If this node's own region
     /// is among them, its status has changed, and it gives up whatever it was doing for clients.
     pub fn forget(&mut self, cx: &mut Cx, regions: RegionSet) {
+        self.withheld.clear();
         if !Rule::ForgetSuperseded.is_off() {
             self.learner.forget_votes(regions);
             self.proposer.forget_promises(regions);

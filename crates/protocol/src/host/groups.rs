@@ -71,7 +71,7 @@ impl Loading {
             self.bytes += bytes;
             *bytes_in_all += bytes;
         }
-        if matches!(input, Input::Read(..) | Input::Commit(..)) {
+        if input.ticket().is_some() {
             self.awaited_since.get_or_insert(env.now);
         }
         // A group is polled anyway once it has been loaded.
