@@ -371,6 +371,11 @@ pub enum Fetched {
 }
 
 impl Fetched {
+    /// Whether this is the last page of a state that its sender does not know to be confirmed.
+    pub(crate) fn ends_unconfirmed_state(&self) -> bool {
+        matches!(self, Fetched::Page { page, testimony: Some(it), .. } if page.next.is_none() && it.confirmed < it.slot)
+    }
+
     /// Changes an answer from a replica that has stopped the group. Entries are right whoever sends them. A
     /// state is sent only with word of the stop, and one that is known to be wrong only as a last resort.
     /// Script: divergence/a_wrong_copy_that_is_furthest_on_holds_up_no_recovery

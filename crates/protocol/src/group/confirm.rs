@@ -56,6 +56,8 @@ pub(super) struct Confirmations {
     has_asked: bool,
     /// Until then the group stays in memory for testimony, although no answer may wait.
     lingers_until: Option<Instant>,
+    /// Whether the peers are to be told of the next confirmation.
+    is_to_be_shared: bool,
     /// Until then a peer's client waits for this replica to catch up.
     pub wanted_until: Instant,
 }
@@ -187,9 +189,7 @@ impl Group {
             && !self.is_condemned(cx)
         {
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
-            for peer in cx.replica.peers() {
-                cx.env.send(peer, crate::Message::Group(self.id, GroupMessage::Testimony(testimony)));
-            }
+            self.tell_all(cx, testimony);
         }
     }
 
@@ -208,6 +208,32 @@ impl Group {
         match self.state.testimony().filter(|_| !self.is_condemned(cx)) {
             Some(own) if own.slot >= slot || !is_out => cx.tell(peer, self.id, GroupMessage::Testimony(own)),
             _ => cx.tell(peer, self.id, GroupMessage::Abstain),
+        }
+    }
+
+    /// Each copy that is made may take the place of an execution. So a state whose confirmation was lost is confirmed again
+    /// while enough executions are left, although no answer waits. Script: confirm/a_state_that_is_copied_gets_confirmed
+    pub(super) fn on_exported(&mut self, cx: &mut Cx) {
+        if self.confirmed() < self.applied() {
+            self.confirmations.is_to_be_shared = true;
+            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
+            self.ask_for_testimony(cx);
+        }
+    }
+
+    fn ask_for_testimony(&self, cx: &mut Cx) {
+        cx.env.count(Event::TestimonyAsked);
+        for peer in cx.replica.peers() {
+            if cx.env.is_reachable(peer) {
+                let question = GroupMessage::AskTestimony { slot: self.applied() };
+                cx.env.send(peer, crate::Message::Group(self.id, question));
+            }
+        }
+    }
+
+    fn tell_all(&self, cx: &mut Cx, testimony: Testimony) {
+        for peer in cx.replica.peers() {
+            cx.env.send(peer, crate::Message::Group(self.id, GroupMessage::Testimony(testimony)));
         }
     }
 
@@ -294,6 +320,11 @@ impl Group {
         (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
+        if std::mem::take(&mut self.confirmations.is_to_be_shared)
+            && let Some(testimony) = self.state.testimony().filter(|_| !self.is_condemned(cx))
+        {
+            self.tell_all(cx, testimony);
+        }
     }
 
     pub(super) fn hold_outcome(&mut self, held: HeldOutcome) {
@@ -351,13 +382,7 @@ impl Group {
         });
         if it.has_clients() && it.ask_at <= now {
             (it.ask_at, it.has_asked) = (now + ASK_AFTER, true);
-            cx.env.count(Event::TestimonyAsked);
-            let (group, slot) = (self.id, state.head.applied);
-            for peer in cx.replica.peers() {
-                if cx.env.is_reachable(peer) {
-                    cx.env.send(peer, crate::Message::Group(group, GroupMessage::AskTestimony { slot }));
-                }
-            }
+            self.ask_for_testimony(cx);
         }
     }
 

@@ -48,6 +48,8 @@ pub(crate) enum Input {
     Confirm(Ticket, Slot, IfAlone),
     /// An operator has chosen this replica's copy.
     Chosen,
+    /// A peer has been sent this replica's state, which was not confirmed.
+    Exported,
     /// How the copy that has applied this slot came to be.
     Examined(Slot, Option<Provenance>),
     /// A transaction, and its deadline.
@@ -281,6 +283,7 @@ impl Group {
             }
             Input::Confirm(ticket, slot, if_alone) => self.on_confirm(cx, ticket, slot, if_alone),
             Input::Chosen => self.on_chosen(cx),
+            Input::Exported if is_good => self.on_exported(cx),
             Input::Examined(slot, provenance) => self.on_examined(cx, slot, provenance),
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
@@ -292,7 +295,7 @@ impl Group {
             Input::Fetched(peer, fetched) => self.on_fetched(cx, peer, fetched),
             Input::Proved(after, entries) => self.take_released(cx, after, entries, Event::ProvedByDigest),
             Input::Written(change) => self.on_written(cx, change),
-            Input::Message(..) | Input::Copy(_) | Input::Poll => {}
+            Input::Message(..) | Input::Copy(_) | Input::Exported | Input::Poll => {}
         }
     }
 

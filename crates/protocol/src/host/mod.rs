@@ -367,6 +367,11 @@ impl Host {
                         *futile = damaged.unwrap_or_else(|| self.groups.asked_in_vain(*group));
                     }
                     fetched.withhold_if_stopped(self.env.disputes.ruling(*group), need);
+                    if fetched.ends_unconfirmed_state()
+                        && self.groups.count_busy() < self.env.settings.busy_groups
+                    {
+                        self.enter(*group, Input::Exported);
+                    }
                 }
                 let lane = if background { Lane::Bulk } else { self.env.lane_for(size_of_all(&fetched)) };
                 self.env.send_on(lane, peer, Message::FetchReply { fetched, background });
