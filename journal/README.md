@@ -329,6 +329,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [521](bug-521-a-cancellation-lies-unread.md) | A commit is sent again while its cancellation lies unread |
 | [522](bug-522-requests-age-behind-a-socket-that-is-read-steadily.md) | Requests age unnoticed behind a socket that is read steadily |
 | [523](bug-523-a-suspended-machine-sends-old-commits.md) | A machine that was suspended sends commits that have long failed |
+| [524](bug-524-ndb-is-not-recognised-with-tls.md) | ndb is not recognised with TLS |
+| [525](bug-525-generated-clients-store-cursors-too.md) | The generated clients of Node and Java store cursors too |
 | [590](bug-590-a-write-stops-a-group-that-two-regions-have-yet-to-fetch.md) | A write stops a group that two regions have yet to fetch |
 | [591](bug-591-a-snapshot-read-waits-for-a-load-that-hangs.md) | A snapshot read waits for ever for a load that hangs |
 | [592](bug-592-a-snapshot-read-waits-for-a-transfer.md) | A snapshot read waits for a transfer |

@@ -11,7 +11,7 @@ same limit again. That is how a program asks for its next page, so the request [
 
 ## The fix
 
-A program of ndb never gets the cursor of an unfinished batch, so from ndb such a request always continues the query. That client sends no `x-goog-api-client` header. With TLS it names itself in
+A program of ndb never gets the cursor of an unfinished batch, so from ndb such a request always continues the query. That client does not name itself in `x-goog-api-client`, though [its credentials send that header](bug-524-ndb-is-not-recognised-with-tls.md). With TLS it names itself in
 `user-agent`. Without, that names only Python's gRPC, and ndb is the one official client that sends the routing header with that and nothing more (`api/datastore/library.rs`).
 
 ## The test

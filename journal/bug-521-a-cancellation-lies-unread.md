@@ -25,4 +25,4 @@ The waits of a connection and its worker have only a test of the dating, `a_canc
 
 ## The cost
 
-Pipelined commits are refused with `UNAVAILABLE`. No official client sends them. A commit over HTTP/1.1 waits for one more turn of its worker.
+Pipelined commits are refused with `UNAVAILABLE`. So is one that is followed by a stray empty line, which HTTP forbids. No official client sends either. A commit over HTTP/1.1 waits for one more turn of its worker.

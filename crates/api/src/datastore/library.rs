@@ -14,7 +14,8 @@ use tonic::Status;
 
 use super::{Method, errors};
 
-/// Every official client but ndb names itself in this header.
+/// Every official client but ndb names itself in this header. With TLS, Python's credentials send it once more, and
+/// do so for ndb too.
 const HEADER: &str = "x-goog-api-client";
 /// Every official client over gRPC sends this, for Google's load balancers.
 const ROUTING_HEADER: &str = "x-goog-request-params";
@@ -32,7 +33,7 @@ pub enum Library {
     Go,
     /// Node's, which does that too, or Java's, which never begins one with a read.
     NodeOrJava,
-    /// One that has not been examined.
+    /// One that has not been examined, or the bare generated client that lies beneath Node's or Java's.
     Other,
 }
 
@@ -41,20 +42,23 @@ impl Library {
     pub fn of(headers: &HeaderMap) -> Library {
         let has = |header: &str, prefix: &str| {
             let mut parts =
-                headers.get(header).into_iter().flat_map(|it| it.as_bytes().split(|&byte| byte == b' '));
+                headers.get_all(header).iter().flat_map(|it| it.as_bytes().split(|&byte| byte == b' '));
             parts.any(|part| part.starts_with(prefix.as_bytes()))
         };
         // Without TLS, ndb does not name itself at all. It is then the one that calls Python's gRPC directly.
-        let is_ndb = || {
-            has(USER_AGENT.as_str(), "google-cloud-ndb/")
-                || (has(USER_AGENT.as_str(), "grpc-python/") && headers.contains_key(ROUTING_HEADER))
-        };
+        let is_plain_ndb =
+            || has(USER_AGENT.as_str(), "grpc-python/") && headers.contains_key(ROUTING_HEADER);
+        // A generated client gives its program each reply as it is, with every cursor.
+        let is_generated = || has(HEADER, "gapic/") && !has(HEADER, "gccl/");
         match headers.contains_key(HEADER) {
-            false if is_ndb() => Library::Ndb,
+            _ if has(USER_AGENT.as_str(), "google-cloud-ndb/") => Library::Ndb,
+            false if is_plain_ndb() => Library::Ndb,
             false => Library::None,
             true if has(HEADER, "gl-python/") => Library::Python,
             true if has(HEADER, "gl-go/") => Library::Go,
-            true if has(HEADER, "gl-node/") || has(HEADER, "gl-java/") => Library::NodeOrJava,
+            true if (has(HEADER, "gl-node/") || has(HEADER, "gl-java/")) && !is_generated() => {
+                Library::NodeOrJava
+            }
             true => Library::Other,
         }
     }
@@ -80,5 +84,39 @@ impl Library {
                 "this client can leave a first read out of its transaction, and so lose updates",
             )),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn library(user_agent: &str, names: &[&str]) -> Library {
+        let mut headers = HeaderMap::new();
+        headers.insert(USER_AGENT, user_agent.parse().unwrap());
+        headers.insert(ROUTING_HEADER, "project_id=mail".parse().unwrap());
+        for name in names {
+            headers.append(HEADER, name.parse().unwrap());
+        }
+        Library::of(&headers)
+    }
+
+    #[test]
+    fn the_header_that_credentials_add_hides_no_library() {
+        let (added, python) = ("cred-type/u", "gl-python/3.11.7 gapic/2.27.0");
+        assert_eq!(library("google-cloud-ndb/2.7.1 grpc-python/1.86.1", &[added]), Library::Ndb);
+        assert_eq!(library("grpc-python/1.86.1", &[]), Library::Ndb);
+        for names in [[python, added], [added, python]] {
+            assert_eq!(library("gcloud-python/2.9.2 grpc-python/1.86.1", &names), Library::Python);
+        }
+    }
+
+    #[test]
+    fn the_generated_clients_of_node_and_java_hand_out_unfinished_cursors() {
+        let hands_out = |name| library("", &[name]).hands_out_unfinished_cursors();
+        assert!(hands_out("gax/5.0.0 gapic/10.0.0 gl-node/20.20.2"));
+        assert!(hands_out("gl-java/17.0.15 gapic/2.37.0 gax/2.76.0"));
+        assert!(!hands_out("gax/5.0.0 gapic/10.0.0 gl-node/20.20.2 gccl/10.0.0"));
+        assert!(!hands_out("gl-java/17.0.15 gccl/2.37.0 gax/2.76.0"));
     }
 }
