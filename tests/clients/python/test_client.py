@@ -6,9 +6,12 @@ import uuid
 from pathlib import Path
 
 import pytest
-from google.api_core import exceptions
+from google.api_core import exceptions, retry
 from google.cloud import datastore
 from google.cloud.datastore.query import PropertyFilter
+
+# The suites share a node, which takes only 3 MB/s of large requests if its machine is busy. This client repeats no commit by itself.
+WHEN_THERE_IS_ROOM = retry.Retry(lambda error: "(limit: upload/quota). This call did nothing." in str(error))
 
 
 def connect(endpoint):
@@ -91,7 +94,7 @@ def test_no_two_nodes_allocate_the_same_id(regions):
 
 def large_bodies(client, parent):
     bodies = [entity(client.key("Body", uuid.uuid4().hex, parent=parent), body=b"x" * 10**6) for _ in range(6)]
-    client.put_multi(bodies)
+    client.put_multi(bodies, retry=WHEN_THERE_IS_ROOM)
     return [body.key for body in bodies]
 
 

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from google.cloud import ndb
 from google.cloud.ndb import _datastore_query
-from test_client import client, entity, regions, user  # noqa: F401
+from test_client import WHEN_THERE_IS_ROOM, client, entity, regions, user  # noqa: F401
 
 MESSAGES = 5000
 
@@ -62,7 +62,8 @@ def test_a_long_query_in_a_busy_mailbox_succeeds_and_shows_one_state(regions, cl
 
 def test_a_large_lookup_in_a_busy_mailbox_shows_one_state(regions, client, user):
     keys = [client.key("Part", n, parent=user) for n in range(1, 6)]
-    client.put_multi([entity(key, body=b"x" * 950_000) for key in keys[1:4]] + [entity(key, edition=0) for key in keys[::4]])
+    large = [entity(key, body=b"x" * 950_000) for key in keys[1:4]]
+    client.put_multi(large + [entity(key, edition=0) for key in keys[::4]], retry=WHEN_THERE_IS_ROOM)
     with busy(lambda number: regions[1].put_multi([entity(key, edition=number) for key in keys[::4]])):
         for _ in range(20):
             parts = client.get_multi(keys)
