@@ -308,6 +308,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token |
 | [569](bug-569-vouch-succeeds-for-an-image-from-before-creation.md) | `vouch` succeeds for an image from before the cluster's creation |
 | [581](bug-581-a-new-token-is-called-unknown.md) | A new token is called unknown at a node that has just been cut off |
+| [582](bug-582-slow-disks-leave-the-tokens-unconfirmed.md) | Slow disks leave the tokens unconfirmed for as long as they keep changing |
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |
 | [501](bug-501-a-group-waits-for-a-second-execution.md) | A group waits for a second execution |
 | [502](bug-502-a-bit-flips-where-one-node-works-alone.md) | A bit flips where one node works alone |

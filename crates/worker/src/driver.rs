@@ -193,11 +193,14 @@ impl Driver {
         }
     }
 
-    /// Ends when this partition's freshness counter covers all that has been written to the store so far.
-    pub(crate) async fn advance_counter(&self) {
+    /// Makes this partition's freshness counter cover all that has been written to the store so far. That begins at
+    /// once, and the result ends when it is done.
+    pub(crate) fn advance_counter(&self) -> impl Future<Output = ()> {
         let seq = self.act(|host, now| host.advance_stamp(now));
-        while !self.look(|host, _| host.has_synced(seq)) {
-            self.synced.notified().await;
+        async move {
+            while !self.look(|host, _| host.has_synced(seq)) {
+                self.synced.notified().await;
+            }
         }
     }
 

@@ -156,8 +156,9 @@ impl Workers {
     /// stamp is advanced, so a disk that lacks any of it is known to be old by all of them.
     pub async fn advance_counter(&self) -> quorate_storage::Result<()> {
         let advance = |worker: Rc<Worker>| async move {
-            for driver in worker.drivers() {
-                driver.advance_counter().await;
+            // All begin before any is awaited, so that a slow disk's syncs do not add up.
+            for advancing in Vec::from_iter(worker.drivers().map(|driver| driver.advance_counter())) {
+                advancing.await;
             }
         };
         tokio::select! {

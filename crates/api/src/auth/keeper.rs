@@ -127,12 +127,18 @@ pub struct Configured {
     pub recovery: Option<Hash>,
 }
 
+/// A change to the ledger that waits for the disk, and who is told once it is stored.
+type Amendment = (Box<dyn FnOnce(&mut Ledger) + Send>, oneshot::Sender<()>);
+
 /// One node's copy of the [`Book`] of tokens, and what the node knows about how current it is.
 pub struct Keeper {
     pub node: Arc<Node>,
     configured: Option<Configured>,
     /// Every request reads it, so it is replaced as a whole and never locked.
     state: ArcSwap<State>,
+    /// The next save takes all of these along. Every peer may bring the same news, and so may every comparison until it
+    /// is stored. With a save for each, a slow disk would fall behind for good, and no comparison would end in time.
+    amendments: Mutex<Vec<Amendment>>,
     /// The shard whose nodes this one compares its book with.
     partners: AtomicU16,
     awareness: Mutex<Awareness>,
@@ -199,8 +205,17 @@ impl Keeper {
         let state =
             ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
         let machine_code = format!("{:032x}", rand::random::<u128>());
-        let (partners, awareness, askers) = Default::default();
-        let keeper = Arc::new(Keeper { node, configured, state, partners, awareness, askers, machine_code });
+        let (amendments, partners, awareness, askers) = Default::default();
+        let keeper = Arc::new(Keeper {
+            node,
+            configured,
+            state,
+            amendments,
+            partners,
+            awareness,
+            askers,
+            machine_code,
+        });
         if lost_standing.is_some() || at_farewell.is_some() {
             let keeper = keeper.clone();
             tokio::spawn(async move {
@@ -327,20 +342,37 @@ impl Keeper {
 
     /// Changes the ledger. Returns `None` if the disk has failed.
     async fn amend(self: &Arc<Self>, change: impl FnOnce(&mut Ledger) + Send + 'static) -> Option<()> {
-        let keeper = self.clone();
-        let saving = self.node.on_storing_thread(move || {
-            let mut ledger = keeper.known().ledger.clone();
-            change(&mut ledger);
-            keeper.save(ledger)
-        });
-        saving.await.inspect_err(|error| tracing::warn!(%error, "cannot store a change of tokens")).ok()
+        let (keeper, (stored, is_stored)) = (self.clone(), oneshot::channel());
+        let is_first = {
+            let mut amendments = self.amendments.lock();
+            amendments.push((Box::new(change), stored));
+            amendments.len() == 1
+        };
+        if is_first {
+            let save = {
+                let keeper = keeper.clone();
+                move || {
+                    let is_due = !keeper.amendments.lock().is_empty();
+                    if is_due && let Err(error) = keeper.save(keeper.known().ledger.clone()) {
+                        tracing::warn!(%error, "cannot store a change of tokens");
+                    }
+                }
+            };
+            // The others rely on this save, also if the caller stops waiting.
+            tokio::spawn(async move { keeper.node.on_storing_thread(save).await });
+        }
+        is_stored.await.ok()
     }
 
-    /// It must run on the storing thread, which puts all changes in one order.
-    fn save(&self, ledger: Ledger) -> io::Result<()> {
+    /// Stores the ledger with all waiting amendments. It must run on the storing thread, which puts all changes in one order.
+    fn save(&self, mut ledger: Ledger) -> io::Result<()> {
+        let (changes, waiting): (Vec<_>, Vec<_>) =
+            std::mem::take(&mut *self.amendments.lock()).into_iter().unzip();
+        changes.into_iter().for_each(|change| change(&mut ledger));
         self.node.remember(STORED_AS, &encode(&ledger)).map_err(io::Error::other)?;
         let known = Known::from(ledger);
         self.update(|state| state.known = known.clone());
+        waiting.into_iter().for_each(|stored| _ = stored.send(()));
         Ok(())
     }
 

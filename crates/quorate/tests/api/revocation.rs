@@ -3,9 +3,9 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -514,6 +514,42 @@ async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {
     until(|| is_confirmed(secure, 4, operator)).await;
     inject(secure, Fault::Dark { region: secure.running.nodes[4].region }).await;
     assert_eq!(post(secure, 4, &secure.token(ADMIN), "/admin/tokens", NEW_ADMIN), 503);
+}
+
+/// Bug 582. Every peer brings the news of every token, and the node's disk can store only a few things a second.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_a_slow_disk_is_confirmed_while_tokens_keep_changing() {
+    let secure = &with_few_shards().await;
+    let (operator, slow) = (&secure.token(ADMIN), &secure.running.nodes[4]);
+    let [source, library] =
+        ["slow_syncs.c", "slow_syncs.so"].map(|name| secure.running.dir.path().join(name));
+    std::fs::write(&source, include_str!("slow_syncs.c")).unwrap();
+    let mut compiler = Command::new("cc");
+    assert!(compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
+    inject(secure, Fault::Kill { node: slow.name.clone() }).await;
+    let mut node = tokio::process::Command::new(crate::BINARY);
+    node.args(["node", "--config"]).arg(&slow.config).env("LD_PRELOAD", library).kill_on_drop(true);
+    let _node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    until(|| is_confirmed(secure, 4, operator)).await;
+
+    let (began, is_served) = (Instant::now(), &AtomicBool::new(false));
+    let goes_on = || !is_served.load(Relaxed) && began.elapsed() < PATIENCE;
+    std::thread::scope(|scope| {
+        for maker in 0..12 {
+            scope.spawn(move || {
+                std::thread::sleep(Duration::from_millis(200) * maker as u32);
+                while goes_on() {
+                    is_confirmed(secure, maker % 4, operator);
+                }
+            });
+        }
+        // By then a confirmation from before the changes has run out.
+        std::thread::sleep(Duration::from_secs(10));
+        while goes_on() {
+            is_served.store(is_confirmed(secure, 4, operator) && goes_on(), Relaxed);
+        }
+    });
+    assert!(is_served.load(Relaxed), "the node stayed unconfirmed for as long as tokens changed");
 }
 
 /// The copy answers under the original's name, so the command takes that node for told.
