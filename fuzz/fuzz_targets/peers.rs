@@ -183,6 +183,7 @@ impl Disk for Heads {
         Ok(Advanced {
             head: *head,
             digest: Digest::default(),
+            digests_before: vec![Digest::default(); entries.len()],
             outcomes: outcomes.collect(),
             is_damaged: false,
         })
