@@ -40,5 +40,7 @@ We ran them with 10 to 16 tests at once, on three cores of a machine that was bu
 | `health_checks_on_connections_that_get_no_time_…`, `heavy_requests_on_connections_that_get_no_time_…` | Probably [bug 550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md). |
 | `with_three_dark_large_commits_…`, `with_three_dark_a_large_commit_that_finds_no_room_…` | [Bug 551](bug-551-a-deadline-hides-that-there-is-no-majority.md). |
 | The three tests that repair a large, busy group, once, in their set-up | Starvation. Four clusters under attack ran beside the 16 tests. The logs that we read show nodes that stood still for a second at a time, and a commit of 1 MB got no answer in 10 s. |
+| `no_file_can_grow`, once, in its set-up | Starvation, with 14 tests at once. Its workers stood still for seconds. In a like run we sampled them: they were ready to run for up to 14 s on end, and got 1% of a core. |
+| `all_other_regions_reboot_before_two_heirs_have_their_replicas` | The test. It polled a node that had just been started, and a start of over 3.5 s now answers "it is starting". The poll goes on after that one refusal, within its old limit. |
 
 `a_cold_run_on_full_mailboxes_reports_its_conditions` failed once before `ebd6ebc`, and its output was not kept. It has passed 64 runs of 64, up to ten at once. Twelve of those had bug 136 put back, which was our guess. Its cause is unknown.

@@ -40,7 +40,14 @@ impl Rig {
     /// Waits until every move has ended, and every node that answers has only the replicas it should.
     pub async fn settles(&self) -> Progress {
         eventually("the replicas match the map", async || {
-            let progress = self.cluster("list");
+            let listed = self.try_command("cluster list --json");
+            let complaint = String::from_utf8_lossy(&listed.stderr);
+            // A node whose start takes a few seconds says so. Any other failure ends the test.
+            if complaint.contains("not ready: it is starting") {
+                return false;
+            }
+            assert!(listed.status.success(), "cluster list: {complaint}");
+            let progress: Progress = serde_json::from_slice(&listed.stdout).unwrap();
             let held: BTreeMap<_, _> = progress.nodes.iter().map(|node| (&node.name, node.held)).collect();
             let Ok(status) =
                 serde_json::from_slice::<ClusterStatus>(&self.try_command("status --json").stdout)
