@@ -336,3 +336,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [591](bug-591-a-snapshot-read-waits-for-a-load-that-hangs.md) | A snapshot read waits for ever for a load that hangs |
 | [592](bug-592-a-snapshot-read-waits-for-a-transfer.md) | A snapshot read waits for a transfer |
 | [593](bug-593-a-lost-confirmation-outlasts-the-executions.md) | A lost confirmation outlasts the executions |
+| [594](bug-594-an-installed-state-loses-its-confirmation.md) | An installed state loses its confirmation |

@@ -358,7 +358,7 @@ impl Job {
     pub fn try_run<D: Disk>(mut self, memory: &D) -> Result<Done, Job> {
         let finished = match &mut self.0 {
             &mut Work::Load { group, .. } => {
-                memory.load(group).ok().map(|stored| Finished::Loaded { group, stored })
+                load(memory, group).ok().map(|stored| Finished::Loaded { group, stored })
             }
             Work::Apply { advance, .. } => {
                 let advanced = memory.advance(advance, Effort::Quick).ok();
@@ -379,7 +379,7 @@ impl Job {
     /// Does the work, which may block.
     pub fn run<D: Disk>(self, disk: &D) -> Result<Done, D::Error> {
         Ok(Done(match self.0 {
-            Work::Load { group, .. } => Finished::Loaded { group, stored: disk.load(group)? },
+            Work::Load { group, .. } => Finished::Loaded { group, stored: load(disk, group)? },
             Work::Apply { advance, .. } => {
                 Finished::Written(Written::applied(&advance, disk.advance(&advance, Effort::Quick)?))
             }
@@ -434,6 +434,21 @@ impl Job {
     }
 }
 
+/// Loads a group, and drops a confirmation that may be an earlier copy's. Whether a damaged copy is the confirmed one is
+/// decided when it can be read again.
+fn load<D: Disk>(disk: &D, group: GroupId) -> Result<Stored, D::Error> {
+    let mut stored = disk.load(group)?;
+    let (saved, Some(copy)) = (stored.acceptor.confirmed, stored.provenance) else { return Ok(stored) };
+    // Only the log still has the digest of a state that was installed and has been written since.
+    // Script: confirm/an_installed_state_stays_confirmed
+    if stored.confirmed() != saved
+        && !(copy.installed == saved.slot && disk.digest(group, saved.slot)? == Some(saved.digest))
+    {
+        stored.acceptor.confirmed = Default::default();
+    }
+    Ok(stored)
+}
+
 fn compare<D: Disk>(disk: &D, digests: Vec<SlotDigest>) -> Result<Vec<GroupId>, D::Error> {
     let mut different = Vec::new();
     for (group, slot, theirs) in digests {
@@ -456,9 +471,9 @@ fn answer_fetch<D: Disk>(disk: &D, items: Vec<FetchItem>) -> Result<Vec<(GroupId
 /// replica that has nothing of the group gets the state, which is smaller than its history, unless the state
 /// is damaged. Script: damage/a_damaged_replica_sends_its_log_to_one_that_has_nothing
 fn fetch_one<D: Disk>(disk: &D, item: &FetchItem) -> Result<Fetched, D::Error> {
-    let stored = disk.load(item.group)?;
-    let (Stored { acceptor, head, provenance, .. }, confirmed) = (&stored, stored.confirmed().slot);
-    let (head, testimony) = (*head, provenance.map(|it| Testimony::new(head.applied, it, confirmed)));
+    let Stored { acceptor, head, provenance, .. } = load(disk, item.group)?;
+    let confirmed = provenance.map_or(Slot(0), |_| acceptor.confirmed.slot);
+    let testimony = provenance.map(|it| Testimony::new(head.applied, it, confirmed));
     let (promise, decided, applied) = (acceptor.promise, acceptor.decided, head.applied);
     let takes_entries = item.page.is_none() && item.need != Need::Repair;
     if takes_entries && applied <= item.after {

@@ -108,9 +108,6 @@ impl IdleGroup {
     /// The state of a group that has just been read from the disk.
     pub fn loaded(stored: &Stored) -> IdleGroup {
         let &Stored { acceptor, head, provenance, .. } = stored;
-        // Whether a damaged copy is the confirmed one is decided when it can be read again.
-        let confirmed = if provenance.is_some() { stored.confirmed() } else { acceptor.confirmed };
-        let acceptor = AcceptorState { confirmed, ..acceptor };
         let (usage, turns) = Default::default();
         IdleGroup { acceptor, head, provenance, leader: acceptor.promise, usage, turns, written: Seq(0) }
     }

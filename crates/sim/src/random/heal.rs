@@ -216,7 +216,10 @@ impl Healing<'_> {
                 }
                 continue;
             }
-            let has_source = holders.iter().any(|&node| serves(node));
+            // A replica that has nothing of the group, and cannot get it, has not stopped it either.
+            let is_blank =
+                |node: Node| self.world.disk(node).applied(group) == Slot(0) && !can_catch_up(node);
+            let has_source = holders.iter().any(|&node| serves(node) && !is_blank(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
             let is_witness = |node: &&Node| {
                 copy(**node)
