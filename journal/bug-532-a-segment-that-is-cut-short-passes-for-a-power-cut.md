@@ -10,5 +10,7 @@ A file that has lost only unused room is in order. Frames that have been *replac
 
 **Which test shows it.** `a_log_whose_last_segment_is_cut_short_is_damage`. Four older tests took a segment's length for the end of the log, and now look for its last
 written block, so they spoil the same bytes as before. One of them also shortened the file to imitate a write that was cut short. No crash can do that any more, so it leaves zeros there.
+An independent review found that two more tests spread their cuts, flips and holes over a segment's length, so that five in six had come to hit unused room. They now spread them over
+the written part again, and every such cut must count as damage. `a_segment_that_was_never_finished_or_has_lost_only_unused_room_is_no_damage` covers the other side.
 
 **What the fix cost.** One more sync for each segment that was not prepared: the first after a start, and those in a burst of large writes. It was not measured.

@@ -11,4 +11,5 @@ comes into good standing (`PeersKnowWhoServes`). Those are at least three, so on
 **Which test shows it.** The script `recovery/a_holder_serves_only_once_three_peers_know_it`. The shard now waits for a salvage, which finds the write on the displaced holder.
 The script `recovery/nobody_can_vouch_for_a_holder_that_its_peers_may_not_know` covers the operator.
 
-**What the fix cost.** A replica that changes nodes is out of use for one more round trip and two more syncs. Other recoveries take no longer, and no message has changed. A replica's record has one more byte.
+**What the fix cost.** A replica that changes nodes is out of use for one more round trip and two more syncs. It also needs three peers until the very end, where it used to need none while it only waited for old leases.
+So if a second region is lost in that time, the shard waits for one of the two, as it does if that happens earlier in a recovery. Other recoveries take no longer, and no message has changed. A replica's record has one more byte.

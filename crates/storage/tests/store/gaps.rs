@@ -47,12 +47,33 @@ fn a_file_that_is_cut_anywhere_gives_damage_or_an_earlier_moment() {
         for (path, bytes) in needed(&history) {
             // A table's index is at its end, so one cut of it is like another.
             let is_table = path.extension().is_some_and(|kind| kind == "sst");
-            let cuts = if bytes.len() <= SMALL && !is_table { SMALL } else { 12 };
-            for length in spread(bytes.len(), cuts) {
-                steps_lost(&history, &path, Some(bytes[..length].to_vec()), &format!("cut to {length}"));
+            let (written, is_log) = (written_length(&path, &bytes), path.extension() == Some("log".as_ref()));
+            let cuts = if written <= SMALL && !is_table { SMALL } else { 12 };
+            for length in spread(written, cuts) {
+                let lost =
+                    steps_lost(&history, &path, Some(bytes[..length].to_vec()), &format!("cut to {length}"));
+                // No crash shortens a segment of the vote log.
+                assert!(!is_log || lost.is_none(), "{} cut to {length} passed for whole", path.display());
             }
         }
     }
+}
+
+/// A power cut or a full disk may leave a new segment with its name, and without its length.
+#[test]
+fn a_segment_that_was_never_finished_or_has_lost_only_unused_room_is_no_damage() {
+    let history = History::of(2, 8);
+    let is_log = |path: &Path| path.extension() == Some("log".as_ref());
+    let (last, _) = history.files().into_iter().rfind(|(path, _)| is_log(path)).unwrap();
+    let end: u64 = last.file_stem().unwrap().to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
+    // A running store continues the last segment, and a start leaves a block free.
+    for (start, length) in [(end, 0), (end, 100), (end + 4096, 0), (end + 4096, 4096)] {
+        let next = last.with_file_name(format!("votes-{start:018}-{:018}.log", start + (64 << 10)));
+        assert_eq!(steps_lost(&history, &next, Some(vec![0; length]), "unfinished"), Some(0));
+    }
+    let (path, bytes) = needed(&history).into_iter().find(|(path, _)| is_log(path)).unwrap();
+    let shortened = bytes[..written_length(&path, &bytes) + 4096].to_vec();
+    assert_eq!(steps_lost(&history, &path, Some(shortened), "without its unused room"), Some(0));
 }
 
 /// Only the last step may go unnoticed, because damage to that looks just like a torn write.
@@ -60,7 +81,8 @@ fn a_file_that_is_cut_anywhere_gives_damage_or_an_earlier_moment() {
 fn a_hole_or_a_flipped_bit_is_damage_and_never_a_shorter_history() {
     let history = History::of(2, 12);
     for (path, bytes) in needed(&history) {
-        for at in spread(bytes.len(), if bytes.len() > SMALL { 50 } else { 6 }) {
+        let written = written_length(&path, &bytes);
+        for at in spread(written, if written > SMALL { 50 } else { 6 }) {
             let (mut flipped, mut holed) = (bytes.clone(), bytes.clone());
             flipped[at] ^= 1 << (at % 8);
             holed.chunks_mut(SECTOR).nth(at / SECTOR).unwrap().fill(0);
