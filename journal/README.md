@@ -307,6 +307,10 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [567](bug-567-a-missing-entity-has-a-false-conflict.md) | A missing entity has a false conflict |
 | [568](bug-568-a-displaced-node-serves-a-revoked-token.md) | A displaced node that is cut off serves a revoked token |
 | [569](bug-569-vouch-succeeds-for-an-image-from-before-creation.md) | `vouch` succeeds for an image from before the cluster's creation |
+| [570](bug-570-three-retired-nodes-files-deceive-a-wiped-node.md) | Three retired nodes' files deceive a wiped node |
+| [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) | A displaced node confirms an old list of tokens |
+| [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md) | A copy that has not recovered makes a revocation final |
+| [573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) | A kill early in the start after an orderly stop leaves the tokens unconfirmed |
 | [581](bug-581-a-new-token-is-called-unknown.md) | A new token is called unknown at a node that has just been cut off |
 | [582](bug-582-slow-disks-leave-the-tokens-unconfirmed.md) | Slow disks leave the tokens unconfirmed for as long as they keep changing |
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |

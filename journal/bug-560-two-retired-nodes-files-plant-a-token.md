@@ -10,7 +10,7 @@ and silent nodes that held a shard only in its old map.
 **The fix.** The check now counts regions, and no longer shards (`api/auth/awareness.rs`). For each silent node it counts every region that has another node as ignorant, or a retired node
 of which this one is not known to have heard. A keeper of tokens knows that from the versions of the map under which its peers have answered.
 
-A node that has lost its disk knows of no retirement until it reaches an honest member. The files of three retired nodes can still deceive it, and only [a new authority](../docs/security.md#if-a-key-was-stolen) prevents that.
+A node that has lost its disk knows of no retirement until it reaches an honest member. The files of three retired nodes can still deceive it, which is [bug 570](bug-570-three-retired-nodes-files-deceive-a-wiped-node.md).
 
 **The tests** are `a_second_retirement_is_incomplete_while_a_node_has_missed_both` and `an_earlier_retirement_counts_until_the_silent_node_is_known_to_have_heard_of_it`.
 

@@ -65,8 +65,4 @@ Each item was held against `ea5301d`, and they are ordered by the worst harm tha
 
 An independent review also tried to break the fixes for bugs 250, 470 and 471. It found [560](bug-560-two-retired-nodes-files-plant-a-token.md), [561](bug-561-hearsay-lifts-a-provisional-revocation.md) and [562](bug-562-a-second-start-after-an-orderly-stop-leaves-the-tokens-unconfirmed.md). The test of 471 fails if either half of its fix is taken out.
 
-It found two narrow gaps beside 470 by reading, and reproduced neither. Both need a node whose copy has stored a revocation, and two more that missed it.
-
-- The original, once it reaches those two, answers for its list until a replica hears that it was superseded. That is about one round trip, but a confirmation lasts five seconds.
-- A copy counts towards a revocation before its replicas have recovered. If it is then lost, nothing tells the original that it was displaced. But three other nodes must have confirmed
-  a list a moment before, so one of them must be lost within that round trip.
+It found two gaps beside 470 by reading. A later review reproduced the first, and both are fixed: [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) and [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md).

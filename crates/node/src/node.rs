@@ -1,6 +1,6 @@
 //! A running node, as the client port and the command line see it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use parking_lot::RwLock;
 use quorate_admission::Class;
 use quorate_cluster::ClusterMap;
-use quorate_protocol::{GroupId, NodeId, RegionSet, ReplicaStatus, Shard};
+use quorate_protocol::{GroupId, NodeId, RegionSet, ReplicaStatus, Shard, Table};
 use quorate_storage::Store;
 use quorate_transport::handshake::{Accepted, Purpose};
 use quorate_transport::rpc::{self, Responder};
@@ -217,6 +217,28 @@ impl Node {
     /// The status of this node's replica of a shard, if it has one.
     pub async fn replica_status(&self, shard: Shard) -> Option<ReplicaStatus> {
         self.workers.on_shard(shard, move |driver| driver.look(|host, _| host.status(shard))).await
+    }
+
+    /// The holders of a shard's replicas as far as this node knows, and whether it has found that another disk has
+    /// held its own. Both are of one moment.
+    pub async fn known_holders(&self, shard: Shard) -> (Table, bool) {
+        let look = move |driver: &quorate_worker::Driver| {
+            driver.look(|host, _| (host.table(shard).unwrap_or_default(), host.has_been_doubled_in(shard)))
+        };
+        self.workers.on_shard(shard, look).await
+    }
+
+    /// The shards whose replicas here are in good standing.
+    pub async fn shards_in_good_standing(&self) -> BTreeSet<Shard> {
+        let shards = self.config.cluster.shards;
+        let look = move |driver: &quorate_worker::Driver| {
+            driver.look(|host, _| {
+                Vec::from_iter(
+                    (0..shards).map(Shard).filter(|&it| host.status(it) == Some(ReplicaStatus::Good)),
+                )
+            })
+        };
+        self.workers.on_all(look).await.into_iter().flatten().collect()
     }
 
     /// Whether any replica is in good standing. None is after a reboot, or on an empty or old disk, until it has recovered.

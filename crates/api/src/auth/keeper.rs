@@ -23,7 +23,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, stream};
 use parking_lot::{Mutex, MutexGuard};
 use quorate_node::{ClusterMap, Node, Role, Service};
-use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard};
+use quorate_protocol::{self as protocol, MAJORITY, NodeId, REGIONS, RegionId, Shard, Table};
 use quorate_worker::uptime;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -73,6 +73,10 @@ struct Answer {
     /// The answering node's whole book, or `None` if that is the same as the asker's.
     tokens: Option<Vec<Token>>,
     holding: Holding,
+    /// The holders of the question's shard, as far as the answering node knows.
+    holders: Table,
+    /// For an urgent question: the shards in which the answering node is in good standing.
+    good_shards: BTreeSet<Shard>,
     /// Whether the question's tokens are in that book, and not merely hearsay.
     has_entered: bool,
     map_version: u64,
@@ -98,6 +102,9 @@ pub struct Spread {
     /// The nodes that have it in their books, and so pass it on.
     #[serde(skip)]
     entered_at: BTreeSet<NodeId>,
+    /// The shards in which each node that answered is in good standing.
+    #[serde(skip)]
+    good_shards: BTreeMap<NodeId, BTreeSet<Shard>>,
     /// For how much longer one of the unconfirmed nodes is known to take its book for confirmed.
     #[serde(skip)]
     pub(crate) lease_left: Duration,
@@ -105,16 +112,33 @@ pub struct Spread {
 
 impl Spread {
     /// Whether a majority of every shard's nodes has the change, so that no later comparison can miss it.
+    ///
+    /// A node that has not recovered may be standing in for another disk, which can return without anybody knowing that
+    /// it was displaced. So the majority must be in good standing, or else all regions must have the change.
     pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
-        map.shards().all(|shard| self.has_reached(map, shard))
+        map.shards().all(|shard| {
+            let is_good = |region: &RegionId| {
+                self.good_shards
+                    .get(&map.holders(shard)[region.index()])
+                    .is_some_and(|it| it.contains(&shard))
+            };
+            self.regions(map, shard).filter(is_good).count() >= MAJORITY
+                || self.regions(map, shard).count() == REGIONS
+        })
     }
 
-    /// Whether a majority of the shard's nodes has the change. A replica that is changing hands counts only if both
-    /// its nodes have it, since a later comparison may ask either.
+    /// Whether a majority of the shard's nodes has the change.
     pub(crate) fn has_reached(&self, map: &ClusterMap, shard: Shard) -> bool {
-        let has_it =
-            |&region: &RegionId| map.occupants(shard, region).all(|node| self.entered_at.contains(&node));
-        RegionId::ALL.into_iter().filter(has_it).count() >= MAJORITY
+        self.regions(map, shard).count() >= MAJORITY
+    }
+
+    /// The regions in which the shard's node has the change. A replica that is changing hands counts only if both
+    /// its nodes have it, since a later comparison may ask either.
+    fn regions(&self, map: &ClusterMap, shard: Shard) -> impl Iterator<Item = RegionId> {
+        let has_it = move |&region: &RegionId| {
+            map.occupants(shard, region).all(|node| self.entered_at.contains(&node))
+        };
+        RegionId::ALL.into_iter().filter(has_it)
     }
 }
 
@@ -405,6 +429,7 @@ impl Keeper {
             unconfirmed: silent.iter().map(|member| member.name.clone()).collect(),
             retired: retired.iter().map(|member| member.name.clone()).collect(),
             entered_at: reached.iter().map(|member| member.id).filter(|id| answers[id].has_entered).collect(),
+            good_shards: answers.into_iter().map(|(node, answer)| (node, answer.good_shards)).collect(),
         }
     }
 
@@ -419,7 +444,8 @@ impl Keeper {
     async fn ask_partners(self: &Arc<Self>, mut confirmed: Option<oneshot::Sender<()>>) -> Tally {
         let (began, map, doubts) = (uptime(), self.node.map(), self.doubts());
         let question = &self.question(&map, Vec::new());
-        let ask = |node| async move { Some((node, self.ask(node, question).await?.holding)) };
+        let ask =
+            |node| async move { self.ask(node, question).await.map(|it| (node, (it.holding, it.holders))) };
         let mut asking: FuturesUnordered<_> = map.contacts(question.shard).into_iter().map(ask).collect();
         let (mut answers, mut tally, mut has_confirmed) = (BTreeMap::new(), Tally::default(), false);
         while let Some(answer) = asking.next().await {
@@ -523,7 +549,10 @@ impl Keeper {
         if question.is_urgent && !has_entered() {
             self.compare().await;
         }
-        let is_in_good_standing = self.node.is_in_good_standing_anywhere().await && self.is_usable();
+        let good_shards = self.node.shards_in_good_standing().await;
+        // The node counts such a finding as a doubt only a moment later.
+        let (holders, has_been_doubled) = self.node.known_holders(question.shard).await;
+        let is_in_good_standing = !good_shards.is_empty() && !has_been_doubled && self.is_usable();
         // The order matters when a revocation meets a node that has just claimed a replica. Either the revocation is
         // answered with the map that has the claim, or that node is answered with the book that has the revocation.
         let (has_entered, map, known) = (has_entered(), self.node.map(), self.known());
@@ -531,6 +560,8 @@ impl Keeper {
         Some(Answer {
             tokens: (question.digest != known.digest).then(|| book.tokens().cloned().collect()),
             holding: Holding::of(&known.ledger, question.shard, is_in_good_standing),
+            holders,
+            good_shards: if question.is_urgent { good_shards } else { BTreeSet::new() },
             has_entered,
             map_version: map.version,
             map: question.newer(&map),
@@ -611,9 +642,15 @@ struct Tally {
 }
 
 impl Tally {
-    fn of(map: &ClusterMap, shard: Shard, answers: &BTreeMap<NodeId, Holding>) -> Tally {
+    fn of(map: &ClusterMap, shard: Shard, answers: &BTreeMap<NodeId, (Holding, Table)>) -> Tally {
         let partners = map.contacts(shard).into_iter().filter(|&node| !map.is_retired(node));
-        let holdings = partners.filter_map(|node| answers.get(&node).copied());
+        let holdings = partners.filter_map(|node| {
+            let ((holding, own), region) = (answers.get(&node)?, node.region.index());
+            // A node does not know at once that a copy has served in its name. One of any two other partners does.
+            let mut known = answers.values().filter_map(|(_, holders)| holders[region]);
+            let is_displaced = known.any(|holder| holder.node == node && Some(holder) > own[region]);
+            Some(if is_displaced && *holding == Holding::Reliable { Holding::Doubtful } else { *holding })
+        });
         holdings.fold(Tally::default(), |tally, holding| Tally {
             answers: tally.answers + 1,
             empty: tally.empty + usize::from(holding == Holding::Nothing),
@@ -677,7 +714,8 @@ mod tests {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
         let entered_at = holders[..MAJORITY].iter().copied().collect();
-        let mut spread = Spread { entered_at, ..Spread::default() };
+        let good_shards = holders.into_iter().map(|node| (node, [Shard(0)].into())).collect();
+        let mut spread = Spread { entered_at, good_shards, ..Spread::default() };
         assert!(spread.has_reached_majorities(&map));
 
         let target = NodeId { number: 1, ..holders[0] };
@@ -685,6 +723,33 @@ mod tests {
         assert!(!spread.has_reached_majorities(&map));
         spread.entered_at.insert(target);
         assert!(spread.has_reached_majorities(&map));
+    }
+
+    /// Bug 572.
+    #[test]
+    fn a_copy_that_has_not_recovered_makes_no_majority_for_a_revocation() {
+        let map = quorate_cluster::testing::cluster(1, 1);
+        let holders = map.holders(Shard(0));
+        let is_final = |stored: usize, good: usize| {
+            let entered_at = holders[..stored].iter().copied().collect();
+            let good_shards = holders[..good].iter().map(|&node| (node, [Shard(0)].into())).collect();
+            Spread { entered_at, good_shards, ..Spread::default() }.has_reached_majorities(&map)
+        };
+        assert!(!is_final(3, 2) && !is_final(4, 2));
+        assert!(is_final(3, 3) && is_final(5, 2));
+    }
+
+    /// Bug 571.
+    #[test]
+    fn an_answer_does_not_count_if_another_knows_a_later_incarnation_of_its_node() {
+        let map = quorate_cluster::testing::cluster(1, 1);
+        let holders = map.holders(Shard(0));
+        let table = holders.map(|node| Some(protocol::Holder { incarnation: Default::default(), node }));
+        let mut answers =
+            BTreeMap::from_iter(holders[..MAJORITY].iter().map(|&node| (node, (Holding::Reliable, table))));
+        assert!(Tally::of(&map, Shard(0), &answers).confirms());
+        answers.get_mut(&holders[2]).unwrap().1[0].as_mut().unwrap().incarnation.counter += 1;
+        assert!(!Tally::of(&map, Shard(0), &answers).confirms());
     }
 
     #[test]
@@ -700,7 +765,8 @@ mod tests {
     fn an_answer_stops_counting_when_a_newer_map_has_moved_that_replica() {
         let mut map = quorate_cluster::testing::cluster(2, 1);
         let holders = map.holders(Shard(0));
-        let answers = holders[..MAJORITY].iter().map(|&node| (node, Holding::Reliable)).collect();
+        let answers =
+            holders[..MAJORITY].iter().map(|&node| (node, (Holding::Reliable, Table::default()))).collect();
         assert!(Tally::of(&map, Shard(0), &answers).confirms());
         map.place_mut(Shard(0), holders[0].region).holder = 1;
         assert!(!Tally::of(&map, Shard(0), &answers).confirms());
@@ -736,8 +802,17 @@ mod tests {
             let question: Question = postcard::from_bytes(&question).unwrap();
             peer.adopt(&question.map).await;
             let (map_version, map) = (peer.current().version, question.newer(&peer.current()));
-            let (holding, leases) = (Holding::Reliable, Vec::new());
-            Some(Answer { tokens: None, holding, has_entered: true, map_version, map, leases })
+            let (holding, (holders, good_shards, leases)) = (Holding::Reliable, Default::default());
+            Some(Answer {
+                tokens: None,
+                holding,
+                holders,
+                good_shards,
+                has_entered: true,
+                map_version,
+                map,
+                leases,
+            })
         };
         let (_, counts) = ask_in_step(asker, &question, answer).now_or_never().unwrap().unwrap();
         ([asker, peer].map(|node| node.current().version), counts)

@@ -146,6 +146,11 @@ impl Host {
         self.replicas.values().any(|replica| replica.has_been_doubled)
     }
 
+    /// The same for one shard.
+    pub fn has_been_doubled_in(&self, shard: Shard) -> bool {
+        self.replicas.get(shard).is_some_and(|replica| replica.has_been_doubled)
+    }
+
     /// The operator says that this disk has lost nothing. Returns how many replicas stop recovering.
     pub fn vouch(&mut self, now: Instant) -> usize {
         self.begin(now);

@@ -20,6 +20,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::calls::{add, code};
 use crate::security::Secure;
+use crate::stolen_key::open_store;
 
 const ADMIN: &str = "--access admin --all-projects";
 pub const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
@@ -92,7 +93,7 @@ fn code_in_log(secure: &Secure, node: usize) -> Option<String> {
 }
 
 /// To a node, a reboot is the loss of its freshness counter. Returns the counter's files, each with its content.
-fn lose_counter(node: &NodeInfo) -> Vec<(PathBuf, Vec<u8>)> {
+pub fn lose_counter(node: &NodeInfo) -> Vec<(PathBuf, Vec<u8>)> {
     let config = quorate_node::Config::load(&node.config).unwrap();
     let files = std::fs::read_dir(config.counter_dir).unwrap().map(Result::unwrap);
     let own = files.filter(|file| file.file_name().to_string_lossy().contains(&config.name));
@@ -506,6 +507,29 @@ async fn the_witnesses_of_an_orderly_stop_bear_out_the_tokens_after_several_star
     until(|| (0..3).all(|node| is_confirmed(secure, node, operator))).await;
 }
 
+/// Putting the old list back stands for a kill just before the start's first save of it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 573:")]
+async fn known_issue_573_a_kill_early_in_the_start_after_an_orderly_stop_leaves_the_tokens_confirmed() {
+    let secure = &with_few_shards().await;
+    let (operator, node) = (&secure.token(ADMIN), &secure.running.nodes[0]);
+    bid_farewell(secure, operator).await;
+    let list = open_store(node).local("tokens").unwrap().unwrap();
+    inject(secure, Fault::Dark { region: node.region }).await;
+    lose_counter(node);
+    inject(secure, Fault::Start { node: node.name.clone() }).await;
+    until(|| try_post(secure, 0, operator, REVOKE, &id_of(operator)) == Some(503)).await;
+    inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    open_store(node).set_local("tokens", &list).unwrap();
+    inject(secure, Fault::Start { node: node.name.clone() }).await;
+    inject(secure, Fault::Heal).await;
+    let began = Instant::now();
+    while !is_confirmed(secure, 0, operator) {
+        assert!(began.elapsed().as_secs() < 15, "known issue 573: the list was never confirmed");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
 /// Bug 581. Clients give up after `UNAUTHENTICATED`, and the node's list counts as confirmed for five seconds more.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {
@@ -667,4 +691,46 @@ async fn recover_early_from_before_a_revocation(is_displaced: bool) {
     inject(secure, Fault::Dark { region: nodes[3].region }).await;
     until(|| log()[logged..].contains("serving")).await;
     assert_ne!(post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN), 200);
+}
+
+/// Bug 571. The original's freshness counter proves nothing against it, and the two nodes in its reach have missed the
+/// revocation. They do know that its copy has served, and it asks about tokens as soon as they tell it so.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_displaced_node_makes_no_majority_with_two_that_missed_a_revocation() {
+    let secure = &with_few_shards().await;
+    let (leaked, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    let name = |node: usize| nodes[node].name.clone();
+    let copy = |from: &PathBuf, to: &PathBuf| {
+        _ = std::fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    // Only a node whose list is confirmed gets as far as reading an order, and then finds that this is none.
+    let is_honoured = |node| try_post(secure, node, leaked, "/admin/cluster", b"") == Some(400);
+    until(|| is_honoured(0)).await;
+    let original = &nodes[0].data.with_extension("original");
+    inject(secure, Fault::Kill { node: name(0) }).await;
+    copy(&nodes[0].data, original);
+    let counter = lose_counter(&nodes[0]);
+    inject(secure, Fault::Start { node: name(0) }).await;
+    heal(secure).await;
+    for node in [1, 2] {
+        inject(secure, Fault::Kill { node: name(node) }).await;
+    }
+    let revoke = || secure.running.command(&format!("token revoke {leaked} --json"));
+    until(|| serde_json::from_str::<serde_json::Value>(&revoke()).unwrap()["provisional"] == false).await;
+    for node in [0, 3, 4] {
+        inject(secure, Fault::Kill { node: name(node) }).await;
+    }
+    for node in [1, 2] {
+        inject(secure, Fault::Start { node: name(node) }).await;
+    }
+
+    for _ in 0..3 {
+        copy(original, &nodes[0].data);
+        counter.iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+        inject(secure, Fault::Start { node: name(0) }).await;
+        until(|| try_post(secure, 0, leaked, "/admin/cluster", b"").is_some()).await;
+        assert_eq!([0, 1, 2].map(is_honoured), [false; 3]);
+        inject(secure, Fault::Kill { node: name(0) }).await;
+    }
 }

@@ -18,7 +18,7 @@ use tonic::Code;
 
 use crate::BINARY;
 use crate::calls::add;
-use crate::revocation::{NEW_ADMIN, heal, inject, try_post, until, with_few_shards};
+use crate::revocation::{NEW_ADMIN, heal, inject, lose_counter, try_post, until, with_few_shards};
 use crate::security::Secure;
 
 async fn kill(secure: &Secure, node: &NodeInfo) {
@@ -29,7 +29,7 @@ async fn start(secure: &Secure, node: &NodeInfo) {
     inject(secure, Fault::Start { node: node.name.clone() }).await;
 }
 
-fn open_store(node: &NodeInfo) -> Store {
+pub fn open_store(node: &NodeInfo) -> Store {
     let cluster = quorate_node::Config::load(&node.config).unwrap().cluster;
     let options = Options { shards: cluster.shards, partitions: cluster.partitions, cache_bytes: 8 << 20 };
     Store::open(&node.data, &options).unwrap().0
@@ -126,6 +126,55 @@ async fn a_second_retirement_is_incomplete_while_a_node_has_missed_both() {
     .await;
     start(secure, missed).await;
     succeeds(secure, &orders[1]).await;
+}
+
+/// The files are those of one moment, as from a backup, so the three nodes take each other for members.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 570:")]
+async fn known_issue_570_three_retired_nodes_files_plant_no_token_through_a_wiped_node() {
+    let (thiefs_token, thiefs_list) = forge_list().await;
+    let secure = &with_few_shards().await;
+    let ([honest, wiped], stolen) = secure.running.nodes.split_first_chunk().unwrap();
+    let (backup, mut counters, mut heirs) =
+        (|node: &NodeInfo| node.data.with_extension("backup"), vec![], vec![]);
+    for node in stolen {
+        heirs.push(secure.running.demo.add_node(node.region).await.unwrap());
+    }
+    heal(secure).await;
+    for node in stolen {
+        kill(secure, node).await;
+    }
+    for node in stolen {
+        assert!(Command::new("cp").arg("-a").args([&node.data, &backup(node)]).status().unwrap().success());
+        let counter = lose_counter(node);
+        counter.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+        counters.extend(counter);
+        start(secure, node).await;
+    }
+    heal(secure).await;
+    for (node, heir) in stolen.iter().zip(&heirs) {
+        kill(secure, node).await;
+        succeeds(secure, &format!("cluster replace {} --with {}", node.name, heir.name)).await;
+    }
+
+    for node in heirs.iter().chain([honest]) {
+        kill(secure, node).await;
+    }
+    inject(secure, Fault::Wipe { node: wiped.name.clone() }).await;
+    counters.iter().for_each(|(path, content)| fs::write(path, content).unwrap());
+    for node in stolen {
+        fs::remove_dir_all(&node.data).unwrap();
+        fs::rename(backup(node), &node.data).unwrap();
+        open_store(node).set_local("tokens", &thiefs_list).unwrap();
+        start(secure, node).await;
+    }
+    start(secure, wiped).await;
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(60) {
+        let status = try_post(secure, 1, &thiefs_token, "/admin/tokens", NEW_ADMIN);
+        assert_ne!(status, Some(200), "known issue 570: a member has honoured the thief's token");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 /// Whether the fourth node lists the token.
