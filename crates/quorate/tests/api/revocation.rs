@@ -114,6 +114,14 @@ pub async fn inject(secure: &Secure, fault: Fault) {
     secure.running.demo.inject(fault).await.unwrap();
 }
 
+/// Starts a node, and waits until its refusals no longer mean that it is still starting.
+async fn start_serving(secure: &Secure, node: &NodeInfo) {
+    let log = || std::fs::read_to_string(&node.log).unwrap();
+    let logged = log().len();
+    inject(secure, Fault::Start { node: node.name.clone() }).await;
+    until(|| log()[logged..].contains("serving")).await;
+}
+
 pub async fn heal(secure: &Secure) {
     inject(secure, Fault::Heal).await;
     secure.running.demo.ready(PATIENCE).await.unwrap();
@@ -498,7 +506,7 @@ async fn the_witnesses_of_an_orderly_stop_bear_out_the_tokens_after_several_star
     inject(secure, Fault::Dark { region: node.region }).await;
     for _ in 0..2 {
         lose_counter(node);
-        inject(secure, Fault::Start { node: node.name.clone() }).await;
+        start_serving(secure, node).await;
         until(|| try_post(secure, 0, operator, REVOKE, &id_of(operator)) == Some(503)).await;
         inject(secure, Fault::Kill { node: node.name.clone() }).await;
     }
@@ -517,7 +525,7 @@ async fn known_issue_573_a_kill_early_in_the_start_after_an_orderly_stop_leaves_
     let list = open_store(node).local("tokens").unwrap().unwrap();
     inject(secure, Fault::Dark { region: node.region }).await;
     lose_counter(node);
-    inject(secure, Fault::Start { node: node.name.clone() }).await;
+    start_serving(secure, node).await;
     until(|| try_post(secure, 0, operator, REVOKE, &id_of(operator)) == Some(503)).await;
     inject(secure, Fault::Kill { node: node.name.clone() }).await;
     open_store(node).set_local("tokens", &list).unwrap();
@@ -596,7 +604,7 @@ async fn known_issue_568_a_displaced_node_that_is_cut_off_refuses_a_revoked_toke
     std::fs::rename(original, &node.data).unwrap();
     counter.into_iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
     inject(secure, Fault::Dark { region: node.region }).await;
-    inject(secure, Fault::Start { node: name() }).await;
+    start_serving(secure, node).await;
     until(|| try_post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN).is_some()).await;
     assert_ne!(post(secure, 0, leaked, "/admin/tokens", NEW_ADMIN), 200);
     let status = secure.status("GET", "/admin/cluster", Some(leaked), None);
