@@ -24,11 +24,11 @@ clients' retries kept the repairs from beginning again. Such repairs are no long
 **The tests** are the scripts in `confirm/`, `a_wrong_execution_is_not_acknowledged` and `a_wrong_execution_is_not_read`. In the simulator a wrong copy now gives wrong outcomes, and
 every answer from one fails the run, unless an operator has chosen that copy or all five regions have taken it.
 
-**The cost.** These are the simulator's times, with the round trips of [the benchmarks](../docs/benchmarks.md).
+**The cost.** These are the simulator's times, to the nearest 10 ms, with the round trips of [the benchmarks](../docs/benchmarks.md).
 
 | | Before | After |
 |---|---|---|
-| A commit at its leader in us-east | 65 ms | 67 ms |
+| A commit at its leader in us-east | 70 ms | 70 ms |
 | The same with one of the two European regions dark, while all five are lease regions | 70 ms | 130 ms |
 | A commit from us-central to that leader | 70 ms | 100 ms |
 | A commit with two regions dark and a third copy damaged | 70 ms | up to 350 ms |

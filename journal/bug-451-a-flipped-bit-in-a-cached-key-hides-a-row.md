@@ -14,7 +14,7 @@ family `groups`, which have no checksum of their own, and the cached blocks that
 
 A pinned block is never looked up again, so nothing is pinned any more. A whole filter would be too large to hash at each use, so indexes and filters are now always split.
 
-What RocksDB holds outside its cache is still trusted: the keys of a checkpoint until they have been flushed, a block while it is being read, and each table's bounds and
+What RocksDB holds outside its cache is still trusted: a block while it is being read, and each table's bounds and
 deleted ranges. That is part of [bug 502](bug-502-a-bit-flips-where-one-node-works-alone.md).
 
 **The tests** are `a_changed_key_in_a_cached_block_does_not_hide_its_row_from_a_lookup` for the store, and `no_changed_block_index_or_filter_hides_a_row`.

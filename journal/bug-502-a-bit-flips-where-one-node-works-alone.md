@@ -8,6 +8,8 @@
 - It evaluates a read, and encodes the reply. A bit that flips there gives one wrong answer.
 - It makes index rows, and gives each row its checksum just after the digest has been taken. A row that is wrong by then is served, until a write depends on it or `quorate verify` finds it.
 
+**What was done.** A transaction now has a checksum from its making ([503](bug-503-a-transaction-changes-before-it-is-executed.md)), and so have the keys in RocksDB's memtables ([504](bug-504-a-key-changes-in-a-memtable.md)).
+
 **Why it stays.** Datastore's clients send no checksum and check none, so nothing can cover a request before the node has it, or a reply after that. To evaluate each read at two
 replicas would end local reads. Memory with error correction is the remedy.
 

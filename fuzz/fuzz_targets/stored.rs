@@ -45,7 +45,8 @@ fn run((key, value, read, body): Input) {
             quorate_entity::read_metered(&rows, applied, &read, &Meter::allowing(32 << 20)),
         );
     }
-    let txn = Txn { body: Bytes::copy_from_slice(body), ..replica::txn(100, ReadSet::default(), Vec::new()) };
+    let txn = replica::txn(100, ReadSet::default(), Vec::new());
+    let txn = Txn { body: quorate_entity::seal(txn.id, body.to_vec()), ..txn };
     let entries = [Entry { txns: [txn].into(), ..Entry::default() }];
     if let Ok(applied) = quorate_entity::apply(
         &rows,

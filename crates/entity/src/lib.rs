@@ -83,5 +83,5 @@ pub use stored::root_of;
 pub use validate::validate_row;
 pub use value::timestamp;
 pub use write::{
-    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply, proposed_entities,
+    Applied, Commit, Committed, Fingerprint, Mutation, Outcome, Window, apply, proposed_entities, seal,
 };

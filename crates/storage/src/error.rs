@@ -60,6 +60,8 @@ impl From<rocksdb::Error> for Error {
         let text = error.into_string();
         match kind {
             ErrorKind::Incomplete => Error::WouldBlock,
+            // The files are intact, and a restart makes the memtable's rows again from the log.
+            ErrorKind::Corruption if text.to_lowercase().contains("memtable") => Error::Io(text),
             ErrorKind::Corruption | ErrorKind::NotFound => Error::Damaged(text),
             ErrorKind::IOError if text.contains("No such file or directory") => Error::Damaged(text),
             _ => Error::Io(text),

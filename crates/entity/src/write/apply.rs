@@ -25,7 +25,7 @@ pub struct Applied {
     /// deleted. Replicas that execute an entry alike get the same, whatever their indexes.
     pub effects: Vec<u64>,
     /// An encoded [`Outcome`] for each transaction of those entries, in order. `None` for one that was
-    /// postponed because its entry had done enough: it has had no effect, and must be proposed again.
+    /// postponed because its entry had done enough, or that has failed its checksum: it has had no effect, and must be proposed again.
     pub outcomes: Vec<Option<Bytes>>,
     /// The group has an index that is half built or half deleted: see [`upkeep`](crate::upkeep).
     pub needs_upkeep: bool,
@@ -106,8 +106,10 @@ impl<R: Rows> Group<'_, R> {
             return Ok(None);
         }
         self.budget.decode(packing::unpacked_size(&txn.body))?;
+        // A copy that has changed in some node's memory decides nothing, since a sound one may have committed, or still may.
+        let Some(packed) = packing::unseal(txn) else { return Ok(None) };
         // Garbage is an outcome and not an error. Every replica has the same bytes, so an error would stop all.
-        let unpacked = packing::unpack(&txn.body);
+        let unpacked = packing::unpack(packed);
         let Some(Body { begun, proposal }) = unpacked.as_deref().and_then(Body::decode) else {
             return Ok(Some(Outcome::garbled().encode()));
         };

@@ -4,7 +4,7 @@ use quorate_protocol::{Footprint, GroupId, Tenant, Txn, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::mutation::{Change, Fingerprint, Mutation};
-use super::packing::pack;
+use super::packing::{pack, seal, unpack, unseal};
 use crate::{ReadSet, codec, layout};
 
 /// A replica refuses a transaction in any other format. So a release that adds one must not write it
@@ -91,14 +91,14 @@ impl Commit {
             let buffer = Vec::with_capacity(size + read_set.len() + 64);
             postcard::to_io(&(FORMAT, body), buffer).expect("a vector takes any value")
         });
-        Txn { id, tenant, writes: Footprint::of(touched), body: pack(&plain) }
+        Txn { id, tenant, writes: Footprint::of(touched), body: seal(id, pack(plain)) }
     }
 }
 
 /// An encoded `EntityResult` for each mutation of a transaction, whatever came of it. That of a delete has only a key,
 /// and that of a masked write only the properties that it was given.
 pub fn proposed_entities(txn: &Txn) -> Vec<Vec<u8>> {
-    let unpacked = super::packing::unpack(&txn.body);
+    let unpacked = unseal(txn).and_then(unpack);
     let Some(body) = unpacked.as_deref().and_then(Body::decode) else { return Vec::new() };
     let result = |change: &Change| {
         let mut result = Vec::new();

@@ -21,5 +21,6 @@ pub use dedup::DedupTable;
 pub use editor::{Editor, decode_property};
 pub use mutation::{Fingerprint, Mutation};
 pub use outcome::{Committed, Outcome};
+pub use packing::seal;
 pub use recent::{KEPT_CHANGES, RecentChanges, decode_page};
 pub use window::{Changed, NameId, Window};

@@ -1,9 +1,11 @@
 //! Compressing a transaction once, at the node that takes it. It then crosses the WAN four times, and five
-//! replicas write it to their logs.
+//! replicas write it to their logs. Its checksum is made there too, and is checked wherever it is executed.
 
 use std::borrow::Cow;
 
 use bytes::Bytes;
+use quorate_protocol::{Txn, TxnId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::message::wire::{put_varint, varint_size};
 
@@ -12,23 +14,40 @@ const LZ4: u8 = 0x80;
 /// A compressed body is padded to this fraction of its real size, because queues and batches are bounded by
 /// the packed size.
 const MAX_RATIO: usize = 4;
+const CHECKSUM_BYTES: usize = 8;
 
 /// Compresses the body of a transaction, unless that would not make it shorter.
-pub fn pack(plain: &[u8]) -> Bytes {
-    let block = lz4_flex::block::compress(plain);
+pub fn pack(plain: Vec<u8>) -> Vec<u8> {
+    let block = lz4_flex::block::compress(&plain);
     let size = |length: usize| varint_size(length as u64);
     let length =
         (1 + size(plain.len()) + size(block.len()) + block.len()).max(plain.len().div_ceil(MAX_RATIO));
     if length >= plain.len() {
-        return Bytes::copy_from_slice(plain);
+        return plain;
     }
-    let mut packed = Vec::with_capacity(length);
+    let mut packed = Vec::with_capacity(length + CHECKSUM_BYTES);
     packed.push(LZ4);
     put_varint(&mut packed, plain.len() as u64);
     put_varint(&mut packed, block.len() as u64);
     packed.extend_from_slice(&block);
     packed.resize(length, 0);
-    packed.into()
+    packed
+}
+
+fn checksum(id: TxnId, packed: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(packed, xxh3_64_with_seed(&id.0, 0)).to_le_bytes()
+}
+
+/// Makes the body of the transaction with that id from its packed bytes.
+pub fn seal(id: TxnId, mut packed: Vec<u8>) -> Bytes {
+    packed.extend(checksum(id, &packed));
+    packed.into_boxed_slice().into()
+}
+
+/// The packed bytes of a transaction, unless they or its id have changed since it was made.
+pub fn unseal(txn: &Txn) -> Option<&[u8]> {
+    let (packed, found) = txn.body.split_last_chunk()?;
+    (*found == checksum(txn.id, packed)).then_some(packed)
 }
 
 /// The most bytes that [`unpack`] can return, found without unpacking.
@@ -58,7 +77,7 @@ mod tests {
             let mut plain = vec![1; 4000];
             rng.fill(&mut plain[4000 - noise..]);
             plain[0] = 1;
-            let packed = pack(&plain);
+            let packed = pack(plain.clone());
             assert!(size.contains(&packed.len()), "{}", packed.len());
             assert_eq!(unpack(&packed).as_deref(), Some(&plain[..]));
         }

@@ -141,13 +141,41 @@ fn random_copies_and_clocks_count_once_however_entries_are_batched() {
     }
 }
 
+/// A transaction's body without its checksum.
+fn content(txn: &Txn) -> Vec<u8> {
+    txn.body[..txn.body.len() - 8].to_vec()
+}
+
+/// The transaction with other content, and a checksum that fits.
+fn forged(txn: Txn, content: Vec<u8>) -> Txn {
+    Txn { body: quorate_entity::seal(txn.id, content), ..txn }
+}
+
+/// Bug 503.
+#[test]
+fn a_transaction_that_has_changed_since_it_was_made_decides_nothing() {
+    let (mut replica, whole) = (Replica::default(), count(0, 0));
+    let mut changed = Vec::new();
+    for (at, bit) in (0..whole.body.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let (mut body, mut id) = (whole.body.to_vec(), whole.id);
+        body[at] ^= 1 << bit;
+        id.0[at % 16] ^= 1 << bit;
+        changed.extend([Txn { body: body.into(), ..whole.clone() }, Txn { id, ..whole.clone() }]);
+    }
+    for txn in changed {
+        assert!(matches!(replica.try_apply(&[txn])[..], [None]));
+    }
+    replica.apply(&[whole]);
+    assert_eq!(total(&replica), Some(int(1)));
+}
+
 #[test]
 fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
     let mut replica = Replica::default();
-    let whole = count(0, 0).body;
-    let cut = (0..whole.len()).map(|length| whole.slice(..length));
-    for body in cut.chain([vec![0x7f; 40].into(), vec![0x80; 40].into()]) {
-        let outcomes = replica.apply(&[Txn { body, ..count(0, 0) }]);
+    let whole = content(&count(0, 0));
+    let cut = (0..whole.len()).map(|length| whole[..length].to_vec());
+    for body in cut.chain([vec![0x7f; 40], vec![0x80; 40]]) {
+        let outcomes = replica.apply(&[forged(count(0, 0), body)]);
         assert!(matches!(outcomes[..], [Outcome::Invalid(_)]), "{outcomes:?}");
     }
     replica.apply(&[count(0, 0)]);
@@ -156,7 +184,7 @@ fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
     for (at, bit) in (0..whole.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
         let mut body = whole.to_vec();
         body[at] ^= 1 << bit;
-        replica.clone().apply(&[Txn { body: body.into(), ..count(1, 0) }, count(2, 0)]);
+        replica.clone().apply(&[forged(count(1, 0), body), count(2, 0)]);
     }
 }
 
@@ -164,10 +192,10 @@ fn a_garbled_transaction_is_refused_and_the_log_goes_on() {
 #[test]
 fn a_garbled_entity_is_refused_unless_it_can_be_read() {
     let (replica, whole) = (mailbox(BY_FOLDER, 1), txn(7, ReadSet::default(), vec![message(2)]));
-    for (at, bit) in (0..whole.body.len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
-        let (mut replica, mut body) = (replica.clone(), whole.body.to_vec());
+    for (at, bit) in (0..content(&whole).len()).flat_map(|at| (0..8).map(move |bit| (at, bit))) {
+        let (mut replica, mut body) = (replica.clone(), content(&whole));
         body[at] ^= 1 << bit;
-        replica.apply(&[Txn { body: body.into(), ..whole.clone() }]);
+        replica.apply(&[forged(whole.clone(), body)]);
         replica.results(&newest());
     }
 }

@@ -108,10 +108,11 @@ impl Tuning {
 
     pub fn family(&self, family: Family) -> rocksdb::Options {
         // A table's index counts towards its size, since long keys can make it far larger than the rest. And each new
-        // table is read back before anything relies on it, so a wrong one never takes the place of its inputs.
-        let mut options = rocksdb::Options::default()
-            .get_options_from_string("target_file_size_is_upper_bound=true;paranoid_file_checks=true")
-            .expect("RocksDB has these settings");
+        // table is read back before anything relies on it, so a wrong one never takes the place of its inputs. A key that
+        // changes in a memtable fails the flush, and the restart that follows makes the row again from the log.
+        let checks = "target_file_size_is_upper_bound=true;paranoid_file_checks=true;memtable_protection_bytes_per_key=8";
+        let mut options =
+            rocksdb::Options::default().get_options_from_string(checks).expect("RocksDB has these settings");
         let mut table = self.table();
         options.set_compression_type(DBCompressionType::Lz4);
         // A stall would hold up checkpoints and then applies, so let flushes and compactions fall well behind first.
@@ -253,4 +254,30 @@ fn database() -> Result<rocksdb::Options> {
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+    use std::os::unix::fs::FileExt;
+
+    use super::*;
+    use crate::Error;
+
+    /// Bug 504. The row would be in the table under another key, and no lookup would find it.
+    #[test]
+    fn a_key_that_changes_in_a_memtable_fails_the_flush_and_damages_no_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut options =
+            Tuning::new(&Options { shards: 1, partitions: 1, cache_bytes: 16 << 20 }).family(Family::Rows);
+        options.create_if_missing(true);
+        let db = rocksdb::DB::open(&options, dir.path()).unwrap();
+        db.put([7; 24], b"row").unwrap();
+        let mut rows = db.raw_iterator();
+        rows.seek_to_first();
+        let memory = File::options().write(true).open("/proc/self/mem").unwrap();
+        memory.write_all_at(&[6], rows.key().unwrap().as_ptr().addr() as u64 + 23).unwrap();
+        let flushed = db.flush().map_err(Error::from);
+        assert!(matches!(flushed, Err(Error::Io(_))), "{flushed:?}");
+    }
 }
