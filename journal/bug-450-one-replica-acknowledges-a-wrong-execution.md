@@ -36,6 +36,15 @@ every answer from one fails the run, unless an operator has chosen that copy or 
 | A read of a quiet group in its lease region | local | local |
 | A read of a state that has just been applied, of any kind and any keys | local | until the state is confirmed |
 
+These are from `quorate bench hot` and `quorate bench mail --writes 200`, with one run of ten seconds each on a busy machine, and the data in memory.
+
+| | Before | After |
+|---|---|---|
+| A transaction in a group with 80 writers a second, p50 and p99 | 146 and 299 ms | 185 and 317 ms |
+| A current read there, p50 and p99 | 40 and 135 ms | 70 and 142 ms |
+| Conflicting transactions on one entity that commit, a second | 13.8 | 9.3 |
+| Bytes between regions for each write of mail | 7,100 | 10,500 |
+
 Each slot takes twenty more small messages, and one more small record in each replica's log. Answers now wait for peers' applies too, so a group stalls if the applies of three regions do.
 
 What remains is [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md), [501](bug-501-a-group-waits-for-a-second-execution.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md).

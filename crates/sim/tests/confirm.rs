@@ -1,5 +1,7 @@
 //! Confirmations, where a script's output would be too long or is not the right one.
 
+use std::ops::Range;
+
 use quorate_sim::script::Script;
 
 fn play(commands: &str) -> String {
@@ -7,15 +9,18 @@ fn play(commands: &str) -> String {
     Script::play(&script).unwrap_or_else(|failure| panic!("{failure}\n{script}"))
 }
 
-/// Clients go on writing, and get no answers until the damaged copies are repaired. So those repairs must not be put off
-/// for the sake of the writes.
+/// The only sound copy is behind at first, so the repairs are put off. Clients go on writing, and get no answers until the
+/// damaged copies are repaired. So those writes must not keep the repairs from beginning again.
 #[test]
 fn repairs_from_the_only_sound_copy_do_not_give_way() {
-    let played = play(
-        "cluster readers=none held_bytes=100; write a x=1; run 1500; clog a bcde; damage bcde 0; \
-         load writers=a rounds=100 every=200; join all all; \
-         send a x=2; run 3000; send a x=3; run 3000; send a x=4; run 3000; copies bcde",
-    );
+    let writes =
+        |values: Range<u32>| String::from_iter(values.map(|value| format!("send e x={value}; run 500; ")));
+    let played = play(&format!(
+        "cluster readers=none; write a x=1; run 1500; pace e; send_expensive a x=2; run 500; damage abcd 0; \
+         run 2500; send e x=3; run 11000; {}disk_delay e 0; {}copies abcd",
+        writes(10..14),
+        writes(50..90),
+    ));
     assert_eq!(played.matches(": right at slot").count(), 4, "{played}");
 }
 
