@@ -16,7 +16,7 @@ the slot themselves. [The protocol](../docs/protocol.md#no-answer-rests-on-one-e
 | One agreeing execution for reads | It seldom comes sooner than two, and it would be a second rule |
 | A read waits until the head is confirmed | The head of a hot group never is. A read is evaluated first, and then waits only for what it has seen |
 | Confirmations only in memory | The first read of every cold group would take a round trip |
-| The store keeps each group's last confirmed state beside its newest | Reads would not wait, but every write would pin old rows, and a restart would lose them anyway |
+| All reads use the last confirmed state | A current read must wait for the newer slots anyway. Only snapshot reads without a majority do this |
 
 **What the simulator found in the fix.** A damaged replica puts its repair off while the group needs its vote. With only one sound copy those writes could never be confirmed, and their
 clients' retries kept the repairs from beginning again. Such repairs are no longer put off.
@@ -47,4 +47,4 @@ These are from `quorate bench hot` and `quorate bench mail --writes 200`, with o
 
 Each slot takes twenty more small messages, and one more small record in each replica's log. Answers now wait for peers' applies too, so a group stalls if the applies of three regions do.
 
-What remains is [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md), [501](bug-501-a-group-waits-for-a-second-execution.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md).
+Snapshot reads without a majority are [bug 500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md). What remains is [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md), [501](bug-501-a-group-waits-for-a-second-execution.md) and [502](bug-502-a-bit-flips-where-one-node-works-alone.md).

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{GroupId, Job, Message, NodeId, RegionSet, ReplicaStatus, Shard, Stop, Ticket};
+use crate::{GroupId, Job, Message, NodeId, RegionSet, ReplicaStatus, Shard, Slot, Stop, Ticket};
 
 /// One of the two ways in which a link carries messages. A link is one session between two nodes, and loses
 /// nothing until it goes down.
@@ -33,8 +33,8 @@ pub enum Freshness {
 pub enum IfAlone {
     /// It waits, and fails in the end.
     Wait,
-    /// It is served all the same, because snapshot reads go on without a majority.
-    Serve,
+    /// It gets [`Answer::Unconfirmed`], because snapshot reads go on without a majority.
+    Tell,
 }
 
 /// The host's answer to a read or a commit.
@@ -45,6 +45,8 @@ pub enum Answer {
     Readable,
     /// The transaction is in the log, with this outcome, which other replicas have confirmed.
     Decided(Bytes),
+    /// Nobody in reach can confirm what was read. Only this copy's states after the slots `first` to `last` are confirmed.
+    Unconfirmed { first: Slot, last: Slot },
     /// This replica cannot serve it now, and has done nothing. Ask another region.
     Elsewhere,
     /// The group has too much waiting. This copy of the transaction will never be applied.

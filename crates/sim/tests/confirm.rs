@@ -24,16 +24,26 @@ fn repairs_from_the_only_sound_copy_do_not_give_way() {
     assert_eq!(played.matches(": right at slot").count(), 4, "{played}");
 }
 
-/// A replica executes a write wrongly, and is cut off before it has heard from any other.
+/// Bug 500. A replica executes a write wrongly, and is cut off before that is settled.
 #[test]
-#[should_panic(expected = "known issue 500:")]
-fn known_issue_500_a_snapshot_read_without_a_majority_shows_a_wrong_execution() {
+fn a_snapshot_read_without_a_majority_shows_no_wrong_execution() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; isolate e; time_out; misapply e; write a x=2; join a e; \
          until e fetches; run 100; isolate e; time_out; copies e; glance e x",
     );
-    assert!(played.contains("e: wrong at slot 2\n"), "{played}");
-    assert!(played.contains("e reads x=1"), "known issue 500: the read has seen the wrong copy\n{played}");
+    assert!(played.contains("e: wrong at slot 2\n") && !played.contains("e reads x=2"), "{played}");
+}
+
+/// A replica has applied a write that is not confirmed, and then restarts with nobody in reach.
+#[test]
+#[should_panic(expected = "known issue 505:")]
+fn known_issue_505_a_restarted_node_without_a_majority_refuses_a_snapshot_read() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; pace bcde; send_expensive a x=2; run 200; group 1; write a x=3; \
+         group 0; crash all; start a; run 2000; copies a; glance a x",
+    );
+    assert!(played.contains("a: right at slot 2\n"), "{played}");
+    assert!(played.contains("a reads x="), "known issue 505: the read is refused\n{played}");
 }
 
 /// Two regions are dark, and two copies are damaged just before a write. Both are repaired, from the only replica that

@@ -1,17 +1,20 @@
 //! One partition's protocol state, and the carrying out of its effects.
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use quorate_protocol::{
     Answer, Batch, GroupId, Host, Instant, Job, Lane, MAJORITY, Message, NodeId, Notice, Partition, REGIONS,
-    RegionSet, Saved, Seq, Settings, Shard, Ticket,
+    RegionSet, Saved, Seq, Settings, Shard, Slot, Ticket,
 };
+use quorate_storage::{Reach, View};
 use quorate_transport::session::Session;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, oneshot};
 
+use crate::earlier::EarlierViews;
 use crate::shared::Shared;
 use crate::signal::Signal;
 use crate::snapshots::Snapshots;
@@ -44,6 +47,7 @@ struct State {
     /// How often groups have been stopped, by the last byte of their ids.
     stops: [u32; 256],
     notices: Vec<Notice>,
+    earlier: EarlierViews,
 }
 
 /// What a partition has for other threads at the end of a turn.
@@ -89,6 +93,7 @@ impl Driver {
             deletions: 0,
             stops: [0; 256],
             notices: Vec::new(),
+            earlier: EarlierViews::default(),
         };
         end_of_turn.raise();
         Rc::new(Driver {
@@ -206,7 +211,24 @@ impl Driver {
 
     /// Deletes this node's copy of a shard, unless the host refuses.
     pub fn delete_shard(&self, shard: Shard) {
-        self.step(|state, now| state.deletions += u32::from(state.host.delete_shard(now, shard)));
+        self.step(|state, now| {
+            if state.host.delete_shard(now, shard) {
+                state.deletions += 1;
+                state
+                    .earlier
+                    .remove_groups(|group| group.shard(self.shared.options.protocol.shards) == shard);
+            }
+        });
+    }
+
+    /// The newest view of the group after one of these slots, if one is kept.
+    pub(crate) fn earlier_view(&self, group: GroupId, slots: RangeInclusive<Slot>) -> Option<View> {
+        self.state.borrow().earlier.find(group, slots)
+    }
+
+    pub(crate) fn expire_earlier_views(&self) {
+        let State { host, earlier, .. } = &mut *self.state.borrow_mut();
+        earlier.expire(host, std::time::Instant::now());
     }
 
     /// If this is the same after a view was taken as before the host allowed the read, the view does not show a
@@ -288,6 +310,7 @@ impl Driver {
         }
         if !stopped.is_empty() {
             self.snapshots.borrow_mut().remove_groups(|group| stopped.contains(&group));
+            state.earlier.remove_groups(|group| stopped.contains(&group));
         }
     }
 
@@ -298,6 +321,12 @@ impl Driver {
             for job in jobs.into_iter().filter(|_| !self.shared.failure.has_happened()) {
                 // A project needs this node's votes even if none of its clients is in this region.
                 self.admission.note_project(job.tenant());
+                if let Some(group) = job.applies_to()
+                    && let Ok(view) = self.shared.store.view(group, Reach::Memory)
+                {
+                    let (confirmed, _) = state.host.confirmed(group).unwrap_or_default();
+                    state.earlier.keep(view, confirmed, std::time::Instant::now());
+                }
                 match job.try_run(&self.shared.store.cached()) {
                     Ok(done) => state.host.done(uptime(), done),
                     Err(job) => state.jobs.push(job),

@@ -25,6 +25,7 @@ mod commit;
 mod counter;
 mod cpu;
 mod driver;
+mod earlier;
 mod evaluate;
 mod event_loop;
 mod failure;

@@ -101,14 +101,19 @@ impl Worker {
         if answer != Answer::Readable {
             return Err(self.explain(group, answer));
         }
-        // Nothing that has been read may leave before other replicas have confirmed the state that it shows.
-        let if_alone = if freshness.is_some() { IfAlone::Wait } else { IfAlone::Serve };
+        // Nothing that has been read may leave before other replicas have confirmed the state that it shows. A snapshot
+        // read that nobody can confirm is given an earlier view to read instead. If none is kept, it is refused.
+        let if_alone = if freshness.is_some() { IfAlone::Wait } else { IfAlone::Tell };
+        let is_same_copy = || driver.deletions() == deletions && driver.stops(group) == stops;
         let confirm = async |slot| match driver
             .ask(None, |host, now, ticket| host.confirm(now, ticket, group, slot, if_alone))
             .await
         {
-            Answer::Readable if driver.deletions() == deletions && driver.stops(group) == stops => Ok(()),
-            Answer::Readable => Err(AttemptError::Elsewhere),
+            Answer::Readable | Answer::Unconfirmed { .. } if !is_same_copy() => Err(AttemptError::Elsewhere),
+            Answer::Readable => Ok(None),
+            Answer::Unconfirmed { first, last } => {
+                driver.earlier_view(group, first..=last).map(Some).ok_or(AttemptError::Elsewhere)
+            }
             refusal => Err(self.explain(group, refusal)),
         };
         // A transaction needs a view for its later reads, so it takes no answer that the store has kept.
@@ -118,15 +123,21 @@ impl Worker {
             if reply.body.len() > LARGE_REPLY {
                 reply.body = Box::pin(self.count_reply(tenant, reply.body)).await?;
             }
-            confirm(slot).await?;
-            return Ok((reply, None));
+            if confirm(slot).await?.is_none() {
+                return Ok((reply, None));
+            }
         }
-        let (reply, view) =
-            match self.evaluate(request, self.shared.store.view(group, Reach::Memory), deadline)? {
+        let mut view = self.shared.store.view(group, Reach::Memory);
+        let (reply, view) = loop {
+            let (reply, seen) = match self.evaluate(request, view, deadline)? {
                 Evaluation::Done(reply, view) => (reply, view),
                 Evaluation::Pending(pending) => pending.await?,
             };
-        confirm(view.head().applied).await?;
+            match confirm(seen.head().applied).await? {
+                Some(earlier) => view = Ok(earlier),
+                None => break (reply, seen),
+            }
+        };
         let reader = match snapshot {
             SnapshotUse::Keep => Some(Reader::Transaction),
             SnapshotUse::KeepIfUnfinished => reply.unfinished.map(|_| Reader::Query),

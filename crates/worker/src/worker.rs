@@ -193,7 +193,7 @@ impl Worker {
                 count_refusal(Rejected::new(Class::Commit, quorate_admission::Limit::GroupQueue)).into()
             }
             Answer::Unavailable { silent } => AttemptError::Undecided { silent },
-            Answer::Readable | Answer::Decided(_) => {
+            Answer::Readable | Answer::Unconfirmed { .. } | Answer::Decided(_) => {
                 unreachable!("a read was taken for a commit, or the reverse")
             }
         }
@@ -275,6 +275,7 @@ impl Worker {
         if now >= meters.expired + EXPIRE_EVERY {
             meters.expired = now;
             self.snapshots.borrow_mut().expire(now);
+            self.drivers().for_each(|driver| driver.expire_earlier_views());
             self.drivers().for_each(|driver| driver.report_damage());
         }
     }

@@ -112,12 +112,21 @@ impl IdleGroup {
         (is_this_copy && slot <= self.acceptor.confirmed.slot) || Rule::AnswersAreConfirmed.is_off()
     }
 
+    /// The last slot that is confirmed, and whether that is the last that has been applied.
+    pub fn confirmation(&self) -> (Slot, bool) {
+        (self.acceptor.confirmed.slot, self.acceptor.confirmed.slot >= self.head.applied)
+    }
+
     fn testimony(&self) -> Option<Testimony> {
         Some(Testimony::new(self.head.applied, self.provenance?, self.acceptor.confirmed.slot))
     }
 }
 
 impl Group {
+    pub fn confirmation(&self) -> (Slot, bool) {
+        self.state.confirmation()
+    }
+
     fn confirmed(&self) -> Slot {
         self.state.acceptor.confirmed.slot
     }
@@ -373,7 +382,10 @@ impl Group {
             let is_gone = state.provenance.is_none_or(|it| read.slot < it.installed);
             let answer = match read.if_alone {
                 _ if state.is_confirmed(read.slot) => Answer::Readable,
-                IfAlone::Serve if cx.is_alone() => Answer::Readable,
+                IfAlone::Tell if !is_gone && cx.is_alone() => {
+                    let first = state.provenance.unwrap_or_default().installed;
+                    Answer::Unconfirmed { first, last: state.acceptor.confirmed.slot }
+                }
                 _ if is_gone || is_out => Answer::Elsewhere,
                 _ => return true,
             };

@@ -167,6 +167,20 @@ impl Host {
         }
     }
 
+    /// If the group is in memory: the last slot that is confirmed, and whether that is the last that has been applied.
+    pub fn confirmed(&mut self, id: GroupId) -> Option<(Slot, bool)> {
+        let Groups { busy, cache, .. } = &mut self.groups;
+        busy.get(&id)
+            .map(|it| it.group.confirmation())
+            .or_else(|| Some(cache.get_mut(id, false)?.confirmation()))
+    }
+
+    /// Whether too few of the group's replicas can be heard to confirm anything.
+    pub fn is_alone(&mut self, id: GroupId) -> bool {
+        let replica = self.replicas.get_mut(id.shard(self.env.settings.shards));
+        replica.is_some_and(|replica| Cx { env: &mut self.env, replica }.is_alone())
+    }
+
     /// Hands an input to a group, which is first woken or loaded if need be. If the group is marked as stale,
     /// it learns that first.
     pub(super) fn enter(&mut self, id: GroupId, input: Input) {

@@ -11,7 +11,7 @@ use digests::Digests;
 use groups::Groups;
 
 use crate::backlog::Backlog;
-use crate::context::{Cx, Env, Random, UnappliedShares};
+use crate::context::{Env, Random, UnappliedShares};
 use crate::dense_map::DenseMap;
 use crate::divergence::{Disputes, Purpose};
 use crate::group::Input;
@@ -232,23 +232,14 @@ impl Host {
     /// once other replicas have confirmed the state. Exactly one [`Answer`] comes back with `ticket`.
     pub fn confirm(&mut self, now: Instant, ticket: Ticket, group: GroupId, slot: Slot, if_alone: IfAlone) {
         self.begin(now);
-        let env = &mut self.env;
-        let is_full = self.groups.count_busy() >= env.settings.busy_groups;
-        let answer = match self.replicas.get_mut(group.shard(env.settings.shards)) {
-            Some(replica) if env.disputes.stop(group).is_none() => {
-                let cx = Cx { env, replica };
-                if if_alone == IfAlone::Serve && cx.is_alone() {
-                    Some(Answer::Readable)
-                } else {
-                    // A stale group begins to catch up once it is in memory.
-                    (is_full && cx.replica.marks.contains(group)).then_some(Answer::Elsewhere)
-                }
-            }
-            _ => Some(Answer::Elsewhere),
-        };
-        match answer {
-            Some(answer) => self.env.answer(ticket, answer),
-            None => self.enter(group, Input::Confirm(ticket, slot, if_alone)),
+        let is_full = self.groups.count_busy() >= self.env.settings.busy_groups;
+        // A stale group begins to catch up once it is in memory.
+        let has_room = |replica: &mut Replica| !(is_full && replica.marks.contains(group));
+        let replica = self.replicas.get_mut(group.shard(self.env.settings.shards));
+        if replica.is_some_and(has_room) && self.env.disputes.stop(group).is_none() {
+            self.enter(group, Input::Confirm(ticket, slot, if_alone));
+        } else {
+            self.env.answer(ticket, Answer::Elsewhere);
         }
         self.finish();
     }

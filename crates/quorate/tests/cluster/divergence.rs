@@ -204,6 +204,35 @@ async fn a_wrong_execution_is_not_read() {
     assert!(matches!(counts[..], [Some(1 | 2), Some(1 | 2), Some(1 | 2)]), "{counts:?}");
 }
 
+/// Bug 500. The other regions hear only the wrong replica, which leads. So it executes a write well before they do, and goes
+/// dark in between.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_off_node_serves_snapshot_reads_from_what_is_confirmed() {
+    let rig = Rig::with_few_shards().await;
+    assert_eq!(rig.client(EuWest).mark(TALLY, 1).await.unwrap(), 1);
+    assert_eq!(rig.client(EuWest).mark(TALLY + 2, 1).await.unwrap(), 1);
+    plant(&rig, EuWest, 41).await;
+    let client = rig.client(EuWest);
+    eventually("it has the planted count", async || client.count(TALLY).await.is_ok_and(|it| it == 41)).await;
+    let others = [UsEast, UsCentral, UsWest, EuEast];
+    for (index, &a) in others.iter().enumerate() {
+        for &b in &others[..index] {
+            rig.inject(Fault::Cut { a, b, one_way: false }).await;
+        }
+    }
+    let writer = client.clone();
+    let write = tokio::spawn(async move { writer.mark(TALLY, 2).await });
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    rig.inject(Fault::Dark { region: EuWest }).await;
+    for _ in 0..5 {
+        let count =
+            read_count(&client, ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into())).await;
+        assert_ne!(count, Some(42), "a snapshot read has seen the wrong execution");
+        println!("read {count:?}");
+    }
+    write.abort();
+}
+
 /// The planted row is what a bit leaves that flips after an execution's digest is taken, and before the row's checksum is.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "known issue 502:")]

@@ -2,15 +2,12 @@
 
 use std::mem;
 
-use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, MAJORITY, RegionId, Slot, Ticket};
+use quorate_protocol::{Answer, Freshness, GroupId, IfAlone, Slot, Ticket};
 
 use super::{Local, Micros, SECOND, World};
 use crate::disk::Mistake;
 use crate::names::{Node, group_number};
 use crate::rows::{Keys, Write};
-
-/// Counts what is left of bug 450, which is known issue 500.
-const UNCONFIRMED: &str = "known issue 500: a snapshot read without a majority saw a wrong copy";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ask {
@@ -109,6 +106,8 @@ impl World {
         let is_stopped = self.process(node).host.stop(group).is_some();
         let is_served = matches!(answer, Answer::Readable | Answer::Decided(_));
         assert!(!(is_stopped && is_served), "repair: {node} serves a group that it has stopped");
+        // A real node may have an earlier view to read instead. This one never has.
+        let answer = if matches!(answer, Answer::Unconfirmed { .. }) { Answer::Elsewhere } else { answer };
         // A real node finds the damage when it reads the rows, even if its host has not been told yet.
         let is_unreadable = answer == Answer::Readable && self.disk(node).is_damaged(group);
         let answer = if is_unreadable { Answer::Elsewhere } else { answer };
@@ -117,7 +116,6 @@ impl World {
                 return self.read_rows(ticket, Pending { request, began, asked, floor, seen });
             }
             (Ask::Read(..) | Ask::Glance(_), Answer::Readable) if seen == Some(0) => {}
-            (Ask::Glance(_), Answer::Readable) if self.is_alone(node, group) => self.count(UNCONFIRMED),
             (Ask::Read(..) | Ask::Glance(_), Answer::Readable) => self.oracle.misled(node, group),
             (Ask::Commit(write, _), Answer::Decided(outcome)) => {
                 self.oracle.acknowledged(node, group, write, outcome, self.agenda.now)
@@ -134,7 +132,7 @@ impl World {
         let Request { node, group, ask } = pending.request;
         let slot = self.disk(node).applied(group);
         let if_alone = match ask {
-            Ask::Glance(_) => IfAlone::Serve,
+            Ask::Glance(_) => IfAlone::Tell,
             Ask::Read(keys, freshness) if freshness != Freshness::Optimistic => {
                 self.oracle.read(node, group, keys, pending.floor, slot);
                 IfAlone::Wait
@@ -145,15 +143,6 @@ impl World {
         let asked = self.now();
         self.process(node).pending.insert(ticket, Pending { seen, asked, ..pending });
         self.process(node).to_confirm.push((ticket, group, slot, if_alone));
-    }
-
-    /// Whether the node hears too few replicas in good standing to have anything confirmed.
-    fn is_alone(&self, node: Node, group: GroupId) -> bool {
-        let report = self.report(node).expect("the process is running");
-        let replica = report.replicas.iter().find(|it| it.shard == self.shard_of(group));
-        let is_healthy =
-            |region: &RegionId| report.links.iter().any(|it| it.peer.region == *region && it.healthy);
-        replica.is_none_or(|it| it.gapless.iter().filter(is_healthy).count() + 1 < MAJORITY)
     }
 
     pub(super) fn abandon(&mut self, request: Request) {
