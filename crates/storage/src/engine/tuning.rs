@@ -276,7 +276,8 @@ mod tests {
         let mut rows = db.raw_iterator();
         rows.seek_to_first();
         let memory = File::options().write(true).open("/proc/self/mem").unwrap();
-        memory.write_all_at(&[6], rows.key().unwrap().as_ptr().addr() as u64 + 23).unwrap();
+        // An iterator copies keys, but not values. The last byte of a key comes ten before its value.
+        memory.write_all_at(&[6], rows.value().unwrap().as_ptr().addr() as u64 - 10).unwrap();
         let flushed = db.flush().map_err(Error::from);
         assert!(matches!(flushed, Err(Error::Io(_))), "{flushed:?}");
     }
