@@ -228,7 +228,9 @@ async fn a_cut_off_node_serves_snapshot_reads_from_what_is_confirmed() {
         let count =
             read_count(&client, ConsistencyType::ReadConsistency(ReadConsistency::Eventual.into())).await;
         assert_ne!(count, Some(42), "a snapshot read has seen the wrong execution");
-        println!("read {count:?}");
+        // On a slow machine the peers may have been heard in time to stop the copy.
+        let was_stopped = metric(rig.node(EuWest), "quorate_groups_diverged_total").await > 0;
+        assert!(count.is_some() || was_stopped, "a snapshot read was refused");
     }
     write.abort();
 }
