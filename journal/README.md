@@ -344,3 +344,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [503](bug-503-a-transaction-changes-before-it-is-executed.md) | A transaction changes before it is executed |
 | [504](bug-504-a-key-changes-in-a-memtable.md) | A key changes in a memtable |
 | [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) | A restarted node refuses a snapshot read |
+| [506](bug-506-the-only-execution-in-reach-is-wrong.md) | The only execution in reach is wrong |

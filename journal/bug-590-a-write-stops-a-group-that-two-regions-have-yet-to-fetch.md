@@ -4,7 +4,7 @@
 trimmed logs, and two others were lost. A write to a group that their backlog had not reached failed, and the group then gave no answers at all, although nothing was damaged.
 
 **The cause.** The two stale replicas voted at once, and left their fetches to the backlog. So the third applied the write before they asked for its state, and they could only copy
-the result. One execution confirms nothing, which is [known issue 501](bug-501-a-group-waits-for-a-second-execution.md).
+the result. One execution confirms nothing, which is [bug 501](bug-501-a-group-waits-for-a-second-execution.md).
 
 **The fix.** A stale replica that is one of a bare majority fetches at once when it is asked to vote, and votes when the first reply has come. It gets the state from before the write, and executes the write itself.
 If four fetches bring nothing, it votes anyway.

@@ -4,7 +4,7 @@
 When two other regions were lost after that, the write could not be read.
 
 **The cause.** No replica had saved that the write was confirmed, and only a client made them ask again. Each new disk copied the state, so the executions dwindled until one was left,
-which is [known issue 501](bug-501-a-group-waits-for-a-second-execution.md).
+which is [bug 501](bug-501-a-group-waits-for-a-second-execution.md).
 
 **The fix.** A replica that has sent a state which is not confirmed asks its peers for their testimony, and tells them all once it is. It asks once for each state that it sends, and not while its host is full.
 

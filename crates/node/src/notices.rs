@@ -49,8 +49,7 @@ fn log(notices: Vec<Notice>, directory: &Directory) {
             Notice::OneExecution { group } => {
                 tracing::warn!(
                     %group,
-                    "only one replica in reach has executed a write to this group, so it gives no answers until \
-                     another region returns or an operator runs `quorate diverged keep`"
+                    "only one replica in reach has executed a write to this group, so it is served without a second opinion"
                 );
             }
             Notice::Health { peer, healthy } => {

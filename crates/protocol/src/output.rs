@@ -64,7 +64,7 @@ pub enum Notice {
     Health { peer: NodeId, healthy: bool },
     /// A write had to wait this peer out, so it gets no grants for a time.
     GrantsSuspended { peer: NodeId, millis: u64 },
-    /// An answer has timed out because only one of the replicas that agree has executed some slot of the group.
+    /// Some slots of the group now count as confirmed, although only one replica in reach has executed them.
     OneExecution { group: GroupId },
     /// This replica has stopped serving a group whose replicas differ, or with `None` serves it again.
     Stop { group: GroupId, stop: Option<Stop> },

@@ -46,27 +46,37 @@ fn known_issue_505_a_restarted_node_without_a_majority_refuses_a_snapshot_read()
     assert!(played.contains("a reads x="), "known issue 505: the read is refused\n{played}");
 }
 
-/// Two regions are dark, and two copies are damaged just before a write. Both are repaired, from the only replica that
+/// Bug 501. Two regions are dark, and two copies are damaged just before a write. Both are repaired, from the only replica that
 /// has executed that write.
 #[test]
-#[should_panic(expected = "known issue 501:")]
-fn known_issue_501_three_regions_do_not_serve_what_only_one_has_executed() {
+fn three_regions_serve_what_only_one_has_executed() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; crash de; damage bc 0; write a x=2; run 20000; copies abc; read b x",
     );
     assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
-    assert!(played.contains("b reads x=2"), "known issue 501: three sound replicas refuse a read\n{played}");
+    assert!(played.contains("b reads x=2"), "three sound replicas refuse a read\n{played}");
 }
 
 /// Nothing is damaged. Two regions are behind the trimmed logs, and two of the other three are lost while a write is in flight.
-/// The write before it was acknowledged, and cannot be read until a lost region returns or an operator acts.
+/// The write before it was acknowledged, and must still be read.
 #[test]
-#[should_panic(expected = "known issue 501:")]
-fn known_issue_501_two_lost_regions_leave_one_execution_of_a_write_in_flight() {
+fn a_write_in_flight_stops_no_group_when_two_regions_are_lost() {
     let played = play(
         "cluster readers=none; write a x=1; run 1500; isolate de; time_out; write a y=2; run 1500; trim all 0; \
          send a x=3; until c decides; crash ab; join all all; run 20000; copies cde; read c y",
     );
     assert_eq!(played.matches(": right at slot 3\n").count(), 3, "{played}");
-    assert!(played.contains("c reads y=2"), "known issue 501: three sound replicas refuse a read\n{played}");
+    assert!(played.contains("c reads y=2"), "three sound replicas refuse a read\n{played}");
+}
+
+/// A replica executes a write wrongly. The two others that have executed it go dark, and the last two take its state.
+#[test]
+#[should_panic(expected = "known issue 506:")]
+fn known_issue_506_a_wrong_execution_is_served_when_no_other_is_in_reach() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; isolate de; time_out; misapply a; send a x=2; run 168; crash bc; \
+         trim a 0; join all all; run 6000; copies d; read d x",
+    );
+    assert!(played.contains("d: wrong at slot 2\n"), "{played}");
+    assert!(!played.contains("d reads x=2"), "known issue 506: the read has seen the wrong copy\n{played}");
 }

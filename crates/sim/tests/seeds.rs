@@ -11,7 +11,7 @@ fn ten_thousand_seeds_pass_and_take_every_path() {
     let findings = Sweep { seeds: 0..10_000, threads, without: None, most_failures: 5 }.random_runs();
     assert!(findings.failures.is_empty(), "{:#?}", findings.failures);
     for (path, (runs, _)) in findings.paths {
-        assert!(runs >= 10 || path.starts_with("known issue"), "only {runs} runs took the path {path}");
+        assert!(runs >= 10, "only {runs} runs took the path {path}");
     }
 }
 

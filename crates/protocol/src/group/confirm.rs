@@ -8,6 +8,8 @@
 //!   that it is no one's mistake, and the majority leaves too few witnesses for a repair to take it back.
 //! - Two executions agree, none is known to differ, and a third replica abstains, because it is being repaired or copied.
 //! - All five have that digest. Nobody is then left who could execute the slots again.
+//! - A majority has it, none is known to differ, and no healthy replica is left that could execute the slots again. This
+//!   last resort is taken only after some seconds of asking, and rests on one execution.
 //! - A peer with that digest knows it to be confirmed, or an operator has chosen this copy.
 //!
 //! The confirmed slot is saved lazily with the acceptor state, so a quiet group needs no message however long ago it was
@@ -25,7 +27,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Answer, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice, Provenance,
-    REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    REGIONS, Record, RegionId, RegionSet, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree.
@@ -34,6 +36,8 @@ pub(super) const EXECUTIONS: usize = 2;
 const ASK_AFTER: Duration = Duration::from_millis(200);
 /// A group for which no answer waits stays in memory this long for testimony. A peer's question or abstention holds as long.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How long a majority waits for a second execution that only unhealthy replicas could give.
+const LAST_RESORT_AFTER: Duration = Duration::from_secs(2);
 /// Testimony on slots that have yet to be applied here is dropped beyond this.
 const MAX_AHEAD: usize = 512;
 
@@ -46,9 +50,12 @@ pub(super) struct Confirmations {
     agreed: [Option<Testimony>; REGIONS],
     /// Testimony on a state that this replica has yet to reach.
     ahead: Vec<(RegionId, Testimony)>,
-    /// Some testimony has not matched this copy.
-    is_contradicted: bool,
-    abstention_ends: Instant,
+    /// The peers whose last testimony has not matched this copy.
+    contradicting: RegionSet,
+    /// Until when each peer's abstention holds.
+    abstains_until: [Instant; REGIONS],
+    /// Since when an answer has waited for nothing but a second execution.
+    lacks_witness_since: Option<Instant>,
     outcomes: VecDeque<HeldOutcome>,
     reads: Vec<HeldRead>,
     ask_at: Instant,
@@ -179,7 +186,7 @@ impl Group {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
-        (it.agreed, it.is_contradicted, it.ask_at) = Default::default();
+        (it.agreed, it.contradicting, it.lacks_witness_since, it.ask_at) = Default::default();
         it.digests_before.clear();
         self.drop_held(cx);
     }
@@ -246,8 +253,8 @@ impl Group {
         }
     }
 
-    pub(super) fn on_abstain(&mut self, cx: &mut Cx) {
-        self.confirmations.abstention_ends = cx.now() + PATIENCE;
+    pub(super) fn on_abstain(&mut self, cx: &mut Cx, peer: NodeId) {
+        self.confirmations.abstains_until[peer.region.index()] = cx.now() + PATIENCE;
         self.weigh(cx);
     }
 
@@ -277,12 +284,14 @@ impl Group {
 
     fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
         let Some(own) = self.digest_after(testimony.slot) else { return };
+        let contradicting = &mut self.confirmations.contradicting;
         if own == testimony.digest {
+            *contradicting = contradicting.without(region);
             let agreed = &mut self.confirmations.agreed[region.index()];
             *agreed = Some(agreed.filter(|it| it.slot > testimony.slot).unwrap_or(testimony));
             return;
         }
-        self.confirmations.is_contradicted = true;
+        *contradicting = contradicting.with(region);
         // The digests that are sent every second may have been lost in a restart.
         if self.confirmations.has_asked {
             cx.env.dispute(cx.replica, self.id);
@@ -302,7 +311,8 @@ impl Group {
             slots.sort_unstable();
             slots[REGIONS - count]
         };
-        let has_abstention = cx.now() < it.abstention_ends && !it.is_contradicted;
+        let has_abstention =
+            it.abstains_until.iter().any(|&until| cx.now() < until) && it.contradicting == RegionSet::NONE;
         let held = reached(MAJORITY - usize::from(has_abstention), None);
         let mut slot = all().map(|it| it.confirmed).fold(reached(REGIONS, None), Slot::max);
         // Script: confirm/copies_confirm_nothing
@@ -311,6 +321,32 @@ impl Group {
             slot = held.min(witnessed(slot));
         }
         self.confirm(cx, slot);
+    }
+
+    /// Three healthy regions must serve a group whatever the other two do, even if two of them have only taken the third's
+    /// state. Script: confirm/one_execution_counts_when_no_second_is_in_reach
+    fn take_last_resort(&mut self, cx: &mut Cx) {
+        let (it, confirmed) = (&self.confirmations, self.confirmed());
+        let agreed =
+            |region: RegionId| it.agreed[region.index()].map(|it| it.slot).filter(|&slot| slot > confirmed);
+        let may_execute = |peer: NodeId| {
+            cx.env.is_healthy(peer)
+                && agreed(peer.region).is_none()
+                && it.abstains_until[peer.region.index()] <= cx.now()
+        };
+        let mut slots = RegionId::ALL.map(agreed);
+        slots.sort_unstable();
+        // This replica is one of the majority.
+        let held = slots[REGIONS - (MAJORITY - 1)]
+            .filter(|_| it.contradicting == RegionSet::NONE && !cx.replica.peers().any(may_execute));
+        let it = &mut self.confirmations;
+        let Some(slot) = held else { return it.lacks_witness_since = None };
+        if cx.now().since(*it.lacks_witness_since.get_or_insert(cx.now())) >= LAST_RESORT_AFTER {
+            it.is_to_be_shared = true;
+            cx.env.count(Event::OneExecution);
+            cx.env.out.notices.push(Notice::OneExecution { group: self.id });
+            self.confirm(cx, slot);
+        }
     }
 
     /// An operator has chosen this copy.
@@ -327,6 +363,7 @@ impl Group {
         let digest = self.digest_after(slot).unwrap_or_default();
         self.state.acceptor.confirmed = Confirmed { slot, digest };
         (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
+        self.confirmations.lacks_witness_since = None;
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
         if std::mem::take(&mut self.confirmations.is_to_be_shared)
@@ -371,6 +408,11 @@ impl Group {
         if self.is_stopped(cx) {
             return self.drop_held(cx);
         }
+        if self.confirmations.has_asked {
+            // The wait for a last resort may outlast this client.
+            self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
+            self.take_last_resort(cx);
+        }
         // Peers testify only to their heads, which a replica in the middle of a transfer may not reach for minutes.
         // Script: confirm/a_snapshot_read_does_not_wait_for_a_transfer
         let is_out = !cx.replica.is_good() || self.catch_up.is_transferring();
@@ -399,23 +441,12 @@ impl Group {
     }
 
     pub(super) fn expire_held(&mut self, cx: &mut Cx) {
-        let (now, it) = (cx.now(), &self.confirmations);
-        let is_due =
-            it.reads.iter().any(|it| it.expires <= now) || it.outcomes.iter().any(|it| it.expires <= now);
-        if is_due && self.lacks_only_a_witness() {
-            cx.env.out.notices.push(Notice::OneExecution { group: self.id });
-        }
+        let now = cx.now();
         self.give_up_outcomes(cx, now);
         for read in self.confirmations.reads.extract_if(.., |read| read.expires <= now) {
             cx.env.count(Event::TimedOut);
             cx.env.answer(read.ticket, cx.unavailable());
         }
-    }
-
-    /// Whether a majority agrees on a slot that is not confirmed all the same.
-    fn lacks_only_a_witness(&self) -> bool {
-        self.confirmations.agreed.iter().flatten().filter(|it| it.slot > self.confirmed()).count() + 1
-            >= MAJORITY
     }
 
     /// The answers that wait can no longer be given here.

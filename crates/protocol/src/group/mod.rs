@@ -335,7 +335,7 @@ impl Group {
             GroupMessage::Invite { leader } => self.on_invite(cx, leader),
             GroupMessage::Testimony(testimony) => self.on_testimony(cx, peer, testimony),
             GroupMessage::AskTestimony { slot } => self.on_ask_testimony(cx, peer, slot),
-            GroupMessage::Abstain => self.on_abstain(cx),
+            GroupMessage::Abstain => self.on_abstain(cx, peer),
         }
     }
 

@@ -265,11 +265,7 @@ impl Healing<'_> {
         open.iter().for_each(|request| self.world.request(*request));
         let mut all_served = true;
         while let Some(&Request { node, group, ask }) = open.first() {
-            let is_unconfirmable = !limit.allows(self.world) && lacks_a_witness(self.world, group, regions);
-            if is_unconfirmable {
-                self.world.count("known issue 501: only one execution was in reach");
-            }
-            if is_unconfirmable || excused(self.world, group) {
+            if excused(self.world, group) {
                 open.retain(|request| request.group != group);
                 all_served = false;
                 continue;
@@ -362,15 +358,6 @@ fn is_lost(world: &World, group: GroupId, regions: RegionSet) -> bool {
         && !keepers.iter().any(|&node| {
             !world.disk(node).is_damaged(group) && can_catch_up(world, group, node, &keepers, true)
         })
-}
-
-/// Whether some slot that these regions do not know to be confirmed has been executed by at most one of them, and can be
-/// by no other, since they have taken a later state. All five regions together need no second execution.
-fn lacks_a_witness(world: &World, group: GroupId, regions: RegionSet) -> bool {
-    let copy = |node: Node| world.disk(node).groups.get(&group).cloned().unwrap_or_default();
-    let copies = Vec::from_iter(keepers(world, group, regions).into_iter().map(copy));
-    let confirmed = copies.iter().map(|copy| copy.stored().confirmed().slot).max().unwrap_or_default();
-    regions != RegionSet::ALL && copies.iter().filter(|copy| copy.installed <= confirmed).count() < 2
 }
 
 fn gap(world: &World) -> Option<String> {
