@@ -4,7 +4,7 @@
 When the two regions with the older disks were lost, the group gave no answers, although all five had executed that write and no log was trimmed.
 
 **The cause.** A saved confirmation counted only if it was of the head, or of a slot after the last install. One of the installed slot itself might have been an earlier copy's, so it was dropped
-once the group had moved on. The three then lacked two executions of the slots before their installs, which is [known issue 501](bug-501-a-group-waits-for-a-second-execution.md).
+once the group had moved on. The three then lacked two executions of the slots before their installs, which is [bug 501](bug-501-a-group-waits-for-a-second-execution.md).
 
 **The fix.** In that case a load looks up the digest of the installed state in the log, and keeps the confirmation if it is the same. Once that entry has been trimmed, the confirmation is still dropped.
 
