@@ -321,6 +321,10 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [512](bug-512-the-old-node-of-a-move-is-retired-with-the-last-copy-of-a-group.md) | The old node of a move could be retired with the last copy of a group |
 | [513](bug-513-a-node-that-stands-by-never-finds-peers-that-have-moved.md) | A node that stood by never found peers that had all moved |
 | [514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md) | A node that was not copied follows a fork while it is alone |
+| [515](bug-515-members-that-move-and-come-back-are-taken-for-a-fork.md) | Members that moved and came back were taken for a fork |
+| [516](bug-516-the-old-machines-of-a-prepared-move-of-all-nodes-serve.md) | The old machines of a prepared move of all nodes served |
+| [517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md) | A node whose `founders` name a fork joins it |
+| [518](bug-518-corrected-founders-do-not-help-a-node-that-knows-few-places.md) | Corrected `founders` did not help a node that knew few places |
 | [530](bug-530-a-restart-forgets-what-a-replica-lacks.md) | A restart forgets what a replica lacks |
 | [532](bug-532-a-segment-that-is-cut-short-passes-for-a-power-cut.md) | A segment that is cut short passes for a power cut |
 | [533](bug-533-two-lost-disks-take-the-proof-of-who-served.md) | Two lost disks take the proof of who served |

@@ -19,4 +19,4 @@ If it joined that cluster, it would serve the snapshots' data to live clients. S
 `a_node_returns_after_its_clone_once_its_file_lists_the_new_machines_of_all_the_others`. What remains is
 `known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`.
 
-**The cost.** Some bytes in the handshake, and one small write at a start after a reboot.
+**The cost.** Some bytes in the handshake, and one small write at a start after a reboot. A node also believes `founders` that name a real fork ([bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md)).

@@ -7,10 +7,10 @@
 **What is fixed.** A folder can now be marked as left behind. At its next start its replicas leave good standing, durably, and nobody can vouch for them. They then need three peers in good standing or all four, so three such folders
 serve nothing. Two things set the mark:
 
-- `quorate prepare-move`, which is now the step between stopping a node and copying its folder. It comes first so that it cannot be forgotten afterwards, and unlike a deletion it is harmless if the copy fails.
+- `quorate prepare-move`, which is now the step between stopping a node and copying its folder. It comes first so that it cannot be forgotten afterwards, and unlike a deletion it is harmless if the copy fails. Since [bug 516](bug-516-the-old-machines-of-a-prepared-move-of-all-nodes-serve.md) such a folder does not start in its old place at all until the move is called off.
 - A refusal from a peer that sees another process of that name in good standing. An old machine used to forget such a refusal when it was restarted.
 
-**What remains, and why no node can fix it.** The folder is copied without that command, it is not deleted, and the old machine never hears from a peer. Call the old machines A, B and C, and compare two histories.
+**What remains, and why no node can fix it.** The folder is copied without that command, it is not deleted, and no peer tells the old machine that the new one serves. Call the old machines A, B and C, and compare two histories.
 
 1. A, B and C are stopped, and their folders are read by a backup. The other two regions go dark, and the three are started again. They are a majority with intact disks, and the brief promises that the store survives the loss of any two regions, so they must serve.
 2. A, B and C are stopped in the same way, and their folders are read in the same way. The copies are started elsewhere, and acknowledge a write with the other two regions. Then A, B and C are started, cut off from everything but each other.

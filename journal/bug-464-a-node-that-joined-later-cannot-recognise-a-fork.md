@@ -13,7 +13,7 @@ each region, and both ends judge them (`transport/company.rs`). A peer that is n
 - It knows this node from a place that this folder has not come from.
 - It tells of four regions, and this node is connected to one of those members at its old place.
 
-A peer that has not moved may have been misled, and is refused if it tells of all five regions and the last condition holds.
+A peer that has not moved may have been misled, and is refused if it tells of all four other regions and the last condition holds.
 
 That takes knowing where the members are. A node now notes where a caller is that it has never dialed, and fills the gaps from its neighbours' gossip. It also saves a new place
 at once. It used to do so four times a second, and the first version of the test showed that a node which was killed sooner had nothing to recognise a fork by.

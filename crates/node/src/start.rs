@@ -50,7 +50,7 @@ impl Node {
         let (config, store) = (Arc::new(config), Arc::new(store));
         read_counter(&mut counter, &mut saved)?;
         check_owner(&store, &config)?;
-        membership::heed_departure(&store, &mut saved)?;
+        membership::heed_departure(&store, &config, &mut saved)?;
         store.scrub_every(std::time::Duration::from_secs(config.scrub_every_s as u64));
 
         let ticket = membership::draw_ticket(&store)?;

@@ -42,13 +42,15 @@ impl Company {
     /// those places, and is `connected` to some of them there.
     ///
     /// A peer that tells of unknown moves in a majority of the regions may only have moved with them while this node was away.
-    /// But then it knows this node as it is, and the old places are silent.
+    /// But then it knows this node as it is, and the old places are silent. So they are if the originals are only out of reach.
+    /// Copies cannot recover without moves in every region, so news of that many `needs_backing` if nobody else bears it out.
     pub(crate) fn is_of_a_fork(
         &self,
         peer: MemberInfo,
         me: MemberInfo,
         known: &Arrivals,
         connected: &BTreeSet<NodeId>,
+        needs_backing: bool,
     ) -> bool {
         let is_news = |id: NodeId, told: Arrival| {
             let known = if id == me.id { Some(&me.arrival) } else { known.get(&id) };
@@ -61,8 +63,9 @@ impl Company {
             moved.iter().chain(has_moved.then_some(&peer.id)).map(|id| id.region).collect();
         let is_contradicted = moved.iter().any(|id| connected.contains(id));
         if known.contains_key(&peer.id) && !has_moved {
-            // The peer is no copy, and its word is what lets this node believe in moves. But it may have been misled.
-            return regions.count() == REGIONS && is_contradicted;
+            // The peer is no copy, and its word is what lets this node believe in moves. But it may have been misled,
+            // and a fork's copy of the peer itself is not among the moves that it tells of.
+            return regions.with(peer.id.region).count() == REGIONS && is_contradicted;
         }
         let is_left_out = usize::from(me.id.number) >= self.members[me.id.region.index()];
         let is_left_behind = moved.contains(&me.id);
@@ -70,6 +73,7 @@ impl Company {
         // takes one region more.
         (regions.count() >= MAJORITY && (is_left_out || is_left_behind))
             || (regions.count() > MAJORITY && is_contradicted)
+            || (regions.count() == REGIONS && needs_backing)
     }
 }
 
@@ -120,7 +124,7 @@ mod tests {
             let info = |view: &View, id| MemberInfo { cluster: 0, id, arrival: view.known[&id] };
             let (company, connected) =
                 (Company::new(&other.map, &other.known, Some(me)), connected.iter().copied().collect());
-            company.is_of_a_fork(info(other, peer), info(self, me), &self.known, &connected)
+            company.is_of_a_fork(info(other, peer), info(self, me), &self.known, &connected, false)
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Peers {
     tried: Mutex<RegionSet>,
     /// Whether this node has a replica in good standing, as of the last [`Peers::note_standing`].
     is_in_good_standing: AtomicBool,
+    /// The addresses in this node's own `seeds` and `founders`, as of its last search.
+    contacts: Mutex<BTreeSet<String>>,
     /// Woken when a handshake has shown where a member is.
     met: Notify,
     /// Set once, when this process must stop serving.
@@ -49,8 +51,8 @@ struct Peer {
     /// `None` stands for the address in the map, which is where the member was when it joined.
     address: Option<String>,
     process: Option<u64>,
-    /// The [place](Arrival::place) of that process.
-    place: Option<u64>,
+    /// Where that process says that it is.
+    running: Option<Arrival>,
     /// That process is in good standing in a shard that it shares with this node.
     is_serving: bool,
     /// See [`Arrivals`]. A caller cannot change it: only the end that dials can rule out a fork.
@@ -59,7 +61,7 @@ struct Peer {
     reported: BTreeMap<RegionId, Arrival>,
     /// The address that this node's own `founders` give for the member.
     listed: Option<String>,
-    /// What has answered there under the member's name, if it has come from where this node knew the member.
+    /// What has answered there under the member's name, unless this node knew it in a place that it has not come from.
     found_as_listed: Option<Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
@@ -72,9 +74,11 @@ struct Peer {
 }
 
 impl Peer {
-    /// Whether the member is running where this node knows it to be.
+    /// Whether the member is running where this node knows it to be, and has not been elsewhere meanwhile.
     fn is_connected(&self) -> bool {
-        self.arrived.is_some_and(|known| self.place == Some(known.place))
+        self.arrived
+            .zip(self.running)
+            .is_some_and(|(known, it)| it.place == known.place && it.time <= known.time)
             && self.connections.iter().any(|wire| wire.strong_count() > 0)
     }
 
@@ -95,6 +99,7 @@ impl Peers {
             refusals: Mutex::default(),
             tried: Mutex::default(),
             is_in_good_standing: true.into(),
+            contacts: Mutex::default(),
             met: Notify::new(),
             expulsion: watch::Sender::new(None),
         })
@@ -140,8 +145,9 @@ impl Peers {
         }
     }
 
-    /// Takes note of the addresses that this node's `founders` give now.
-    pub fn set_listed(&self, listed: Addresses) {
+    /// Takes note of the addresses that this node's `founders` give now, and of all the `contacts` in its file.
+    pub fn set_listed(&self, listed: Addresses, contacts: BTreeSet<String>) {
+        *self.contacts.lock() = contacts;
         for (id, peer) in self.peers.lock().iter_mut() {
             if peer.listed.as_ref() != listed.get(id) {
                 (peer.listed, peer.found_as_listed) = (listed.get(id).cloned(), None);
@@ -161,7 +167,7 @@ impl Peers {
             return;
         };
         let has_moved = |known| member.arrival.is_move_from(known) && member.arrival.has_come_from(known);
-        if !peer.arrived.is_some_and(has_moved) || peer.is_connected() {
+        if !peer.arrived.is_none_or(has_moved) || peer.is_connected() {
             return;
         }
         peer.found_as_listed = Some(member.arrival);
@@ -200,12 +206,23 @@ impl Peers {
         Company::new(&self.directory.map(), &self.arrivals(), listener)
     }
 
-    /// See [`Company::is_of_a_fork`].
-    pub(super) fn is_of_a_fork(&self, identity: &Identity, me: MemberInfo) -> bool {
-        let connected =
-            self.peers.lock().iter().filter(|(_, it)| it.is_connected()).map(|(&id, _)| id).collect();
-        let known = self.arrivals();
-        identity.membership.is_some_and(|peer| identity.company.is_of_a_fork(peer, me, &known, &connected))
+    fn connected(&self) -> BTreeSet<NodeId> {
+        self.peers.lock().iter().filter(|(_, it)| it.is_connected()).map(|(&id, _)| id).collect()
+    }
+
+    /// Whether this node and the members that run where it knows them are a minority of the regions.
+    pub(super) fn is_alone(&self, me: NodeId) -> bool {
+        self.connected().iter().chain([&me]).map(|id| id.region).collect::<RegionSet>().count() < MAJORITY
+    }
+
+    /// See [`Company::is_of_a_fork`]. A peer has backing if it was `reached_at` an address where this node expects its cluster.
+    pub(super) fn is_of_a_fork(&self, identity: &Identity, me: MemberInfo, reached_at: Option<&str>) -> bool {
+        let Some(peer) = identity.membership else { return false };
+        let usual = self.directory.member(peer.id).map(|member| self.address(&member));
+        let is_expected =
+            reached_at.is_some_and(|it| usual.as_deref() == Some(it) || self.contacts.lock().contains(it));
+        let needs_backing = !is_expected && self.is_alone(me.id);
+        identity.company.is_of_a_fork(peer, me, &self.arrivals(), &self.connected(), needs_backing)
     }
 
     pub(super) fn arrival(&self, id: NodeId) -> Option<Arrival> {
@@ -285,7 +302,7 @@ impl Peers {
         if peer.process.replace(identity.process) != Some(identity.process) {
             peer.disconnect();
             peer.is_serving = false;
-            peer.place = identity.membership.map(|it| it.arrival.place);
+            peer.running = identity.membership.map(|it| it.arrival);
             peer.advertised = identity.addresses.clone();
             after = identity.addresses.first().map(String::as_str);
         } else if peer.is_missing {
@@ -366,5 +383,58 @@ impl Peers {
         let mut expulsion = self.expulsion.subscribe();
         let why = expulsion.wait_for(Option::is_some).await.ok().and_then(|why| why.clone());
         why.expect("the sender lives as long as `self`")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use quorate_cluster::testing::cluster;
+
+    use super::*;
+
+    /// Bug 515. The others have moved and come back while this node was cut off. They call it before it calls them.
+    #[test]
+    fn a_member_that_has_moved_and_come_back_does_not_make_the_next_one_a_fork() {
+        let map = cluster(1, 1);
+        let members = Vec::from_iter(map.members().cloned());
+        let first = || Arrival { place: rand::random(), disk: rand::random(), ..Arrival::default() };
+        let before: Arrivals = members.iter().map(|it| (it.id, first())).collect();
+        let (me, mut now) = (members[0].id, before.clone());
+        for (_, it) in now.iter_mut().filter(|(id, _)| **id != me) {
+            *it = Arrival { disk: rand::random(), ..it.at(rand::random(), 1).at(it.place, 2) };
+        }
+        let info = |id| MemberInfo { cluster: 0, id, arrival: now[&id] };
+        let peers = Peers::new(Directory::new(map.clone()), (Addresses::new(), before));
+        let wire = Arc::default();
+        for member in &members[1..] {
+            let caller = Identity {
+                name: member.name.clone(),
+                membership: Some(info(member.id)),
+                process: rand::random(),
+                addresses: Vec::new(),
+                company: Company::new(&map, &now, Some(me)),
+            };
+            assert!(!peers.is_of_a_fork(&caller, info(me), None), "{} is refused", member.name);
+            peers.bind(member, &caller, None);
+            peers.note_arrival(&caller, false);
+            peers.track(&caller, &wire).unwrap();
+        }
+    }
+
+    /// Bug 518. The node was killed before it had saved the places of two of its peers.
+    #[test]
+    fn listed_members_count_as_found_although_their_old_places_are_unknown() {
+        let map = cluster(1, 1);
+        let others = Vec::from_iter(map.members().skip(1).map(|it| it.id));
+        let (old, new) = (Arrival::default(), Arrival::default().at(1, 1));
+        let known = others[..2].iter().map(|&id| (id, old)).collect();
+        let peers = Peers::new(Directory::new(map), (Addresses::new(), known));
+        others.iter().for_each(|&id| peers.miss(id));
+        let listed: Addresses = others.iter().map(|&id| (id, format!("{id:?}"))).collect();
+        peers.set_listed(listed.clone(), BTreeSet::new());
+        for (&id, address) in &listed {
+            peers.find_at(address, MemberInfo { cluster: 0, id, arrival: new });
+        }
+        assert_eq!(peers.arrival(others[0]), Some(new));
     }
 }

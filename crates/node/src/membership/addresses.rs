@@ -101,7 +101,8 @@ impl Membership {
         let config = self.node.config.with_present_contacts().await;
         let listed =
             config.cluster.founders.iter().filter_map(|it| Some((map.named(&it.name)?.id, &it.address)));
-        self.node.peers.set_listed(listed.map(|(id, address)| (id, address.clone())).collect());
+        let contacts = config.contacts().into_iter().map(|(address, _)| address).collect();
+        self.node.peers.set_listed(listed.map(|(id, address)| (id, address.clone())).collect(), contacts);
         let mut sources = config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
         sources.extend(
             present.into_iter().map(|member| (self.node.peers.address(member), Some(member.id.region))),

@@ -21,10 +21,11 @@ use quorate_transport::identity::Identity;
 use serde::{Deserialize, Serialize};
 
 use super::census::SILENT_AFTER;
-use super::{Membership, load_addresses, load_map};
+use super::{Home, Membership, load_addresses, load_map};
 use crate::{Config, Refused, Standby, StartError, Waiting, disk};
 
-/// Marks a store whose node has gone on, or is about to go on, with another copy of it.
+/// Marks a store whose node has gone on, or is about to go on, with another copy of it. The mark of a prepared move
+/// is the [place](Home::place) that the node is leaving.
 const LEFT_BEHIND: &str = "left behind";
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// A process that has served must have been gone for this long, so that a restart does not cost it its place.
@@ -171,25 +172,41 @@ pub(super) fn note_departure(store: &Store) -> quorate_storage::Result<()> {
     store.set_local(LEFT_BEHIND, &[1])
 }
 
-/// Marks the folder of a stopped node before it is copied to another machine, so that what stays behind cannot vote again
-/// until it has recovered.
-pub fn prepare_move(config: &Config) -> Result<(), StartError> {
+/// Marks the folder of a stopped node before it is copied to another machine, so that what stays behind does not start.
+/// If the move `is_called_off`, the folder may start again, but must recover.
+pub fn prepare_move(config: &Config, is_called_off: bool) -> Result<(), StartError> {
     let store = disk::open_existing(config)?;
     load_map(&store, config.cluster.shards)?.ok_or("this data folder belongs to no cluster")?;
-    Ok(note_departure(&store)?)
+    match is_called_off {
+        false => Ok(store.set_local(LEFT_BEHIND, Home::place(config).as_bytes())?),
+        true if departure(&store)?.is_some() => Ok(note_departure(&store)?),
+        true => Ok(()),
+    }
+}
+
+fn departure(store: &Store) -> quorate_storage::Result<Option<Vec<u8>>> {
+    Ok(store.local(LEFT_BEHIND)?.filter(|mark| !mark.is_empty()))
 }
 
 /// Takes the replicas of a folder that has been left behind out of good standing. Its freshness counter still matches it,
 /// so three such folders would otherwise serve as a second cluster wherever they reach only each other.
-pub fn heed_departure(store: &Store, saved: &mut [Saved]) -> quorate_storage::Result<()> {
-    if store.local(LEFT_BEHIND)?.is_none_or(|mark| mark.is_empty()) {
-        return Ok(());
+///
+/// Five such folders would still recover from each other, so it fails in the place that a prepared move has left.
+pub fn heed_departure(store: &Store, config: &Config, saved: &mut [Saved]) -> Result<(), StartError> {
+    let Some(mark) = departure(store)? else { return Ok(()) };
+    if mark == Home::place(config).as_bytes() {
+        return Err(
+            "this data folder was marked for a move, and is still in its old place. If the node has moved, \
+                    delete the folder. If this is its new machine, correct its own address in its file. \
+                    If it is to stay at this address, run `quorate prepare-move --cancel` first"
+                .into(),
+        );
     }
     demote(store, saved, |_, record| {
         record.farewell.iter_mut().for_each(|farewell| farewell.is_fresh = false);
         record.status != ReplicaStatus::Superseded
     })?;
-    store.set_local(LEFT_BEHIND, &[])
+    Ok(store.set_local(LEFT_BEHIND, &[])?)
 }
 
 /// Records that the disk lacks votes in these shards. Two further lost disks then stop the shard instead of losing a write.

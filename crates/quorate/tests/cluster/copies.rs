@@ -470,6 +470,10 @@ async fn old_machines_of_a_prepared_move_serve_nothing_although_they_reach_only_
     }
     let mut old = move_three(&mut nodes).await;
     kill(&mut nodes).await;
+    // They would not start at all otherwise.
+    for machine in &old {
+        machine.cancel_move().await;
+    }
     for _ in 0..2 {
         assert!(!serve_a_stale_read(&mut old).await);
         assert!(old[0].order("vouch us-east-1").await.is_err());
@@ -478,6 +482,29 @@ async fn old_machines_of_a_prepared_move_serve_nothing_although_they_reach_only_
     // The mark does not outlast the recovery at the new machines.
     start(&mut nodes[..3]);
     assert_eq!(nodes[0].count(1).await, 2);
+}
+
+/// Bug 516.
+#[tokio::test]
+async fn the_old_machines_of_a_whole_cluster_start_only_if_its_move_is_called_off() {
+    let mut old = cluster().await;
+    kill(&mut old).await;
+    for machine in &mut old {
+        machine.prepare_move().await.unwrap();
+        machine.start();
+    }
+    let is_refused = |machine: &Machine| machine.log().contains("was marked for a move");
+    let has_settled = async || old.iter().all(is_refused) || old[0].readiness().await.is_ok();
+    eventually("the old machines serve, or have given up", has_settled).await;
+    assert!(old.iter().all(is_refused), "the old machines serve");
+
+    kill(&mut old).await;
+    for machine in &mut old {
+        machine.cancel_move().await;
+        machine.start();
+    }
+    all_become_ready(&old).await;
+    assert_eq!(old[0].client().mark(1, 2).await.unwrap(), 2);
 }
 
 /// Bug 463.
@@ -604,9 +631,9 @@ async fn a_fork_gets_in_neither_through_a_node_of_its_own_nor_at_a_live_address(
     no_data_has_crossed(&nodes).await;
 }
 
-/// Live nodes and a fork that has no copy of the last of them, and so knows that one as it is.
-async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
-    let mut nodes = cluster().await;
+/// Five nodes that run, and a sixth member that is off.
+async fn cluster_and_spare() -> (Vec<Machine>, Machine) {
+    let nodes = cluster().await;
     let mut spare = newcomer("us-east-2", &nodes);
     spare.start();
     spare.becomes_ready().await;
@@ -615,6 +642,12 @@ async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
         eventually("every node knows the spare", knows).await;
     }
     spare.kill().await;
+    (nodes, spare)
+}
+
+/// Live nodes and a fork that has no copy of the last of them, and so knows that one as it is.
+async fn a_fork_that_lacks_a_spare() -> (Vec<Machine>, Vec<Machine>) {
+    let (mut nodes, mut spare) = cluster_and_spare().await;
     let copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
     spare.start();
     spare.becomes_ready().await;
@@ -633,15 +666,85 @@ async fn a_node_that_was_not_copied_keeps_a_fork_out() {
     no_data_has_crossed(&nodes).await;
 }
 
+/// Bug 514.
 #[tokio::test]
-#[should_panic(expected = "known issue 514:")]
-async fn known_issue_514_a_node_that_was_not_copied_keeps_a_fork_out_while_it_is_alone() {
+async fn a_node_that_was_not_copied_keeps_a_fork_out_while_it_is_alone() {
     let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
     kill(&mut nodes[..5]).await;
-    assert!(
-        is_refused_as_a_fork(&mut copies[1], &nodes[5]).await,
-        "known issue 514: it takes the copy for the member"
-    );
+    assert!(is_refused_as_a_fork(&mut copies[1], &nodes[5]).await);
+    copies[1].kill().await;
+    start(&mut nodes[..5]);
+    no_data_has_crossed(&nodes).await;
+}
+
+/// Bug 514. This is the history that looks the same to the node.
+#[tokio::test]
+async fn a_node_that_has_missed_moves_in_every_region_returns_once_its_file_has_a_new_address() {
+    let (mut nodes, mut spare) = cluster_and_spare().await;
+    power_off(&mut nodes).await;
+    nodes.iter_mut().for_each(|node| node.host = new_host());
+    list_as_founders(&mut nodes);
+    start(&mut nodes);
+    all_become_ready(&nodes).await;
+    kill(&mut nodes).await;
+    spare.start();
+    assert!(is_refused_as_a_fork(&mut nodes[1], &spare).await);
+    spare.complains(FORKED).await;
+    nodes[1].kill().await;
+    start(&mut nodes);
+    spare.seeds = vec![nodes[0].peer()];
+    spare.write_config();
+    spare.becomes_ready().await;
+    assert_eq!(spare.count(1).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 514:")]
+async fn known_issue_514_a_lone_node_keeps_out_a_fork_that_its_own_file_names() {
+    let (mut nodes, mut copies) = a_fork_that_lacks_a_spare().await;
+    kill(&mut nodes[..5]).await;
+    start(&mut copies);
+    all_become_ready(&copies).await;
+    nodes[5].seeds = vec![copies[1].peer()];
+    nodes[5].write_config();
+    assert_eq!(nodes[5].count(1).await, 1, "known issue 514: it serves the fork's data");
+}
+
+/// The first node is given the `founders` of a fork while its peers are off. Returns the tally that it then reads.
+async fn follow_a_forks_founders(nodes: &mut [Machine]) -> i64 {
+    let mut copies = live_nodes_and_a_fork(nodes, &[]).await;
+    kill(nodes).await;
+    start(&mut copies[1..]);
+    nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
+    nodes[0].start();
+    nodes[0].becomes_ready().await;
+    eventually("it has called all four", async || nodes[0].order("verify").await.is_ok()).await;
+    mark(&nodes[0], 8).await;
+    nodes[0].count(1).await
+}
+
+/// Bug 517.
+#[tokio::test]
+async fn a_node_whose_founders_named_a_fork_is_no_bridge_to_its_running_peers() {
+    let mut nodes = cluster().await;
+    follow_a_forks_founders(&mut nodes).await;
+    nodes[0].kill().await;
+    start(&mut nodes[1..]);
+    all_become_ready(&nodes[1..]).await;
+    list_as_founders(&mut nodes);
+    nodes[0].start();
+    let is_refused = ends_up_saying(&nodes[0], FORKED).await;
+    for node in &nodes[1..] {
+        assert_eq!(node.count(1).await, 1, "{} has the fork's history", node.name);
+    }
+    assert!(is_refused);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 517:")]
+async fn known_issue_517_a_node_keeps_out_a_fork_that_its_founders_name() {
+    let count = follow_a_forks_founders(&mut cluster().await).await;
+    assert_eq!(count, 1, "known issue 517: it serves the fork's data");
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

@@ -144,6 +144,13 @@ impl Machine {
         said(command.args(["prepare-move", "--config"]).arg(self.write_config()).output().await.unwrap())
     }
 
+    /// Runs `quorate prepare-move --cancel` with this machine's configuration.
+    pub async fn cancel_move(&self) {
+        let mut command = Command::new(BINARY);
+        command.args(["prepare-move", "--cancel", "--config"]).arg(self.write_config());
+        said(command.output().await.unwrap()).unwrap();
+    }
+
     /// Runs an operator's command against this node.
     pub async fn order(&self, words: &str) -> Result<String, String> {
         let mut command = Command::new(BINARY);

@@ -129,8 +129,8 @@ impl Transport {
             return Ok(());
         }
         let Some(theirs) = peer.membership else { return Err(Refusal::Empty { name: peer.name.clone() }) };
-        if theirs.id != ours.id && peers.is_of_a_fork(peer, ours) {
-            if reached_at.is_some() {
+        if theirs.id != ours.id && peers.is_of_a_fork(peer, ours, reached_at) {
+            if reached_at.is_some() || peers.is_alone(ours.id) {
                 peers.note_verdict(theirs.id, Some(&Refusal::Forked), false);
             }
             return Err(Refusal::Forked);
