@@ -18,3 +18,34 @@ write b x=3
     let last = played.lines().find(|line| line.starts_with("b writes x=3")).unwrap();
     assert!(last.contains("slot"), "{last}");
 }
+
+/// A bit that flips at the leader makes a majority vote in one distant slot. The others forget those votes, and use the slot
+/// again, while one replica is cut off. It returns when the log is about to get there.
+#[test]
+fn a_majority_that_the_others_have_forgotten_releases_nothing() {
+    for rounds in 24..40 {
+        let script = format!(
+            "cluster readers=none pipeline=1 reach=8
+write a x=1
+run 200
+misvote c 40
+misvote d 40
+misvote e 40
+run 100
+isolate e
+write a x=2
+run 5000
+{}reset e all
+join all all
+load writers=a rounds=30 every=10
+run 3000
+write a x=3
+read e x
+---
+",
+            String::from_iter((0..rounds).map(|round| format!("write a y={round}\n")))
+        );
+        let played = Script::play(&script).unwrap_or_else(|why| panic!("after {rounds} writes: {why}"));
+        assert!(played.contains("e reads x=3"), "{played}");
+    }
+}

@@ -10,8 +10,8 @@ use crate::job::{Change, Work};
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, Instant, MAJORITY, Message, Provenance,
-    Record, RegionId, RegionSet, Slot, Vote,
+    Advance, Ballot, Entry, Footprint, Grants, GroupMessage, Head, MAJORITY, Message, Provenance, Record,
+    RegionId, RegionSet, Slot, Vote,
 };
 
 /// A replica that is far behind keeps no more undecided slots than this, and votes on no others.
@@ -143,9 +143,11 @@ impl Learner {
         self.is_writing && !self.ready.is_empty()
     }
 
-    pub fn count(&mut self, now: Instant, voter: RegionId, slot: Slot, ballot: Ballot, grants: Grants) {
-        if let Some(instance) = self.instance(slot) {
-            instance.tally(ballot).count(now, voter, grants);
+    pub fn count(&mut self, env: &Env, voter: RegionId, slot: Slot, ballot: Ballot, grants: Grants) {
+        let is_out_of_reach = slot.since(self.released.applied) > env.settings.reach;
+        if let Some(tally) = self.instance(slot).map(|instance| instance.tally(ballot)) {
+            tally.count(env.now, voter, grants);
+            tally.was_out_of_reach |= is_out_of_reach;
         }
     }
 
@@ -323,7 +325,7 @@ impl Group {
     fn try_release(&mut self, cx: &mut Cx) -> Option<(Ballot, Entry)> {
         let Head { applied, lease_regions, .. } = self.learner.released;
         let tallies = &mut self.learner.slots.get_mut(applied.next())?.tallies;
-        tallies.iter_mut().filter(|tally| tally.voters.count() >= MAJORITY).find_map(|tally| {
+        tallies.iter_mut().filter(|tally| tally.is_chosen(self.state.leader)).find_map(|tally| {
             let entry = tally.entry.as_ref()?;
             let lease_regions = entry
                 .lease_regions

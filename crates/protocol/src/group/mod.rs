@@ -285,7 +285,7 @@ impl Group {
             Input::Conflict => self.state.turns.note_loss(),
             Input::Message(peer, message) if is_good => self.on_message(cx, peer, message),
             Input::Voted(slot, ballot, grants) => {
-                self.learner.count(cx.now(), cx.region(), slot, ballot, grants)
+                self.learner.count(cx.env, cx.region(), slot, ballot, grants)
             }
             Input::Mark(slot) => self.learner.learn_of(slot),
             Input::Copy(stored) if !is_good => self.merge_copy(cx, stored),
@@ -306,7 +306,7 @@ impl Group {
             GroupMessage::Entry(vote) => self.proposer.on_entry(&vote),
             GroupMessage::Vote { slot, ballot, grants, entry } => {
                 self.hear_ballot(cx, ballot);
-                self.learner.count(cx.now(), peer.region, slot, ballot, grants);
+                self.learner.count(cx.env, peer.region, slot, ballot, grants);
                 if let Some(entry) = entry {
                     self.on_accept(cx, peer, slot, ballot, entry);
                 }
