@@ -293,6 +293,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [544](bug-544-a-paused-call-keeps-its-workers-ids.md) | A paused call keeps its worker's ids |
 | [545](bug-545-an-unwell-leader-asks-only-its-nearest-peer.md) | An unwell leader asks only its nearest peer |
 | [546](bug-546-a-forgotten-majority-releases-its-slot.md) | A forgotten majority releases its slot |
+| [547](bug-547-replies-from-other-nodes-wait-uncounted.md) | Replies from other nodes wait uncounted |
+| [548](bug-548-the-limits-on-memory-add-up-to-more-than-was-promised.md) | The limits on memory add up to more than was promised |
 | [490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) | A read at a node that is starting outlasts its limit |
 | [499](bug-499-a-moved-node-gives-way-just-after-it-has-recovered.md) | A moved node gives way just after it has recovered |
 | [550](bug-550-a-busy-machine-makes-a-newcomer-a-stranger.md) | A busy machine makes an honest newcomer a stranger |

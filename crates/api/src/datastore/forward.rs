@@ -9,6 +9,7 @@ use quorate_admission::Priority;
 use quorate_entity::tenant_of;
 use quorate_node::WRITE_LIFE;
 use quorate_protocol::NodeId;
+use quorate_worker::in_own_task;
 use serde::{Deserialize, Serialize};
 use tonic::{Code, Status};
 
@@ -103,7 +104,20 @@ impl Call<'_> {
             Method::Rollback => now + self.deadline.saturating_duration_since(now) / 2,
             _ => self.deadline,
         };
-        let answer = self.router.ask_about_transaction(home, question, deadline).await?;
+        let answer = if method.reads() {
+            // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
+            let (router, tenant) = (self.datastore.router.clone(), self.tenant);
+            let asking = async move {
+                let answer = router.ask_about_transaction(home, question, deadline).await?;
+                Some(router.worker().count_reply(tenant, answer).await)
+            };
+            match in_own_task(asking).await? {
+                Ok(answer) => answer,
+                Err(why) => return Some(Err(refusal(self.router, why))),
+            }
+        } else {
+            self.router.ask_about_transaction(home, question, deadline).await?
+        };
         Some(match postcard::from_bytes(&answer).ok()? {
             Answer::Reply(reply) => Ok(Message::build(reply.len(), |out| out.extend_from_slice(reply))),
             // No client goes on after a `Rollback` has failed, and the logs can answer it without the home.

@@ -18,7 +18,7 @@ use quorate_transport::handshake::{Purpose, Transport};
 use quorate_transport::rpc::Client;
 use quorate_worker::{
     AttemptError, CommitRequest, Permit, ReadRequest, ReadResult, SnapshotId, SnapshotUse, Worker, attention,
-    uptime,
+    in_own_task, uptime,
 };
 use tokio::task::spawn_local;
 use tokio::time::timeout_at;
@@ -135,11 +135,13 @@ impl Router {
             return self.worker.read(request, deadline).await;
         }
         let question = WorkerRequest::Read { request: request.clone(), is_overflow };
-        let (reply, snapshot): ReadResult = Box::pin(question.ask(&self.client, node, deadline)).await?;
-        Ok((
-            Reply { body: self.worker.count_reply(request.read.tenant(), reply.body).await?, ..reply },
-            snapshot,
-        ))
+        let (client, worker, tenant) = (self.client.clone(), self.worker.clone(), request.read.tenant());
+        // The reply must be counted when it arrives, which may be seconds before its connection's task runs.
+        let asking = async move {
+            let (reply, snapshot): ReadResult = question.ask(&client, node, deadline).await?;
+            Ok((Reply { body: worker.count_reply(tenant, reply.body).await?, ..reply }, snapshot))
+        };
+        Box::pin(in_own_task(asking)).await
     }
 
     /// Reads a later batch of a query, which must show one state together with the earlier ones. It comes from their

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::Running;
 use crate::calls::{Client, add, key};
 use crate::expensive::{blob, patiently, put};
-use crate::hostile::{HTTP2_PREFACE, frame, waste_time};
+use crate::hostile::{HTTP2_PREFACE, frame, waste_time, waste_time_in_bursts};
 
 const LOOKUP: &str = "/google.datastore.v1.Datastore/Lookup";
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -195,9 +195,60 @@ async fn replies_that_wait_for_connections_that_get_no_time_are_counted() {
     let before = memory(node, "VmRSS");
     let _attack = Vec::from_iter((0..4).map(|_| waste_time(&node.endpoint, LOOKUP, |_| request.clone())));
     sleep(Duration::from_secs(6)).await;
-    // Unsent replies, those that wait to be passed on, the connections, the calls in progress, and the reading threads.
-    let allowed = 256 + 384 + 100 + 2 * 112 + 12 * 12;
+    // Unsent replies, those that wait to be passed on, the connections, and the reading threads.
+    let allowed = 256 + 384 + 100 + 12 * 12;
     let grown = memory(node, "VmHWM").saturating_sub(before);
     println!("the node has grown by {grown} MiB");
     assert!(grown <= allowed, "the node has grown by {grown} MiB");
+}
+
+/// The node reads nothing itself, since the transactions have begun at the other four.
+#[tokio::test(flavor = "multi_thread")]
+async fn replies_from_other_nodes_are_counted_while_they_wait() {
+    let running = Running::start(|it| it.settings = vec!["workers=1".into()]).await;
+    let (node, paths, mut requests) = (&running.nodes[1], ["a/1", "a/2", "a/3"], Vec::new());
+    let client = Client::plain(&running.nodes[0]);
+    for path in paths {
+        patiently(async || client.commit(None, &[put(path, blob(1_000_000))]).await).await.unwrap();
+    }
+    for home in [0, 2, 3, 4].map(|index| Client::plain(&running.nodes[index])) {
+        let begun = patiently(async || home.lookup_read_only(None, vec![key("a")]).await).await.unwrap();
+        requests.push(lookup(&paths, Some(ConsistencyType::Transaction(begun.transaction))).encode_to_vec());
+    }
+
+    let before = memory(node, "VmRSS");
+    let attack = |_| waste_time_in_bursts(&node.endpoint, LOOKUP, 50, |number| requests[number % 4].clone());
+    let _attack = Vec::from_iter((0..4).map(attack));
+    sleep(Duration::from_secs(12)).await;
+    // Unsent replies, those that wait to be passed on, and the connections.
+    let grown = memory(node, "VmHWM").saturating_sub(before);
+    println!("the node has grown by {grown} MiB");
+    assert!(grown <= 256 + 384 + 100, "the node has grown by {grown} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 548:")]
+async fn known_issue_548_admitted_calls_take_no_more_memory_than_they_are_charged() {
+    const CALLS: usize = 6000;
+    let running = Running::start(|it| it.settings = vec!["workers=1".into()]).await;
+    let node = &running.nodes[0];
+    let client = Client::plain(node);
+    let transaction = patiently(async || client.begin().await).await.unwrap();
+    let request = lookup(&["a"], Some(ConsistencyType::Transaction(transaction)));
+    let mut raw = Raw::open(node).await;
+    let first = raw.call(Some(&lookup(&["a"], None)));
+    raw.send(&first).await;
+    while raw.frames.recv().await != Some(HEADERS) {}
+    // A transaction's reads wait for 4.5 s, whether or not there is a majority.
+    running.demo.inject(Fault::Slow { region: node.region, ms: 3000 }).await.unwrap();
+
+    let before = memory(node, "VmRSS");
+    let calls = Vec::from_iter((0..CALLS).flat_map(|_| raw.call(Some(&request))));
+    raw.send(&calls).await;
+    raw.settle().await;
+    for _ in 0..40 {
+        sleep(Duration::from_millis(100)).await;
+        let each = (memory(node, "VmHWM").saturating_sub(before) << 20) / CALLS;
+        assert!(each <= 4096 + request.encoded_len(), "known issue 548: each call takes {each} bytes");
+    }
 }

@@ -72,6 +72,16 @@ pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 /// Opens connections that each send a call now and then, among so many pings that the node gives them very little
 /// of its time. `message` makes the request of the connection with that number.
 pub fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>) -> JoinSet<()> {
+    waste_time_in_bursts(endpoint, path, 1, message)
+}
+
+/// The same, with so many calls together each time.
+pub fn waste_time_in_bursts(
+    endpoint: &str,
+    path: &str,
+    burst: usize,
+    message: impl Fn(usize) -> Vec<u8>,
+) -> JoinSet<()> {
     // POST and http, then the path and the content type, by their numbers in HPACK's static table.
     let head = [b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes(), b"\x0f\x10\x10application/grpc"];
     let head = head.concat();
@@ -83,8 +93,8 @@ pub fn waste_time(endpoint: &str, path: &str, message: impl Fn(usize) -> Vec<u8>
             let ((mut answers, mut requests), mut nowhere) = (socket.split(), sink());
             let send = async {
                 requests.write_all(&[HTTP2_PREFACE, &frame(4, 0, 0, &[])].concat()).await?;
-                for stream in (1..400).step_by(2) {
-                    let pings = frame(6, 0, 0, &[0; 8]).repeat(1000);
+                for (number, stream) in (1..400).step_by(2).enumerate() {
+                    let pings = frame(6, 0, 0, &[0; 8]).repeat(if number % burst == 0 { 1000 } else { 0 });
                     let call = [frame(1, 4, stream, &head), frame(0, 1, stream, &body)].concat();
                     requests.write_all(&[pings, call].concat()).await?;
                 }
