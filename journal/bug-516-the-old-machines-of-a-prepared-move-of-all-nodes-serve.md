@@ -7,6 +7,6 @@ with stale reads and lost writes.
 
 **The fix.** The mark names the address and the machine that the node is leaving, and the node refuses to start there. `quorate prepare-move --cancel` calls the move off. The folder then recovers, as it did before.
 
-**The test.** `the_old_machines_of_a_whole_cluster_start_only_if_its_move_is_called_off`.
+**The test.** `the_old_machines_of_all_nodes_start_only_if_their_move_is_called_off`.
 
 **The cost.** Calling a move off takes a command. So does a move to a machine that has the old one's address and machine id.

@@ -486,7 +486,7 @@ async fn old_machines_of_a_prepared_move_serve_nothing_although_they_reach_only_
 
 /// Bug 516.
 #[tokio::test]
-async fn the_old_machines_of_a_whole_cluster_start_only_if_its_move_is_called_off() {
+async fn the_old_machines_of_all_nodes_start_only_if_their_move_is_called_off() {
     let mut old = cluster().await;
     kill(&mut old).await;
     for machine in &mut old {
