@@ -137,11 +137,16 @@ impl Folder {
                     Errno::from_io_error(&again).is_some_and(|it| UNREADABLE.contains(&it))
                 })
             };
-            if self.is_disk_answering() && is_unreadable() && self.is_disk_answering() {
+            if self.fails_alone(is_unreadable) {
                 return Error::Damaged(format!("a file could not be read, twice: {why}"));
             }
         }
         error
+    }
+
+    /// Whether a read fails although the disk answers both before and after it. An outage may begin or end at any time.
+    pub fn fails_alone(&self, fails: impl FnOnce() -> bool) -> bool {
+        self.is_disk_answering() && fails() && self.is_disk_answering()
     }
 
     /// Whether any table can be read from the disk itself. If none can, the disk is away and may come back, which

@@ -29,9 +29,9 @@ use crate::memory::usage::Class;
 use crate::parts::Parts;
 use crate::{Error, Reach, Result, checkpoint};
 
-/// A read error counts only if it is still there after this long.
+/// A read error counts only if it is seen twice, this far apart, and both times the rest of the disk answers.
 const CONFIRM_AFTER: Duration = Duration::from_millis(900);
-/// A gap counts only after this long if its file is sound when it is read past the cache.
+/// A gap of wrong bytes counts only after this long if its file is sound when it is read past the cache.
 const CONFIRM_IN_MEMORY_AFTER: Duration = Duration::from_secs(30);
 /// The longest wait in step 3. It also ends when the compactions that the block holds up are far behind.
 const PATIENCE: Duration = Duration::from_secs(3600);
@@ -75,19 +75,27 @@ impl BadTables {
             let open =
                 self.gaps.entry(found.clone()).or_insert(OpenGap { found: Instant::now(), marked: None });
             let path = engine.folder.state().join(table.name.trim_start_matches('/'));
-            if open.marked.is_none()
-                && open.found.elapsed() < CONFIRM_IN_MEMORY_AFTER
-                && verify_table(&path).is_ok()
-            {
-                // The block on the disk is sound, so it may be its copy in memory that is not.
-                drop_cached_blocks(&engine.db);
+            // This is taken before the file is read, so that one slow read cannot confirm itself.
+            let (may_pass, age) = (found.gap.is_read_error, open.found.elapsed());
+            if open.marked.is_none() {
+                if may_pass && !engine.folder.fails_alone(|| verify_table(&path).is_err()) {
+                    self.gaps.remove(found);
+                    continue;
+                }
+                if !may_pass && age < CONFIRM_IN_MEMORY_AFTER && verify_table(&path).is_ok() {
+                    // The block on the disk is sound, so it may be its copy in memory that is not.
+                    drop_cached_blocks(&engine.db);
+                    continue;
+                }
+                // A table that compaction has replaced meanwhile may be gone, or be partly freed.
+                if !engine.db.live_files()?.iter().any(|table| number(table) == found.table) {
+                    continue;
+                }
+            } else if may_pass && !engine.folder.is_disk_answering() {
+                open.found = Instant::now();
                 continue;
             }
-            let may_pass = found.gap.is_read_error;
-            if may_pass && !engine.folder.is_disk_answering() {
-                open.found = Instant::now();
-            }
-            if may_pass && open.found.elapsed() < CONFIRM_AFTER {
+            if may_pass && age < CONFIRM_AFTER {
                 continue;
             }
             if !Family::REPAIRABLE.iter().any(|family| family.name() == table.column_family_name) {

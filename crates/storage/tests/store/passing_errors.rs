@@ -2,8 +2,8 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
 
 use quorate_protocol::{Disk, Seq, Slot};
 use quorate_storage::{Error, Store};
@@ -179,4 +179,45 @@ fn failed_syncs_of_the_folder_delete_no_table_that_is_needed() {
         drop(fault);
         assert!(Fixture::open(dir).checksum(1).applied.0 + 1 >= messages as u64);
     }
+}
+
+/// The disk comes back just as it is asked whether it answers at all, and the promises follow at once or a moment later.
+#[test]
+fn an_outage_that_ends_while_it_is_looked_into_keeps_its_store() {
+    for lag in [0, 300].map(Duration::from_millis) {
+        let pair = Pair::with_messages(1, SMALL);
+        let promises = Vec::from_iter(
+            tables_of(pair.own.path(), "groups").iter().map(|table| table.canonicalize().unwrap()),
+        );
+        let (first_probe, ended) = (OnceLock::new(), Arc::new(OnceLock::<Instant>::new()));
+        let (end, tables) = (ended.clone(), promises.clone());
+        // Other reads are spared, so that every probe is on behalf of the promises.
+        let fault = Fault::new(pair.own.path(), move |path, call| match call {
+            Call::Read(bytes) if *bytes == (0..1) => {
+                if first_probe.get_or_init(Instant::now).elapsed() > Duration::from_millis(900) {
+                    end.get_or_init(Instant::now);
+                }
+                end.get().is_none()
+            }
+            Call::Read(_) => {
+                tables.iter().any(|table| table == path) && end.get().is_none_or(|end| end.elapsed() < lag)
+            }
+            Call::Sync => false,
+        });
+        pair.own.store.scrub_every(OFTEN);
+        eventually("the promises have been written anew", || {
+            pair.own.store.check_writable().unwrap();
+            ended.get().is_some() && promises.iter().any(|table| !table.exists())
+        });
+        drop(fault);
+        await_mending(&pair.restart());
+    }
+}
+
+#[test]
+fn a_sector_among_the_promises_that_stays_unreadable_counts_as_a_lost_disk() {
+    let pair = Pair::with_messages(1, SMALL);
+    let _fault = Fault::bad_sector(&tables_of(pair.own.path(), "groups")[0], 100);
+    pair.own.store.scrub_every(OFTEN);
+    eventually("the store has stopped", || matches!(pair.own.store.sync(), Err(Error::Damaged(_))));
 }
