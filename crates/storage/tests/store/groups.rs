@@ -180,6 +180,23 @@ fn another_number_of_shards_is_refused_and_is_not_damage() {
     Fixture::open(dir);
 }
 
+/// Builds that wrote this number laid out their votes and records in another way.
+#[test]
+fn a_folder_of_format_seven_is_refused() {
+    let dir = Fixture::new().close();
+    let (state, options) = (dir.path().join("state"), rocksdb::Options::default());
+    let families = rocksdb::DB::list_cf(&options, &state).unwrap();
+    let old = rocksdb::DB::open_cf(&options, &state, families).unwrap();
+    let mut format = old.get("format").unwrap().unwrap();
+    format[0] = 7;
+    old.put("format", format).unwrap();
+    old.flush().unwrap();
+    drop(old);
+
+    let opened = Store::open(dir.path(), &OPTIONS);
+    assert!(matches!(opened, Err(Error::Incompatible(why)) if why.contains("it has format 7")));
+}
+
 #[test]
 fn a_folder_of_the_first_format_is_refused_and_left_as_it_is() {
     let dir = tempfile::TempDir::new().unwrap();
