@@ -29,7 +29,12 @@ type run struct {
 
 // inFolder gives a run a folder, and keeps that only if the run fails.
 func inFolder(o options, examine func(run) error) error {
-	folder, err := os.MkdirTemp(o.dir, "quorate-check-")
+	// A node resolves a relative path in its settings against its own folder.
+	parent, err := filepath.Abs(cmp.Or(o.dir, os.TempDir()))
+	if err != nil {
+		return err
+	}
+	folder, err := os.MkdirTemp(parent, "quorate-check-")
 	if err != nil {
 		return err
 	}
