@@ -314,6 +314,9 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [571](bug-571-a-displaced-node-confirms-an-old-list-of-tokens.md) | A displaced node confirms an old list of tokens |
 | [572](bug-572-an-unrecovered-copy-makes-a-revocation-final.md) | A copy that has not recovered makes a revocation final |
 | [573](bug-573-an-early-kill-leaves-the-tokens-unconfirmed.md) | A kill early in the start after an orderly stop leaves the tokens unconfirmed |
+| [574](bug-574-a-shard-that-is-cut-off-calls-a-new-token-unknown.md) | A shard that is cut off calls a new token unknown |
+| [575](bug-575-a-restart-forgets-whose-lists-were-confirmed.md) | A restart forgets whose lists were confirmed |
+| [576](bug-576-uncopied-nodes-of-three-regions-follow-a-fork.md) | Uncopied nodes of three regions follow a fork |
 | [581](bug-581-a-new-token-is-called-unknown.md) | A new token is called unknown at a node that has just been cut off |
 | [582](bug-582-slow-disks-leave-the-tokens-unconfirmed.md) | Slow disks leave the tokens unconfirmed for as long as they keep changing |
 | [500](bug-500-a-cut-off-node-serves-an-unconfirmed-snapshot.md) | A cut-off node serves an unconfirmed snapshot |

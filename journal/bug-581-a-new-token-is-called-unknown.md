@@ -5,8 +5,7 @@
 **The cause.** A node calls a token unknown only while its list is confirmed. But a confirmation lasts for five seconds, and `quorate token create` did not wait for that.
 
 **The fix.** The nodes that store a new token say whose lists they have confirmed lately. The secret is shown only when that time has run out for every node that did not answer. Such a node then answers `UNAVAILABLE`.
-Nodes keep that knowledge only in memory, so it can be missing if those that confirmed the list have all restarted within the five seconds.
-By reading, it is also missing if a partition divides the regions themselves, so that each side has a majority of some shard and confirms its own lists. That was not run.
+This left two gaps, which are now closed: [bug 574](bug-574-a-shard-that-is-cut-off-calls-a-new-token-unknown.md) and [bug 575](bug-575-a-restart-forgets-whose-lists-were-confirmed.md).
 
 **The test** is `a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown`.
 

@@ -44,3 +44,13 @@ We ran them with 10 to 16 tests at once, on three cores of a machine that was bu
 | `all_other_regions_reboot_before_two_heirs_have_their_replicas` | The test. It polled a node that had just been started, and a start of over 3.5 s now answers "it is starting". The poll goes on after that one refusal, within its old limit. |
 
 `a_cold_run_on_full_mailboxes_reports_its_conditions` failed once before `ebd6ebc`, and its output was not kept. It has passed 64 runs of 64, up to ten at once. Twelve of those had bug 136 put back, which was our guess. Its cause is unknown.
+
+## Later changes
+
+An independent review checked the tests that later fixes had changed. Four had become weaker.
+
+- `waiting_calls_take_no_more_memory_than_their_connection_may_hold` had come to use the median of its steps, which hid growth in bursts. It measures the whole growth again: 111 to 122 MiB in 96 runs on a busy machine, against a limit of 128.
+- In `a_repair_gives_way_to_a_group_that_needs_its_vote` and `one_of_three_repairs_gives_way`, the bound on the slowest answer had gone from 10 s to 11 s with the fix of bug 450. The answers take 10.01 s and 10.05 s, which is a cost of that fix.
+  Giving way a quarter of a second sooner changed neither. The scripts now demand 10.1 s.
+
+The limit of 884 MiB in the test of bug 542 stays, although it began as 740. A sound node has reached 741 MiB, and one without the fix takes over 1,300.

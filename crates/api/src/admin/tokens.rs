@@ -126,11 +126,12 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
     });
     let spread = spread.await?;
     // Whoever revokes the maker must be able to find this token, so one that no majority knows is never usable.
+    // Any shard's majority can confirm a list, and the nodes of one that lacks the token would call it unknown.
     let map = pass.keeper.node.map();
-    if !map.shards().any(|shard| spread.has_reached(&map, shard)) {
+    if !map.shards().all(|shard| spread.has_reached(&map, shard)) {
         let why = format!(
-            "the majority went out of reach while token {} was being made, so its secret was discarded. It may \
-             be listed, but nobody can use it. Make another when a majority is in reach",
+            "the majority of some shard was out of reach while token {} was being made, so its secret was discarded. \
+             It may be listed, but nobody can use it. Make another when every shard has a majority",
             hash.id()
         );
         return Err((StatusCode::SERVICE_UNAVAILABLE, why));

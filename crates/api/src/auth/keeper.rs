@@ -229,7 +229,11 @@ impl Keeper {
         let state =
             ArcSwap::from_pointee(State { known, confirmed_at: None, failed_at: None, compared_at: None });
         let machine_code = format!("{:032x}", rand::random::<u128>());
-        let (amendments, partners, awareness, askers) = Default::default();
+        let (amendments, partners, awareness) = Default::default();
+        // The node's last process may have confirmed anybody's book a moment ago.
+        let (map, now) = (node.map(), uptime());
+        let members = map.members().filter(|it| it.role != Role::Retired);
+        let askers = Mutex::new(members.map(|it| (it.id, now)).collect());
         let keeper = Arc::new(Keeper {
             node,
             configured,

@@ -95,14 +95,6 @@ fn memory(node: &NodeInfo, name: &str) -> usize {
     figure.trim_matches(|it: char| !it.is_ascii_digit()).parse::<usize>().unwrap() >> 10
 }
 
-/// The median growth between these sizes. Whatever else a node takes comes in a few bursts, which this leaves out.
-fn usual_step(sizes: &[usize]) -> usize {
-    let mut steps = Vec::from_iter(sizes.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
-    steps.sort_unstable();
-    println!("The node's memory was {sizes:?} MiB.");
-    steps[steps.len() / 2]
-}
-
 async fn metric(node: &NodeInfo, series: &str) -> Option<u64> {
     let metrics = quorate_lab::get(&node.endpoint, "/metrics").await.unwrap();
     metrics.lines().find_map(|line| line.strip_prefix(series)?.trim().parse().ok())
@@ -119,15 +111,15 @@ async fn waiting_calls_take_no_more_memory_than_their_connection_may_hold() {
     while raw.frames.recv().await != Some(HEADERS) {}
     raw.settle().await;
 
-    let mut sizes = Vec::new();
-    while !raw.settle().await && calls < 64_000 {
-        sizes.push(memory(node, "VmRSS"));
-        let step = Vec::from_iter((0..2000).flat_map(|_| raw.call(None)));
-        raw.send(&step).await;
-        calls += 2000;
+    let before = memory(node, "VmRSS");
+    while !raw.settle().await && calls < 65_000 {
+        let thousand = Vec::from_iter((0..1000).flat_map(|_| raw.call(None)));
+        raw.send(&thousand).await;
+        calls += 1000;
     }
-    let grown = usual_step(&sizes) * (sizes.len() - 1);
-    assert!(grown <= 128, "{calls} calls take {grown} MiB: {sizes:?}");
+    let grown = memory(node, "VmRSS").saturating_sub(before);
+    println!("{calls} calls take {grown} MiB");
+    assert!(grown <= 128, "{calls} calls take {grown} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread")]

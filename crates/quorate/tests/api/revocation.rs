@@ -1,5 +1,6 @@
 //! A revoked token does no lasting harm, whatever disk a node has and however long a request is held.
 
+use std::cell::OnceCell;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use prost::Message;
 use quorate_api::Hash;
+use quorate_api::admin::GroupLog;
 use quorate_entity::pb;
 use quorate_lab::{Fault, NodeInfo};
 use rustls::pki_types::CertificateDer;
@@ -20,7 +22,7 @@ use ureq::tls::{RootCerts, TlsConfig};
 
 use crate::calls::{add, code};
 use crate::security::Secure;
-use crate::stolen_key::open_store;
+use crate::stolen_key::{open_store, root_token};
 
 const ADMIN: &str = "--access admin --all-projects";
 pub const NEW_ADMIN: &[u8] = br#"{"name":"heir","grant":{"access":"admin","projects":null}}"#;
@@ -546,6 +548,65 @@ async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {
     until(|| is_confirmed(secure, 4, operator)).await;
     inject(secure, Fault::Dark { region: secure.running.nodes[4].region }).await;
     assert_eq!(post(secure, 4, &secure.token(ADMIN), "/admin/tokens", NEW_ADMIN), 503);
+}
+
+/// Bug 574. Each half of the nodes holds one shard, and so confirms its own lists. The halves never run together, which
+/// to them is the same as a partition through every region.
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_are_cut_off_with_a_shard_of_their_own_do_not_call_a_new_token_unknown() {
+    let secure = &Secure::start_with(|it| {
+        (it.shards, it.partitions, it.nodes_per_region) = (Some(2), Some(1), Some(2))
+    })
+    .await;
+    let nodes = &secure.running.nodes;
+    let log: GroupLog = serde_json::from_str(&secure.running.command("log --json Counter/a")).unwrap();
+    let (near, far): (Vec<_>, Vec<_>) =
+        (0..nodes.len()).partition(|&node| log.replicas.iter().any(|it| it.node == nodes[node].name));
+    for &node in &far {
+        inject(secure, Fault::Kill { node: nodes[node].name.clone() }).await;
+    }
+    let made = OnceCell::new();
+    until(|| {
+        let output = secure.running.try_command(&format!("token create {ADMIN}"));
+        let is_discarded = String::from_utf8_lossy(&output.stderr).contains("its secret was discarded");
+        (output.status.success() || is_discarded) && made.set(output).is_ok()
+    })
+    .await;
+    // A token whose secret was never shown has no client that could be turned away.
+    let Some(output) = made.get().filter(|output| output.status.success()) else { return };
+
+    for &node in &near {
+        inject(secure, Fault::Kill { node: nodes[node].name.clone() }).await;
+    }
+    for &node in &far {
+        start_serving(secure, &nodes[node]).await;
+    }
+    let root = &root_token(secure);
+    until(|| try_post(secure, far[0], root, "/admin/cluster", b"") == Some(400)).await;
+    let token = str::from_utf8(&output.stdout).unwrap().trim();
+    assert_ne!(post(secure, far[0], token, "/admin/cluster", b""), 401);
+}
+
+/// Bug 575. The nodes that confirmed the last one's list have forgotten that they did.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_token_is_not_called_unknown_after_the_other_nodes_have_restarted() {
+    let secure = &with_few_shards().await;
+    let (operator, nodes) = (&secure.token(ADMIN), &secure.running.nodes);
+    until(|| is_confirmed(secure, 4, operator)).await;
+    inject(secure, Fault::Dark { region: nodes[4].region }).await;
+    for node in &nodes[..4] {
+        inject(secure, Fault::Kill { node: node.name.clone() }).await;
+    }
+    for node in &nodes[..4] {
+        inject(secure, Fault::Start { node: node.name.clone() }).await;
+    }
+    let token = OnceCell::new();
+    until(|| {
+        let output = secure.running.try_command(&format!("token create {ADMIN}"));
+        output.status.success() && token.set(String::from_utf8(output.stdout).unwrap()).is_ok()
+    })
+    .await;
+    assert_eq!(post(secure, 4, token.get().unwrap().trim(), "/admin/tokens", NEW_ADMIN), 503);
 }
 
 /// Bug 582. Every peer brings the news of every token, and the node's disk can store only a few things a second.

@@ -35,7 +35,7 @@ pub fn open_store(node: &NodeInfo) -> Store {
     Store::open(&node.data, &options).unwrap().0
 }
 
-fn root_token(secure: &Secure) -> String {
+pub fn root_token(secure: &Secure) -> String {
     fs::read_to_string(secure.running.dir.path().join("root.token")).unwrap().trim().into()
 }
 

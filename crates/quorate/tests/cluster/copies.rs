@@ -710,6 +710,40 @@ async fn known_issue_514_a_lone_node_keeps_out_a_fork_that_its_own_file_names() 
     assert_eq!(nodes[5].count(1).await, 1, "known issue 514: it serves the fork's data");
 }
 
+/// Five nodes that run, and three more members in three regions that are off.
+async fn cluster_and_three_spares() -> (Vec<Machine>, Vec<Machine>) {
+    let nodes = cluster().await;
+    let mut spares = Vec::from(["us-east-2", "us-central-2", "us-west-2"].map(|name| newcomer(name, &nodes)));
+    for spare in &mut spares {
+        spare.start();
+        spare.becomes_ready().await;
+    }
+    for node in nodes.iter().chain(&spares) {
+        let knows = async || node.order("cluster list").await.is_ok_and(|said| said.contains("us-west-2"));
+        eventually("every node knows the spares", knows).await;
+    }
+    kill(&mut spares).await;
+    (nodes, spares)
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 576:")]
+async fn known_issue_576_uncopied_nodes_of_three_regions_keep_a_fork_out() {
+    let (mut nodes, mut spares) = cluster_and_three_spares().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    start(&mut spares);
+    all_become_ready(&spares).await;
+    kill(&mut nodes).await;
+    // This connects the first spare to the other two, for half a minute.
+    let is_answered = |said: String| {
+        said.lines().filter(|line| line.contains("-2 ") && line.contains("no shards")).count() == 3
+    };
+    eventually("the spares are connected", async || spares[0].order("status").await.is_ok_and(is_answered))
+        .await;
+    let is_refused = is_refused_as_a_fork(&mut copies[1], &spares[0]).await;
+    assert!(is_refused, "known issue 576: it takes the copy for the member");
+}
+
 /// The first node is given the `founders` of a fork while its peers are off. Returns the tally that it then reads.
 async fn follow_a_forks_founders(nodes: &mut [Machine]) -> i64 {
     let mut copies = live_nodes_and_a_fork(nodes, &[]).await;

@@ -295,7 +295,10 @@ impl Stage {
         let slowest = self.replies.iter().map(|(reply, _)| reply.took).max().unwrap_or(0);
         self.replies
             .retain(|(reply, _)| !matches!(reply.answer, Some(Answer::Readable | Answer::Decided(_))));
-        Ok(format!("the slowest answer took under {} s\n", slowest / SECOND + 1))
+        // A long wait is pinned to a tenth of a second, since clients begin to give up after ten.
+        let step = if slowest < 10 * SECOND { SECOND } else { SECOND / 10 };
+        let bound = (slowest / step + 1) * step;
+        Ok(format!("the slowest answer took under {} s\n", bound as f64 / SECOND as f64))
     }
 
     fn pass(&mut self, span: Micros) {
