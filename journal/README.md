@@ -353,6 +353,7 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [594](bug-594-an-installed-state-loses-its-confirmation.md) | An installed state loses its confirmation |
 | [595](bug-595-the-end-of-an-outage-condemns-a-store.md) | The end of a disk's outage condemns its store |
 | [596](bug-596-two-formats-share-one-number.md) | Two formats share one number |
+| [597](bug-597-add-node-returns-before-its-node-serves.md) | `demo add-node` returns before its node serves |
 | [503](bug-503-a-transaction-changes-before-it-is-executed.md) | A transaction changes before it is executed |
 | [504](bug-504-a-key-changes-in-a-memtable.md) | A key changes in a memtable |
 | [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) | A restarted node refuses a snapshot read |

@@ -80,7 +80,8 @@ impl Cluster {
         self.wait_for(running.collect(), max_wait).await
     }
 
-    pub(crate) async fn wait_for(&self, nodes: Vec<NodeInfo>, max_wait: Duration) -> Result<()> {
+    /// Waits until these nodes say that they are ready.
+    pub async fn wait_for(&self, nodes: Vec<NodeInfo>, max_wait: Duration) -> Result<()> {
         let deadline = Instant::now() + max_wait;
         for node in &nodes {
             while let Err(why) = probe::get(&node.endpoint, "/readyz").await {

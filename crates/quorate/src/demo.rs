@@ -1,11 +1,15 @@
 //! `quorate demo`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use quorate_lab::{Cluster, Credentials, Demo, DemoOptions, NodeInfo, Region};
 
 use crate::output::{print, remark, say};
+
+/// How long `add-node` waits for its node to be ready.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Run five regions on this machine, behind an emulated WAN
 ///
@@ -34,8 +38,13 @@ enum Change {
 
 pub async fn run(args: Args) -> Result<()> {
     if let Some(Change::AddNode { dir, region }) = args.change {
-        let node = Cluster::attach(dir).await?.add_node(region).await?;
-        return say!("{} is up at {}", node.name, node.endpoint);
+        let cluster = Cluster::attach(dir).await?;
+        let node = cluster.add_node(region).await?;
+        // A node listens before it serves. One that a fault keeps from joining has been added all the same.
+        return match cluster.wait_for(vec![node.clone()], JOIN_TIMEOUT).await {
+            Ok(()) => say!("{} is up at {}", node.name, node.endpoint),
+            Err(why) => say!("{} has been added at {}, but {why:#}", node.name, node.endpoint),
+        };
     }
     let stop = crate::stop_signal()?;
     tokio::select! {

@@ -103,6 +103,7 @@ async fn cluster_json_follows_the_nodes() {
 
     script.run("demo add-node", "eu-west").unwrap();
     assert_eq!(script.nodes()[10].name, "eu-west-3");
+    quorate_lab::get(&script.nodes()[10].endpoint, "/readyz").await.unwrap();
     assert_eq!(Client::new(&script.nodes()[10].endpoint).mark(1, 1).await.unwrap(), 1);
 }
 

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use quorate_lab::Region;
 use tokio::task::JoinSet;
+use tonic::{Code, Status};
 
 use crate::client::Client;
 use crate::rig::{Rig, eventually};
@@ -15,6 +16,9 @@ const TALLIES: usize = 10;
 const PAUSE: Duration = Duration::from_millis(20);
 /// A region writes at home whenever it can, and elsewhere once in so many requests.
 const AWAY_WRITE_EVERY: u64 = 4;
+/// An audit that is shed for longer than this fails.
+const LONGEST_OVERLOAD: Duration = Duration::from_secs(20);
+const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(200);
 
 pub struct Load {
     tallies: Arc<[Mutex<Tally>; TALLIES]>,
@@ -86,12 +90,20 @@ impl Load {
         {
             let (client, tallies) = (rig.client(region), self.tallies.clone());
             audits.spawn(async move {
-                let (due, last_mark): (BTreeSet<_>, _) = {
-                    let tally = tallies[index].lock().unwrap();
-                    (tally.acknowledged.values().copied().collect(), tally.last_mark)
+                let began = Instant::now();
+                let (due, (count, marks)) = loop {
+                    let (due, last_mark): (BTreeSet<_>, _) = {
+                        let tally = tallies[index].lock().unwrap();
+                        (tally.acknowledged.values().copied().collect(), tally.last_mark)
+                    };
+                    // The margin covers the marks that are made while the audit reads.
+                    match client.marks(index as i64 + 1, last_mark + 900).await {
+                        Err(refusal) if is_shed(&refusal) && began.elapsed() < LONGEST_OVERLOAD => {
+                            tokio::time::sleep(PAUSE_AFTER_REFUSAL).await
+                        }
+                        answer => break (due, answer.unwrap()),
+                    }
                 };
-                // The margin covers the marks that are made while the audit reads.
-                let (count, marks) = client.marks(index as i64 + 1, last_mark + 900).await.unwrap();
                 assert!(due.is_subset(&marks), "{region} has lost {:?}", due.difference(&marks));
                 assert_eq!(count, marks.len() as i64, "{region} shows part of a transaction, or one twice");
             });
@@ -105,6 +117,12 @@ impl Load {
         self.audit(rig, &Region::ALL).await;
         self.clients.try_join_next().transpose().expect("a client got a wrong answer");
     }
+}
+
+/// Whether a call was turned away with the commits, which a node that is short of processor time must do.
+fn is_shed(refusal: &Status) -> bool {
+    let says = |words| refusal.message().contains(words);
+    refusal.code() == Code::Unavailable && says("(limit: commit/") && says("This call did nothing")
 }
 
 /// One region's use of one group.
