@@ -358,3 +358,6 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [504](bug-504-a-key-changes-in-a-memtable.md) | A key changes in a memtable |
 | [505](bug-505-a-restarted-node-refuses-a-snapshot-read.md) | A restarted node refuses a snapshot read |
 | [506](bug-506-the-only-execution-in-reach-is-wrong.md) | The only execution in reach is wrong |
+| [507](bug-507-forgotten-votes-that-arrive-late-release-their-slot.md) | Forgotten votes that arrive late release their slot |
+| [508](bug-508-a-replica-that-cannot-catch-up-blocks-the-last-resort.md) | A replica that cannot catch up blocks the last resort |
+| [509](bug-509-disputed-copies-count-for-the-last-resort.md) | Disputed copies count for the last resort |

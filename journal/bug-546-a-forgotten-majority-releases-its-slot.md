@@ -6,6 +6,7 @@ One replica was then cut off, and came back when the log had nearly got there. I
 **What caused it.** The others had forgotten those votes, and used the slot again. The replica that was away still had its count of them, which was a majority. By the time that it could campaign, the slot was within reach, so it had no reason to.
 
 **How it was fixed.** Votes that were counted while their slot was out of reach release it only as long as no higher ballot is known. After that the replica fetches the slot.
+Votes that arrive much later are [known issue 507](bug-507-forgotten-votes-that-arrive-late-release-their-slot.md).
 
 **Which test shows it.** `a_majority_that_the_others_have_forgotten_releases_nothing`, in `crates/sim/tests/far_votes.rs`.
 

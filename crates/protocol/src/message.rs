@@ -253,6 +253,8 @@ pub struct Testimony {
     pub installed: Slot,
     /// It knows its copy to be confirmed up to this slot.
     pub confirmed: Slot,
+    /// It has stopped the group, because some copy differs. Only an answer to `AskTestimony` says so.
+    pub is_disputed: bool,
 }
 
 impl Testimony {
@@ -261,7 +263,7 @@ impl Testimony {
         Provenance { digest, installed }: Provenance,
         confirmed: Slot,
     ) -> Testimony {
-        Testimony { slot, digest, installed, confirmed }
+        Testimony { slot, digest, installed, confirmed, is_disputed: false }
     }
 }
 

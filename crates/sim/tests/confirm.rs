@@ -69,14 +69,51 @@ fn a_write_in_flight_stops_no_group_when_two_regions_are_lost() {
     assert!(played.contains("c reads y=2"), "three sound replicas refuse a read\n{played}");
 }
 
-/// A replica executes a write wrongly. The two others that have executed it go dark, and the last two take its state.
+/// A replica executes a write wrongly. The two others that have voted go dark before they have executed it, and the last two take its state.
 #[test]
 #[should_panic(expected = "known issue 506:")]
 fn known_issue_506_a_wrong_execution_is_served_when_no_other_is_in_reach() {
     let played = play(
-        "cluster readers=none; write a x=1; run 1500; isolate de; time_out; misapply a; send a x=2; run 168; crash bc; \
-         trim a 0; join all all; run 6000; copies d; read d x",
+        "cluster readers=none; write a x=1; run 1500; isolate de; time_out; misapply a; pace bc; send_expensive a x=2; \
+         run 168; crash bc; trim a 0; join all all; run 6000; copies d; read d x",
     );
     assert!(played.contains("d: wrong at slot 2\n"), "{played}");
     assert!(!played.contains("d reads x=2"), "known issue 506: the read has seen the wrong copy\n{played}");
+}
+
+/// No node is dark or behind the trimmed logs. The wrong leader cannot reach two regions, and the other two are damaged. They
+/// take its state, and pass that on for want of the entry.
+#[test]
+#[should_panic(expected = "known issue 506:")]
+fn known_issue_506_a_wrong_execution_spreads_to_replicas_that_cannot_reach_it() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; cut a bc; run 1500; damage de 0; send a x=2; run 8000; \
+         copies a; read b x",
+    );
+    assert!(played.contains("a: wrong at slot 2"), "{played}");
+    assert!(!played.contains("b reads x=2"), "known issue 506: the read has seen the wrong copy\n{played}");
+}
+
+/// Bug 509. The wrong replica cannot hear the two right ones. But those that have taken its state can, and have stopped the group.
+#[test]
+fn copies_that_are_in_dispute_give_no_last_resort() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
+         cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 8000; copies ade; read a x",
+    );
+    assert!(played.contains("a: wrong at slot 2\n"), "{played}");
+    assert_eq!(played.matches(": wrong at slot 2, stopped\n").count(), 2, "{played}");
+    assert!(!played.contains("a reads x=2") && !played.contains("a writes x=2: slot"), "{played}");
+}
+
+/// Three replicas have a state that only one of them has executed. A fourth answers pings, but no entry gets through to it.
+#[test]
+#[should_panic(expected = "known issue 508:")]
+fn known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch() {
+    let played = play(
+        "cluster readers=none large_entry=0; write a x=1; run 1500; crash e; clog abc d; damage bc 0; send a x=2; \
+         run 30000; copies abc; read b x",
+    );
+    assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
+    assert!(played.contains("b reads x=2"), "known issue 508: three sound replicas refuse a read\n{played}");
 }

@@ -49,3 +49,41 @@ read e x
         assert!(played.contains("e reads x=3"), "{played}");
     }
 }
+
+/// The same majority, but its votes are held up on their way to one replica, which has the entry and follows the log by
+/// fetching. They arrive when their slot is within its reach.
+#[test]
+#[should_panic(expected = "known issue 507:")]
+fn known_issue_507_forgotten_votes_that_arrive_late_release_nothing() {
+    let script = format!(
+        "cluster readers=none pipeline=1 reach=8
+write a x=1
+run 1500
+isolate e
+time_out
+misvote e 40
+run 100
+crash e
+join all all
+start e
+run 500
+mute bcd e
+misvote b 40
+misvote c 40
+misvote d 40
+run 100
+write a x=2
+run 5000
+{}run 200
+join all all
+load writers=a rounds=30 every=30
+run 5000
+---
+",
+        String::from_iter((0..24).map(|round| format!("write a y={round}\n")))
+    );
+    if let Err(why) = Script::play(&script) {
+        assert!(why.contains("Slot(40)"), "{why}");
+        panic!("known issue 507: {why}");
+    }
+}

@@ -26,8 +26,8 @@ use crate::context::Cx;
 use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
-    Answer, Confirmed, Digest, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice, Provenance,
-    REGIONS, Record, RegionId, RegionSet, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Answer, Confirmed, Digest, Fork, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice,
+    Provenance, REGIONS, Record, RegionId, RegionSet, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree.
@@ -221,8 +221,11 @@ impl Group {
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
+        let is_disputed = self.is_stopped(cx);
         match self.state.testimony().filter(|_| !self.is_condemned(cx)) {
-            Some(own) if own.slot >= slot || !is_out => cx.tell(peer, self.id, GroupMessage::Testimony(own)),
+            Some(own) if own.slot >= slot || !is_out => {
+                cx.tell(peer, self.id, GroupMessage::Testimony(Testimony { is_disputed, ..own }))
+            }
             _ => cx.tell(peer, self.id, GroupMessage::Abstain),
         }
     }
@@ -327,26 +330,34 @@ impl Group {
     /// state. Script: confirm/one_execution_counts_when_no_second_is_in_reach
     fn take_last_resort(&mut self, cx: &mut Cx) {
         let (it, confirmed) = (&self.confirmations, self.confirmed());
-        let agreed =
-            |region: RegionId| it.agreed[region.index()].map(|it| it.slot).filter(|&slot| slot > confirmed);
+        let agreed = |region: RegionId| it.agreed[region.index()].filter(|it| it.slot > confirmed);
         let may_execute = |peer: NodeId| {
             cx.env.is_healthy(peer)
                 && agreed(peer.region).is_none()
                 && it.abstains_until[peer.region.index()] <= cx.now()
         };
-        let mut slots = RegionId::ALL.map(agreed);
+        // A peer may hear a second execution that is out of reach from here.
+        let undisputed = |region| agreed(region).filter(|it| !it.is_disputed).map(|it| it.slot);
+        let mut slots = RegionId::ALL.map(undisputed);
         slots.sort_unstable();
         // This replica is one of the majority.
-        let held = slots[REGIONS - (MAJORITY - 1)]
-            .filter(|_| it.contradicting == RegionSet::NONE && !cx.replica.peers().any(may_execute));
+        let held = slots[REGIONS - (MAJORITY - 1)].filter(|_| !cx.replica.peers().any(may_execute));
         let it = &mut self.confirmations;
         let Some(slot) = held else { return it.lacks_witness_since = None };
-        if cx.now().since(*it.lacks_witness_since.get_or_insert(cx.now())) >= LAST_RESORT_AFTER {
-            it.is_to_be_shared = true;
-            cx.env.count(Event::OneExecution);
-            cx.env.out.notices.push(Notice::OneExecution { group: self.id });
-            self.confirm(cx, slot);
+        if cx.now().since(*it.lacks_witness_since.get_or_insert(cx.now())) < LAST_RESORT_AFTER {
+            return;
         }
+        // The replica that differed has not sent its history, or that would have stopped the group. Its word must not be
+        // forgotten, and an operator must learn why clients wait. Script: confirm/a_contradicted_last_resort_stops_the_group
+        if it.contradicting != RegionSet::NONE {
+            it.lacks_witness_since = None;
+            let fork = Fork { agreed: confirmed, differed: self.applied() };
+            return cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
+        }
+        it.is_to_be_shared = true;
+        cx.env.count(Event::OneExecution);
+        cx.env.out.notices.push(Notice::OneExecution { group: self.id });
+        self.confirm(cx, slot);
     }
 
     /// An operator has chosen this copy.
@@ -405,13 +416,13 @@ impl Group {
         if !self.confirmations.has_clients() {
             return;
         }
-        if self.is_stopped(cx) {
-            return self.drop_held(cx);
-        }
-        if self.confirmations.has_asked {
+        if self.confirmations.has_asked && !self.is_stopped(cx) {
             // The wait for a last resort may outlast this client.
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
             self.take_last_resort(cx);
+        }
+        if self.is_stopped(cx) {
+            return self.drop_held(cx);
         }
         // Peers testify only to their heads, which a replica in the middle of a transfer may not reach for minutes.
         // Script: confirm/a_snapshot_read_does_not_wait_for_a_transfer
