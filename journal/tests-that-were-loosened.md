@@ -54,3 +54,12 @@ An independent review checked the tests that later fixes had changed. Four had b
   Giving way a quarter of a second sooner changed neither. The scripts now demand 10.1 s.
 
 The limit of 884 MiB in the test of bug 542 stays, although it began as 740. A sound node has reached 741 MiB, and one without the fix takes over 1,300.
+
+## An operator for a group whose only whole copy is wrong
+
+Seed 70465274 failed at `e152f0f` and at `10093f9` with "no catch-up". In it one replica executes slot 13 wrongly, and is outvoted. All logs are then trimmed, and all five copies are damaged.
+Two become readable again: the wrong one at slot 21, and a right one at slot 14. No disk has slot 15 any more, so nothing can rebuild the right state. The replicas did what they should.
+They served no current read, and four of them reported the group as stopped. But the simulated operator never came, because the fifth had not stopped it.
+
+The test was wrong, since it demanded a recovery that no disk could give. The operator now also comes if no readable copy that was executed rightly can reach the end of the log, from any log or vote.
+That is narrower than `f915c34`, whose operator came even when a right copy could have been rebuilt. The run still requires that the group is served afterwards.

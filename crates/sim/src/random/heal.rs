@@ -219,7 +219,14 @@ impl Healing<'_> {
             // A replica that has nothing of the group, and cannot get it, has not stopped it either.
             let is_blank =
                 |node: Node| self.world.disk(node).applied(group) == Slot(0) && !can_catch_up(node);
-            let has_source = holders.iter().any(|&node| serves(node) && !is_blank(node));
+            // Nor has one that is stranded, when every copy that could still reach the end of the log is wrong.
+            let could_be_right = |node: Node| {
+                is_readable(node)
+                    && copy(node).is_none_or(|it| it.mistake == 0)
+                    && self::can_catch_up(self.world, group, node, &holders, true)
+            };
+            let has_source = holders.iter().any(|&node| serves(node) && !is_blank(node))
+                && holders.iter().any(|&node| could_be_right(node) || serves(node) && can_catch_up(node));
             // If a majority has executed the whole log rightly, and still has it, the replicas need no help.
             let is_witness = |node: &&Node| {
                 copy(**node)
