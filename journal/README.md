@@ -361,3 +361,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [507](bug-507-forgotten-votes-that-arrive-late-release-their-slot.md) | Forgotten votes that arrive late release their slot |
 | [508](bug-508-a-replica-that-cannot-catch-up-blocks-the-last-resort.md) | A replica that cannot catch up blocks the last resort |
 | [509](bug-509-disputed-copies-count-for-the-last-resort.md) | Disputed copies count for the last resort |
+| [600](bug-600-a-replica-that-lags-overlooks-a-dispute.md) | A replica that lags overlooks a dispute |
+| [601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md) | Three copies outvote a peer that has stopped the group |

@@ -10,6 +10,7 @@ Once the group had left memory, the difference was forgotten, and the wrong stat
 And only a peer's history could stop a group, but not its testimony.
 
 **How it was fixed.** An answer to `AskTestimony` now says so, and such a copy does not count towards the majority of the last resort.
+That left [bug 600](bug-600-a-replica-that-lags-overlooks-a-dispute.md) and [bug 601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md).
 A replica that would take the last resort but for a difference that it has heard stops the group instead.
 Peers that notice the difference only after the two seconds come too late, which is part of [known issue 506](bug-506-the-only-execution-in-reach-is-wrong.md).
 

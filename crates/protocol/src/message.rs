@@ -253,7 +253,7 @@ pub struct Testimony {
     pub installed: Slot,
     /// It knows its copy to be confirmed up to this slot.
     pub confirmed: Slot,
-    /// It has stopped the group, because some copy differs. Only an answer to `AskTestimony` says so.
+    /// It has stopped the group, because some copy differs. Testimony that comes with a fetch does not say so.
     pub is_disputed: bool,
 }
 

@@ -117,3 +117,30 @@ fn known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch() {
     assert_eq!(played.matches(": right at slot 2\n").count(), 3, "{played}");
     assert!(played.contains("b reads x=2"), "known issue 508: three sound replicas refuse a read\n{played}");
 }
+
+/// Bug 600. As in bug 509, but clients go on writing, and the wrong replica's disk is slow, so that its peers are ahead of it.
+#[test]
+fn a_replica_that_lags_behind_disputed_copies_takes_no_last_resort() {
+    for delay in [300, 700, 2500] {
+        let played = play(&format!(
+            "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
+             cut a bc; disk_delay bc 0; run 5000; trim all 0; join ade ade; run 100; join bcde bcde; run 1500; copies de; \
+             disk_delay a {delay}; load writers=a rounds=400 every=20; count confirmed_by_one_execution"
+        ));
+        assert_eq!(played.matches(": wrong at slot 2, stopped\n").count(), 2, "{played}");
+        assert!(played.contains("confirmed_by_one_execution: 0"), "{played}");
+    }
+}
+
+/// Bug 601. Only the wrong replica hears the right one, and stops the group. The other three have taken its state.
+#[test]
+fn one_peer_that_has_stopped_the_group_prevents_the_last_resort() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
+         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
+         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; copies acde; read d x",
+    );
+    assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
+    assert_eq!(played.matches(": wrong at slot 2\n").count(), 3, "{played}");
+    assert!(!played.contains("d reads x=2"), "{played}");
+}

@@ -52,6 +52,8 @@ pub(super) struct Confirmations {
     ahead: Vec<(RegionId, Testimony)>,
     /// The peers whose last testimony has not matched this copy.
     contradicting: RegionSet,
+    /// The slot of each peer's last testimony, if it had then stopped the group.
+    disputed: [Option<Slot>; REGIONS],
     /// Until when each peer's abstention holds.
     abstains_until: [Instant; REGIONS],
     /// Since when an answer has waited for nothing but a second execution.
@@ -200,17 +202,19 @@ impl Group {
         }
         self.confirmations.ahead = ahead;
         self.weigh(cx);
-        if let Some(testimony) = self.state.testimony()
+        if let Some(testimony) = self.testimony_for_peers(cx)
             && !self.is_background(cx)
-            && !self.is_condemned(cx)
         {
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
             self.tell_all(cx, testimony);
         }
     }
 
-    fn is_condemned(&self, cx: &Cx) -> bool {
-        cx.env.disputes.stop(self.id).is_some_and(Stop::is_condemned)
+    /// A copy that is to be replaced gives none.
+    fn testimony_for_peers(&self, cx: &Cx) -> Option<Testimony> {
+        let stop = cx.env.disputes.stop(self.id);
+        let own = self.state.testimony().filter(|_| !stop.is_some_and(Stop::is_condemned))?;
+        Some(Testimony { is_disputed: stop.is_some(), ..own })
     }
 
     /// A peer has applied that slot, and an answer there waits for it.
@@ -221,11 +225,8 @@ impl Group {
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
-        let is_disputed = self.is_stopped(cx);
-        match self.state.testimony().filter(|_| !self.is_condemned(cx)) {
-            Some(own) if own.slot >= slot || !is_out => {
-                cx.tell(peer, self.id, GroupMessage::Testimony(Testimony { is_disputed, ..own }))
-            }
+        match self.testimony_for_peers(cx) {
+            Some(own) if own.slot >= slot || !is_out => cx.tell(peer, self.id, GroupMessage::Testimony(own)),
             _ => cx.tell(peer, self.id, GroupMessage::Abstain),
         }
     }
@@ -262,6 +263,8 @@ impl Group {
     }
 
     pub(super) fn on_testimony(&mut self, cx: &mut Cx, peer: NodeId, testimony: Testimony) {
+        // This cannot wait until the testimony is compared, which may be seconds from now.
+        self.confirmations.disputed[peer.region.index()] = testimony.is_disputed.then_some(testimony.slot);
         if testimony.slot <= self.applied() {
             self.compare(cx, peer.region, testimony);
             return self.weigh(cx);
@@ -330,18 +333,20 @@ impl Group {
     /// state. Script: confirm/one_execution_counts_when_no_second_is_in_reach
     fn take_last_resort(&mut self, cx: &mut Cx) {
         let (it, confirmed) = (&self.confirmations, self.confirmed());
-        let agreed = |region: RegionId| it.agreed[region.index()].filter(|it| it.slot > confirmed);
+        let agreed =
+            |region: RegionId| it.agreed[region.index()].map(|it| it.slot).filter(|&slot| slot > confirmed);
         let may_execute = |peer: NodeId| {
             cx.env.is_healthy(peer)
                 && agreed(peer.region).is_none()
                 && it.abstains_until[peer.region.index()] <= cx.now()
         };
         // A peer may hear a second execution that is out of reach from here.
-        let undisputed = |region| agreed(region).filter(|it| !it.is_disputed).map(|it| it.slot);
-        let mut slots = RegionId::ALL.map(undisputed);
+        let is_disputed = it.disputed.iter().any(|&slot| slot > Some(confirmed));
+        let mut slots = RegionId::ALL.map(agreed);
         slots.sort_unstable();
         // This replica is one of the majority.
-        let held = slots[REGIONS - (MAJORITY - 1)].filter(|_| !cx.replica.peers().any(may_execute));
+        let held =
+            slots[REGIONS - (MAJORITY - 1)].filter(|_| !is_disputed && !cx.replica.peers().any(may_execute));
         let it = &mut self.confirmations;
         let Some(slot) = held else { return it.lacks_witness_since = None };
         if cx.now().since(*it.lacks_witness_since.get_or_insert(cx.now())) < LAST_RESORT_AFTER {
@@ -378,7 +383,7 @@ impl Group {
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
         if std::mem::take(&mut self.confirmations.is_to_be_shared)
-            && let Some(testimony) = self.state.testimony().filter(|_| !self.is_condemned(cx))
+            && let Some(testimony) = self.testimony_for_peers(cx)
         {
             self.tell_all(cx, testimony);
         }
