@@ -363,3 +363,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [509](bug-509-disputed-copies-count-for-the-last-resort.md) | Disputed copies count for the last resort |
 | [600](bug-600-a-replica-that-lags-overlooks-a-dispute.md) | A replica that lags overlooks a dispute |
 | [601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md) | Three copies outvote a peer that has stopped the group |
+| [602](bug-602-a-settled-difference-stops-a-group.md) | A difference that has long been settled stops a group |

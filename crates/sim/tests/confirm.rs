@@ -144,3 +144,19 @@ fn one_peer_that_has_stopped_the_group_prevents_the_last_resort() {
     assert_eq!(played.matches(": wrong at slot 2\n").count(), 3, "{played}");
     assert!(!played.contains("d reads x=2"), "{played}");
 }
+
+/// Bug 602. A replica executes a write wrongly and dies. The group stays busy, and a hundred slots later it needs the last resort.
+#[test]
+fn a_difference_that_has_long_been_settled_stops_no_group() {
+    let writes =
+        |values: Range<u32>| String::from_iter(values.map(|value| format!("send a y={value}; run 10; ")));
+    let played = play(&format!(
+        "cluster readers=none; write a x=1; run 1500; history_delay b 600000; misapply b; {}crash b; {}crash c; damage de 0; \
+         {}load writers=a rounds=40 every=400; run 20000; copies b; read a x; count group_stopped",
+        writes(100..126),
+        writes(200..301),
+        writes(301..321),
+    ));
+    assert!(played.contains("b: wrong at slot"), "{played}");
+    assert!(played.contains("a reads x=1") && played.contains("group_stopped: 0"), "{played}");
+}

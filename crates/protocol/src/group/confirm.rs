@@ -27,7 +27,7 @@ use crate::report::Event;
 use crate::rules::Rule;
 use crate::{
     Answer, Confirmed, Digest, Fork, GroupMessage, History, IfAlone, Instant, MAJORITY, NodeId, Notice,
-    Provenance, REGIONS, Record, RegionId, RegionSet, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
+    Provenance, REGIONS, Record, RegionId, ReplicaStatus, Slot, Stop, Testimony, Ticket, TxnId,
 };
 
 /// How many independent executions must agree.
@@ -50,8 +50,8 @@ pub(super) struct Confirmations {
     agreed: [Option<Testimony>; REGIONS],
     /// Testimony on a state that this replica has yet to reach.
     ahead: Vec<(RegionId, Testimony)>,
-    /// The peers whose last testimony has not matched this copy.
-    contradicting: RegionSet,
+    /// The slot of each peer's last testimony, if that has not matched this copy, and the slot has not been confirmed since.
+    contradicted: [Option<Slot>; REGIONS],
     /// The slot of each peer's last testimony, if it had then stopped the group.
     disputed: [Option<Slot>; REGIONS],
     /// Until when each peer's abstention holds.
@@ -99,6 +99,10 @@ impl Confirmations {
 
     pub fn is_lingering(&self) -> bool {
         self.lingers_until.is_some()
+    }
+
+    fn is_contradicted(&self) -> bool {
+        self.contradicted.iter().any(Option::is_some)
     }
 
     pub fn note_wanted(&mut self, now: Instant) {
@@ -188,7 +192,7 @@ impl Group {
             self.state.acceptor.confirmed = Confirmed::default();
         }
         let it = &mut self.confirmations;
-        (it.agreed, it.contradicting, it.lacks_witness_since, it.ask_at) = Default::default();
+        (it.agreed, it.contradicted, it.lacks_witness_since, it.ask_at) = Default::default();
         it.digests_before.clear();
         self.drop_held(cx);
     }
@@ -290,14 +294,14 @@ impl Group {
 
     fn compare(&mut self, cx: &mut Cx, region: RegionId, testimony: Testimony) {
         let Some(own) = self.digest_after(testimony.slot) else { return };
-        let contradicting = &mut self.confirmations.contradicting;
+        let contradicted = &mut self.confirmations.contradicted[region.index()];
         if own == testimony.digest {
-            *contradicting = contradicting.without(region);
+            *contradicted = None;
             let agreed = &mut self.confirmations.agreed[region.index()];
             *agreed = Some(agreed.filter(|it| it.slot > testimony.slot).unwrap_or(testimony));
             return;
         }
-        *contradicting = contradicting.with(region);
+        *contradicted = Some(testimony.slot);
         // The digests that are sent every second may have been lost in a restart.
         if self.confirmations.has_asked {
             cx.env.dispute(cx.replica, self.id);
@@ -317,8 +321,7 @@ impl Group {
             slots.sort_unstable();
             slots[REGIONS - count]
         };
-        let has_abstention =
-            it.abstains_until.iter().any(|&until| cx.now() < until) && it.contradicting == RegionSet::NONE;
+        let has_abstention = it.abstains_until.iter().any(|&until| cx.now() < until) && !it.is_contradicted();
         let held = reached(MAJORITY - usize::from(has_abstention), None);
         let mut slot = all().map(|it| it.confirmed).fold(reached(REGIONS, None), Slot::max);
         // Script: confirm/copies_confirm_nothing
@@ -354,7 +357,7 @@ impl Group {
         }
         // The replica that differed has not sent its history, or that would have stopped the group. Its word must not be
         // forgotten, and an operator must learn why clients wait. Script: confirm/a_contradicted_last_resort_stops_the_group
-        if it.contradicting != RegionSet::NONE {
+        if it.is_contradicted() {
             it.lacks_witness_since = None;
             let fork = Fork { agreed: confirmed, differed: self.applied() };
             return cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
@@ -380,6 +383,8 @@ impl Group {
         self.state.acceptor.confirmed = Confirmed { slot, digest };
         (self.confirmations.ask_at, self.confirmations.has_asked) = (cx.now() + ASK_AFTER, false);
         self.confirmations.lacks_witness_since = None;
+        // A peer that has differed from what is now confirmed has said nothing about later slots.
+        self.confirmations.contradicted.iter_mut().for_each(|it| _ = it.take_if(|it| *it <= slot));
         self.state.written = cx.env.writer.open();
         cx.env.writer.write_lazily(Record::AcceptorState(self.id, self.state.acceptor));
         if std::mem::take(&mut self.confirmations.is_to_be_shared)
