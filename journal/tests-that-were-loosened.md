@@ -55,6 +55,9 @@ An independent review checked the tests that later fixes had changed. Four had b
 
 The limit of 884 MiB in the test of bug 542 stays, although it began as 740. A sound node has reached 741 MiB, and one without the fix takes over 1,300.
 
+The audit of the cluster tests' load had come to wait up to 20 s while a node refused it with any limit of the class `commit`. Its reads are admitted as commits, which a node that is short of processor time must shed, so it was wrong to fail on that.
+But the limits `commit/bytes` and `commit/group_queue` would show a leak or a stuck group. It now waits only for `commit/quota` and `commit/queue`.
+
 ## An operator for a group whose only whole copy is wrong
 
 Seed 70465274 failed at `e152f0f` and at `10093f9` with "no catch-up". In it one replica executes slot 13 wrongly, and is outvoted. All logs are then trimmed, and all five copies are damaged.

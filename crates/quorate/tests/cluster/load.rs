@@ -120,9 +120,11 @@ impl Load {
 }
 
 /// Whether a call was turned away with the commits, which a node that is short of processor time must do.
+/// The other limits of commits would show memory that has leaked, or a group that is stuck.
 fn is_shed(refusal: &Status) -> bool {
     let says = |words| refusal.message().contains(words);
-    refusal.code() == Code::Unavailable && says("(limit: commit/") && says("This call did nothing")
+    let is_busy = says("(limit: commit/quota)") || says("(limit: commit/queue)");
+    refusal.code() == Code::Unavailable && is_busy && says("This call did nothing")
 }
 
 /// One region's use of one group.
