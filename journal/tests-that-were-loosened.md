@@ -66,3 +66,10 @@ They served no current read, and four of them reported the group as stopped. But
 
 The test was wrong, since it demanded a recovery that no disk could give. The operator now also comes if no readable copy that was executed rightly can reach the end of the log, from any log or vote.
 That is narrower than `f915c34`, whose operator came even when a right copy could have been rebuilt. The run still requires that the group is served afterwards.
+Seed 100657 failed at `10093f9` with the same words, and passes with this operator.
+
+## A replacement that a silenced node cannot hear of
+
+`quorate-check --secure` with seed 298510467 ended after 194 s at `10093f9`, because it could not inject a fault. It had silenced two nodes in order to replace both. The first order was carried out, and
+answered, as [documented](../docs/security.md), that the second node had not heard of the retirement. The check took every error of an order for a failure.
+It now goes on after exactly that answer, and only if every node that the answer names has been silenced in order to be replaced.

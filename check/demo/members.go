@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -159,8 +161,27 @@ func (s *Storms) haunt(m *member, after time.Duration) {
 func (s *Storms) order(verb string, arguments ...string) {
 	s.Faults[verb]++
 	s.note("cluster %s %v", verb, arguments)
-	s.fail(s.cluster(append([]string{verb, "--no-wait", "--at-once", pick(s.random, []string{"32", "256"})}, arguments...)...))
+	err := s.cluster(append([]string{verb, "--no-wait", "--at-once", pick(s.random, []string{"32", "256"})}, arguments...)...)
+	if isUnheardOnlyByTheSilenced(err, s.members) {
+		s.note("the order was taken, but: %v", err)
+	} else {
+		s.fail(err)
+	}
 	s.moving = true
+}
+
+var unheard = regexp.MustCompile(`is retired, but too many of its peers have not heard of that: ([^.]+)\. Give the order again`)
+
+// isUnheardOnlyByTheSilenced recognises a replacement that was carried out, and that could not be announced to nodes which
+// have themselves been silenced in order to be replaced. A secure cluster must report that.
+func isUnheardOnlyByTheSilenced(err error, members []*member) bool {
+	if err == nil {
+		return false
+	}
+	found := unheard.FindStringSubmatch(err.Error())
+	return found != nil && !slices.ContainsFunc(strings.Split(found[1], ", "), func(name string) bool {
+		return !slices.ContainsFunc(members, func(m *member) bool { return m.Name == name && m.replaced })
+	})
 }
 
 func (s *Storms) cluster(arguments ...string) error {

@@ -160,3 +160,15 @@ fn a_difference_that_has_long_been_settled_stops_no_group() {
     assert!(played.contains("b: wrong at slot"), "{played}");
     assert!(played.contains("a reads x=1") && played.contains("group_stopped: 0"), "{played}");
 }
+
+/// Bug 603. This is the script `confirm/a_contradicted_last_resort_stops_the_group`, with leases and with a read of another
+/// key in every millisecond. So a read arrives when the stop is due, and before the next tick.
+#[test]
+fn a_contradicted_last_resort_stops_no_group_in_the_step_that_answers_a_read() {
+    let played = play(&format!(
+        "cluster; write a x=1; run 1500; misapply a; isolate de; time_out; run 2000; history_delay bc 60000; send a x=2; \
+         run 200; crash bc; trim all 0; join all all; run 1500; {}run 5000; copies a",
+        "ask a y; run 1; ".repeat(3000),
+    ));
+    assert!(played.contains("a: wrong at slot 2, stopped"), "{played}");
+}

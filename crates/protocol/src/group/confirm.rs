@@ -334,7 +334,7 @@ impl Group {
 
     /// Three healthy regions must serve a group whatever the other two do, even if two of them have only taken the third's
     /// state. Script: confirm/one_execution_counts_when_no_second_is_in_reach
-    fn take_last_resort(&mut self, cx: &mut Cx) {
+    fn take_last_resort(&mut self, cx: &mut Cx, is_poll: bool) {
         let (it, confirmed) = (&self.confirmations, self.confirmed());
         let agreed =
             |region: RegionId| it.agreed[region.index()].map(|it| it.slot).filter(|&slot| slot > confirmed);
@@ -358,6 +358,10 @@ impl Group {
         // The replica that differed has not sent its history, or that would have stopped the group. Its word must not be
         // forgotten, and an operator must learn why clients wait. Script: confirm/a_contradicted_last_resort_stops_the_group
         if it.is_contradicted() {
+            // Any other input may have been answered already, and a ruling comes before the answers of its step.
+            if !is_poll {
+                return;
+            }
             it.lacks_witness_since = None;
             let fork = Fork { agreed: confirmed, differed: self.applied() };
             return cx.env.set_stop(self.id, Some(Stop::Undecided(fork)));
@@ -420,7 +424,7 @@ impl Group {
     }
 
     /// Gives the answers that may now be given, and asks for the testimony that the others lack.
-    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx) {
+    pub(super) fn advance_confirmations(&mut self, cx: &mut Cx, is_poll: bool) {
         let is_complete = self.confirmed() >= self.applied() && self.confirmations.ahead.is_empty();
         self.confirmations.lingers_until.take_if(|until| is_complete || *until <= cx.now());
         if !self.confirmations.has_clients() {
@@ -429,7 +433,7 @@ impl Group {
         if self.confirmations.has_asked && !self.is_stopped(cx) {
             // The wait for a last resort may outlast this client.
             self.confirmations.lingers_until = Some(cx.now() + PATIENCE);
-            self.take_last_resort(cx);
+            self.take_last_resort(cx, is_poll);
         }
         if self.is_stopped(cx) {
             return self.drop_held(cx);

@@ -374,7 +374,7 @@ impl Group {
             self.expire_txns(cx);
             self.expire_held(cx);
         }
-        self.advance_confirmations(cx);
+        self.advance_confirmations(cx, is_poll);
         let sources = self.repair_sources(cx);
         self.catch_up.repair_from(sources);
         self.release(cx);
