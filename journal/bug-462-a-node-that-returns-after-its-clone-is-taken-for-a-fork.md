@@ -9,14 +9,13 @@ It would have believed two regions that reported the moves, but only one was lef
 **The fix.** A folder keeps a random number for as long as the freshness counter proves it, so a node that has only changed its address is known to be no copy.
 And one region's report is enough if it tells of moves in three others.
 
-If all four peers have moved without their counters, nobody is left to report it. The node then goes by its operator: it believes the moves once it finds nodes of three regions at the new addresses
-under which its own `founders` list them. It reads that list again while it searches, so it needs no restart. That covers `quorate-check`, which can draw this case, and corrects every file.
+**What remains.** If all four peers have moved without their counters, nobody is left to report it. The node sees what it would see had it been off while snapshots of all five formed a cluster, whose copy of it has since stopped.
+If it joined that cluster, it would serve the snapshots' data to live clients. So it is refused until an operator empties its folder or replaces it, and the refusal says so. Peers that need all four others in order to recover from their reboots wait until then.
 
-**What remains.** Without such a list, the node sees what it would see had it been off while snapshots of all five formed a cluster, whose copy of it has since stopped.
-If it joined that cluster, it would serve the snapshots' data to live clients. So it is refused until its `founders` are corrected. Addresses in `seeds` are not enough, because they do not say who is meant to be there.
+**What was tried.** For a time the node believed the moves once it found nodes of three regions at the addresses that its own `founders` gave. It then also believed `founders` that named a real fork, which was
+[bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md). That is a wrong answer, and this bug is not, so the rule was removed.
 
-**The tests.** `a_node_returns_after_its_clone_although_all_the_others_have_new_addresses`, `a_node_returns_after_its_clone_although_three_others_have_new_machines` and
-`a_node_returns_after_its_clone_once_its_file_lists_the_new_machines_of_all_the_others`. What remains is
-`known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`.
+**The tests.** `a_node_returns_after_its_clone_although_all_the_others_have_new_addresses` and `a_node_returns_after_its_clone_although_three_others_have_new_machines`. What remains is
+`known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines`, and `a_node_that_is_taken_for_a_fork_after_its_clone_returns_with_an_empty_folder` shows the remedy.
 
-**The cost.** Some bytes in the handshake, and one small write at a start after a reboot. A node also believes `founders` that name a real fork ([bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md)).
+**The cost.** Some bytes in the handshake, and one small write at a start after a reboot.

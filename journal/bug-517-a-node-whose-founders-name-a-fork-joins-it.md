@@ -1,15 +1,18 @@
 # Bug 517: a node whose `founders` name a fork joins it
 
-**How it shows.** An independent review of bug 462 gave a live node the `founders` of a cluster of snapshots, while the node's peers and its own copy were off. It joined the snapshots and served their data.
+**How it showed.** An independent review of bug 462 gave a live node the `founders` of a cluster of snapshots, while the node's peers and its own copy were off. It joined the snapshots and served their data.
 Its peers then admitted it again. The fork's tables superseded their replicas, and the node never became ready.
 
-**The cause.** Since the fix of bug 462, a node believes the moves that its `founders` list. And its peers refused a misled node only if it told of moves in five regions, whereas this one tells of four.
+**The cause.** One part of the fix of [bug 462](bug-462-a-node-that-returns-after-its-clone-is-taken-for-a-fork.md) made a node believe the moves that its `founders` list. And its peers refused a misled node only if it told of moves in five regions, whereas this one told of four.
 
-**What is fixed.** A node that has not moved is refused if it tells of unknown moves in the four other regions, and its listener is connected to one of those members at its old place.
+**The fix.** That part is undone. The node sees the same in both bugs, so no rule can admit it in one and refuse it in the other, and staying out is the lesser harm.
+A node that has not moved is also refused if it tells of unknown moves in the four other regions, and its listener is connected to one of those members at its old place.
+A node that was never copied still follows a fork that its file names, which is [bug 514](bug-514-a-node-that-was-not-copied-follows-a-fork-while-it-is-alone.md).
 
-**What remains.** The node itself follows the fork, and a peer that is alone cannot refuse it. Both see just what they see in bug 462 once the operator has corrected the file. The alternative is to undo that fix.
-A node that had only been away would then stay out until it was emptied, although its operator had made no mistake. We kept the fix, because this bug needs an operator to write a fork's addresses into a live node's file.
+**The tests.** `a_node_keeps_out_a_fork_that_its_founders_name`, and `a_node_that_has_followed_a_fork_is_no_bridge_to_a_cluster_that_runs` for the peers.
 
-**The tests.** `a_node_whose_founders_named_a_fork_is_no_bridge_to_its_running_peers`. What remains is `known_issue_517_a_node_keeps_out_a_fork_that_its_founders_name`.
+**The cost.** Bug 462 is wider again. Correcting the file no longer brings such a node back, so its folder must be emptied and refilled, and rebooted peers may wait for that.
+By our reading of the code, the same goes for a disk that is rolled back past a move of its own while all its peers have moved. That was not run.
 
-**The cost.** None is known.
+`quorate-check` can draw bug 462, and relied on the rule. It now empties the folder in that case alone, and reports how often ([docs/guarantees.md](../docs/guarantees.md#the-check)).
+It will not make a third lost disk. So a run still fails if a clone displaces a node that was running, all four peers move with a reboot, and two of them lose their disks, all in one storm. That is outside assumption B.

@@ -159,6 +159,10 @@ mod tests {
         let misled = live.with_moves(0..5);
         assert!(live.refuses(id(1, 0), &misled, id(0, 1), &[id(2, 0)]));
         assert!(!live.refuses(id(1, 0), &misled, id(0, 1), &[]));
+
+        // A node that is alone in its region tells of no move there.
+        let live = View::new(1);
+        assert!(live.refuses(id(1, 0), &live.with_moves(1..5), id(0, 0), &[id(2, 0)]));
     }
 
     #[test]

@@ -308,7 +308,7 @@ impl Transport {
         purpose: Purpose,
     ) -> io::Result<Dialed> {
         let Greeted { opened, peer, verdict, your_arrival, round_trip } =
-            self.greet(socket, address, member, purpose.clone()).await?;
+            self.greet(socket, member, purpose.clone()).await?;
         self.note_verdict(&peer, verdict.as_ref(), your_arrival);
         verdict.map_or(Ok(()), Err).map_err(io::Error::other)?;
         self.admit_callee(&peer, &purpose, address, &opened.tripwire).await.map_err(io::Error::other)?;
@@ -328,7 +328,6 @@ impl Transport {
     async fn greet(
         &self,
         socket: TcpStream,
-        address: &str,
         member: Option<&Member>,
         purpose: Purpose,
     ) -> io::Result<Greeted> {
@@ -356,7 +355,7 @@ impl Transport {
             return Err(io::Error::other(format!("the node at that address is {}", peer.name)));
         }
         self.authenticate(&mut opened, &peer)?;
-        self.check_lineage(&peer, address, your_arrival).map_err(io::Error::other)?;
+        self.check_lineage(&peer, your_arrival).map_err(io::Error::other)?;
         Ok(Greeted { opened, peer, verdict, your_arrival, round_trip: sent.elapsed() })
     }
 

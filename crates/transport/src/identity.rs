@@ -122,8 +122,8 @@ pub enum Refusal {
     /// The two nodes belong to copies of one cluster, which have served apart from each other.
     #[error(
         "one of the two nodes runs on a copy of the cluster's disks, which has served apart from the other's. \
-         Stop the nodes whose data is not wanted, and empty their data folders. If the others have only moved \
-         while a node was away, list their new addresses under `founders` in that node's file"
+         Stop the nodes whose data is not wanted, and empty their data folders. It looks the same if the \
+         others have only moved while a copy stood in for one node. Then empty the folder of that node alone"
     )]
     Forked,
     /// One of the two nodes has an empty disk, and the purpose is only for members.

@@ -59,10 +59,6 @@ struct Peer {
     arrived: Option<Arrival>,
     /// The same, as the nodes of each region last reported it.
     reported: BTreeMap<RegionId, Arrival>,
-    /// The address that this node's own `founders` give for the member.
-    listed: Option<String>,
-    /// What has answered there under the member's name, unless this node knew it in a place that it has not come from.
-    found_as_listed: Option<Arrival>,
     /// The addresses that the process gave for itself.
     advertised: Vec<String>,
     /// The open connections to that process.
@@ -126,6 +122,7 @@ impl Peers {
     /// A node that was away while a member moved can mistake that member for a fork, and then never learns of
     /// the move by dialing. So it believes a move once the regions that report it make a majority with its own.
     /// If nodes of three regions have moved, only one region may be left to report it, and then that one is enough.
+    /// If none is left, the node stays out, whatever its file says: a fork would look just the same (bugs 462 and 517).
     pub fn hear_of_arrivals(&self, me: RegionId, witness: RegionId, arrivals: &Arrivals) {
         let mut peers = self.peers.lock();
         let is_reported = |id: NodeId| ![me, id.region].contains(&witness);
@@ -145,36 +142,9 @@ impl Peers {
         }
     }
 
-    /// Takes note of the addresses that this node's `founders` give now, and of all the `contacts` in its file.
-    pub fn set_listed(&self, listed: Addresses, contacts: BTreeSet<String>) {
+    /// Takes note of the addresses that this node's `seeds` and `founders` give now.
+    pub fn set_contacts(&self, contacts: BTreeSet<String>) {
         *self.contacts.lock() = contacts;
-        for (id, peer) in self.peers.lock().iter_mut() {
-            if peer.listed.as_ref() != listed.get(id) {
-                (peer.listed, peer.found_as_listed) = (listed.get(id).cloned(), None);
-            }
-        }
-    }
-
-    /// Notes that a member has answered at `address`.
-    ///
-    /// If all of a node's peers have moved while it was away, nobody is left to report that, and they look like a fork.
-    /// But its operator can say where the cluster is. So a node believes the moves once it has found members of a
-    /// majority of the regions at the new addresses under which its own `founders` list them.
-    pub(super) fn find_at(&self, address: &str, member: MemberInfo) {
-        let mut peers = self.peers.lock();
-        let Some(peer) = peers.get_mut(&member.id).filter(|peer| peer.listed.as_deref() == Some(address))
-        else {
-            return;
-        };
-        let has_moved = |known| member.arrival.is_move_from(known) && member.arrival.has_come_from(known);
-        if !peer.arrived.is_none_or(has_moved) || peer.is_connected() {
-            return;
-        }
-        peer.found_as_listed = Some(member.arrival);
-        let found = peers.iter().filter(|(_, peer)| peer.found_as_listed.is_some());
-        if found.map(|(id, _)| id.region).collect::<RegionSet>().count() >= MAJORITY {
-            peers.values_mut().for_each(|peer| peer.arrived = peer.found_as_listed.take().or(peer.arrived));
-        }
     }
 
     /// Takes note of where members are that this node has never dialed, so that it can tell their copies from them.
@@ -419,22 +389,5 @@ mod tests {
             peers.note_arrival(&caller, false);
             peers.track(&caller, &wire).unwrap();
         }
-    }
-
-    /// Bug 518. The node was killed before it had saved the places of two of its peers.
-    #[test]
-    fn listed_members_count_as_found_although_their_old_places_are_unknown() {
-        let map = cluster(1, 1);
-        let others = Vec::from_iter(map.members().skip(1).map(|it| it.id));
-        let (old, new) = (Arrival::default(), Arrival::default().at(1, 1));
-        let known = others[..2].iter().map(|&id| (id, old)).collect();
-        let peers = Peers::new(Directory::new(map), (Addresses::new(), known));
-        others.iter().for_each(|&id| peers.miss(id));
-        let listed: Addresses = others.iter().map(|&id| (id, format!("{id:?}"))).collect();
-        peers.set_listed(listed.clone(), BTreeSet::new());
-        for (&id, address) in &listed {
-            peers.find_at(address, MemberInfo { cluster: 0, id, arrival: new });
-        }
-        assert_eq!(peers.arrival(others[0]), Some(new));
     }
 }

@@ -99,10 +99,7 @@ impl Membership {
             map.members().filter(|it| it.id != self.node.id && !map.is_retired(it.id) && !is_missing(it));
         let present = present.choose_multiple(&mut rand::rng(), MEMBERS_ASKED);
         let config = self.node.config.with_present_contacts().await;
-        let listed =
-            config.cluster.founders.iter().filter_map(|it| Some((map.named(&it.name)?.id, &it.address)));
-        let contacts = config.contacts().into_iter().map(|(address, _)| address).collect();
-        self.node.peers.set_listed(listed.map(|(id, address)| (id, address.clone())).collect(), contacts);
+        self.node.peers.set_contacts(config.contacts().into_iter().map(|(address, _)| address).collect());
         let mut sources = config.contacts().into_iter().choose_multiple(&mut rand::rng(), CONTACTS_ASKED);
         sources.extend(
             present.into_iter().map(|member| (self.node.peers.address(member), Some(member.id.region))),

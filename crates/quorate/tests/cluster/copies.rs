@@ -1,5 +1,7 @@
 //! Copies of nodes, old disks and vouching: the guards against an operator's slips.
 
+use std::time::Duration;
+
 use nix::sys::signal::Signal;
 
 use crate::identity::{snapshots, stand_in};
@@ -47,6 +49,12 @@ async fn ends_up_saying(node: &Machine, words: &str) -> bool {
     };
     eventually(&format!("{} is ready, or says {words:?}", node.name), is_settled).await;
     says
+}
+
+/// Whether the node is refused as a fork, and still is after it has searched for its peers several times more.
+async fn stays_out(node: &Machine) -> bool {
+    ends_up_saying(node, FORKED).await
+        && tokio::time::timeout(Duration::from_secs(10), node.becomes_ready()).await.is_err()
 }
 
 async fn salvage(node: &Machine) {
@@ -382,9 +390,6 @@ async fn return_after_a_clone_and_moves(moved: usize, are_rebooted: bool) -> Vec
         mark(node, 2).await;
     }
     clone.kill().await;
-    // As seeds, the new addresses do not say that the members are meant to be there.
-    nodes[0].seeds = nodes[1..].iter().map(Machine::peer).collect();
-    nodes[0].founders.clear();
     nodes[0].start();
     nodes
 }
@@ -405,13 +410,13 @@ async fn a_node_returns_after_its_clone_although_three_others_have_new_machines(
     assert!(nodes[0].count(1).await >= 2);
 }
 
-/// Bug 462. The file is corrected while the node runs.
+/// Bug 462. This is what its refusal tells the operator to do.
 #[tokio::test]
-async fn a_node_returns_after_its_clone_once_its_file_lists_the_new_machines_of_all_the_others() {
+async fn a_node_that_is_taken_for_a_fork_after_its_clone_returns_with_an_empty_folder() {
     let mut nodes = return_after_a_clone_and_moves(4, true).await;
-    nodes[0].complains(FORKED).await;
-    list_as_founders(&mut nodes);
-    nodes[0].write_config();
+    nodes[0].complains("empty the folder of that node alone").await;
+    nodes[0].wipe().await;
+    nodes[0].start();
     all_become_ready(&nodes).await;
     assert!(nodes[0].count(1).await >= 2);
 }
@@ -439,7 +444,7 @@ async fn a_node_that_stands_by_finds_the_others_once_its_file_has_their_new_addr
 #[should_panic(expected = "known issue 462:")]
 async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_have_new_machines() {
     let nodes = return_after_a_clone_and_moves(4, true).await;
-    assert!(!ends_up_saying(&nodes[0], FORKED).await, "known issue 462: it is taken for a fork");
+    assert!(!stays_out(&nodes[0]).await, "known issue 462: it is taken for a fork");
 }
 
 /// Moves three nodes that are stopped, and writes at their new machines. Returns the old ones.
@@ -744,41 +749,22 @@ async fn known_issue_576_uncopied_nodes_of_three_regions_keep_a_fork_out() {
     assert!(is_refused, "known issue 576: it takes the copy for the member");
 }
 
-/// The first node is given the `founders` of a fork while its peers are off. Returns the tally that it then reads.
-async fn follow_a_forks_founders(nodes: &mut [Machine]) -> i64 {
-    let mut copies = live_nodes_and_a_fork(nodes, &[]).await;
-    kill(nodes).await;
+/// Bug 517. The first node is given the `founders` of a fork while its peers and its own copy are off.
+#[tokio::test]
+async fn a_node_keeps_out_a_fork_that_its_founders_name() {
+    let mut nodes = cluster().await;
+    let mut copies = live_nodes_and_a_fork(&mut nodes, &[]).await;
+    kill(&mut nodes).await;
     start(&mut copies[1..]);
+    all_become_ready(&copies[1..]).await;
     nodes[0].founders.splice(1.., copies[0].founders[1..].to_vec());
     nodes[0].start();
-    nodes[0].becomes_ready().await;
-    eventually("it has called all four", async || nodes[0].order("verify").await.is_ok()).await;
-    mark(&nodes[0], 8).await;
-    nodes[0].count(1).await
-}
+    assert!(stays_out(&nodes[0]).await, "it has joined the fork");
+    assert!(nodes[0].client().count(1).await.is_err(), "it answers a current read");
 
-/// Bug 517.
-#[tokio::test]
-async fn a_node_whose_founders_named_a_fork_is_no_bridge_to_its_running_peers() {
-    let mut nodes = cluster().await;
-    follow_a_forks_founders(&mut nodes).await;
-    nodes[0].kill().await;
+    kill(&mut copies).await;
     start(&mut nodes[1..]);
-    all_become_ready(&nodes[1..]).await;
-    list_as_founders(&mut nodes);
-    nodes[0].start();
-    let is_refused = ends_up_saying(&nodes[0], FORKED).await;
-    for node in &nodes[1..] {
-        assert_eq!(node.count(1).await, 1, "{} has the fork's history", node.name);
-    }
-    assert!(is_refused);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue 517:")]
-async fn known_issue_517_a_node_keeps_out_a_fork_that_its_founders_name() {
-    let count = follow_a_forks_founders(&mut cluster().await).await;
-    assert_eq!(count, 1, "known issue 517: it serves the fork's data");
+    no_data_has_crossed(&nodes).await;
 }
 
 /// Bug 253. One original has just been wiped, and the other has just moved.

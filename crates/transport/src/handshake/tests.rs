@@ -64,8 +64,7 @@ impl Server {
 
     async fn admits(&mut self, caller: &Transport) -> bool {
         let socket = TcpStream::connect(&self.member.address).await.unwrap();
-        let connected =
-            caller.greet(socket, &self.member.address, Some(&self.member), Purpose::Probe).await.is_ok();
+        let connected = caller.greet(socket, Some(&self.member), Purpose::Probe).await.is_ok();
         if connected {
             assert_eq!(self.admitted.recv().await.as_ref(), Some(&caller.me.name));
         }

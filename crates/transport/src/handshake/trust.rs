@@ -15,8 +15,7 @@ impl Transport {
     /// Calls whichever member has that address, for [`Purpose::Locate`]. It looks first at who answers
     /// there: a node must not introduce itself to a copy of a member, which might take it for one of its own.
     pub async fn locate(self: &Arc<Self>, address: &str, region: Option<RegionId>) -> io::Result<Dialed> {
-        let probe =
-            async { self.greet(self.connect(address, region).await?, address, None, Purpose::Probe).await };
+        let probe = async { self.greet(self.connect(address, region).await?, None, Purpose::Probe).await };
         let Greeted { peer, opened, .. } = tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await??;
         self.admit_callee(&peer, &Purpose::Locate, address, &opened.tripwire)
             .await
@@ -28,7 +27,7 @@ impl Transport {
     pub async fn check_sole(&self, member: &Member, address: &str, process: u64) -> Result<(), Refusal> {
         let probe = async {
             let socket = self.connect(address, Some(member.id.region)).await?;
-            self.greet(socket, address, Some(member), Purpose::Probe).await
+            self.greet(socket, Some(member), Purpose::Probe).await
         };
         match tokio::time::timeout(HANDSHAKE_TIMEOUT, probe).await {
             Ok(Ok(Greeted { peer, verdict: None, .. }))
@@ -50,16 +49,12 @@ impl Transport {
     pub(super) fn check_lineage(
         &self,
         callee: &Identity,
-        address: &str,
         ours_as_known: Option<Arrival>,
     ) -> Result<(), Refusal> {
         let (Some(peers), Some(ours), Some(theirs)) = (&self.peers, self.me.membership, callee.membership)
         else {
             return Ok(());
         };
-        if theirs.cluster == ours.cluster {
-            peers.find_at(address, theirs);
-        }
         let has_forked = ours_as_known.zip(peers.arrival(theirs.id)).is_some_and(|(us, them)| {
             let (we, they) = (ours.arrival, theirs.arrival);
             let have_moved = we.has_come_from(us) && they.has_come_from(them);
