@@ -71,5 +71,5 @@ Seed 100657 failed at `10093f9` with the same words, and passes with this operat
 ## A replacement that a silenced node cannot hear of
 
 `quorate-check --secure` with seed 298510467 ended after 194 s at `10093f9`, because it could not inject a fault. It had silenced two nodes in order to replace both. The first order was carried out, and
-answered, as [documented](../docs/security.md), that the second node had not heard of the retirement. The check took every error of an order for a failure.
+answered, as [the changelog](../CHANGELOG.md) says it must, that the second node had not heard of the retirement. The check took every error of an order for a failure.
 It now goes on after exactly that answer, and only if every node that the answer names has been silenced in order to be replaced.
