@@ -6,6 +6,7 @@ A token that was made on one side got `UNAUTHENTICATED` on the other, for as lon
 **The cause.** A majority of any one shard confirms a node's list. A secret was shown once a majority of any one shard had stored its token, and the two shards need have no node in common.
 
 **The fix.** The secret is shown only if a majority of every shard has stored the token. Every later comparison then meets it.
+That left [bug 620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md).
 
 **The test** is `nodes_that_are_cut_off_with_a_shard_of_their_own_do_not_call_a_new_token_unknown`. It gets 401 without the fix.
 

@@ -127,10 +127,9 @@ async fn create(caller: Caller, Json(NewToken { name, grant }): Json<NewToken>) 
     let spread = spread.await?;
     // Whoever revokes the maker must be able to find this token, so one that no majority knows is never usable.
     // Any shard's majority can confirm a list, and the nodes of one that lacks the token would call it unknown.
-    let map = pass.keeper.node.map();
-    if !map.shards().all(|shard| spread.has_reached(&map, shard)) {
+    if !spread.lets_a_secret_be_shown(&pass.keeper.node.map()) {
         let why = format!(
-            "the majority of some shard was out of reach while token {} was being made, so its secret was discarded. \
+            "the majority of some shard was out of reach or recovering while token {} was being made, so its secret was discarded. \
              It may be listed, but nobody can use it. Make another when every shard has a majority",
             hash.id()
         );

@@ -116,20 +116,25 @@ impl Spread {
     /// A node that has not recovered may be standing in for another disk, which can return without anybody knowing that
     /// it was displaced. So the majority must be in good standing, or else all regions must have the change.
     pub(crate) fn has_reached_majorities(&self, map: &ClusterMap) -> bool {
+        map.shards()
+            .all(|shard| self.has_good_majority(map, shard) || self.regions(map, shard).count() == REGIONS)
+    }
+
+    /// The same for a new token, except that it need not reach a retired node. A shard that waits for a salvage may
+    /// keep one, and its operator may need a token.
+    pub(crate) fn lets_a_secret_be_shown(&self, map: &ClusterMap) -> bool {
         map.shards().all(|shard| {
-            let is_good = |region: &RegionId| {
-                self.good_shards
-                    .get(&map.holders(shard)[region.index()])
-                    .is_some_and(|it| it.contains(&shard))
-            };
-            self.regions(map, shard).filter(is_good).count() >= MAJORITY
-                || self.regions(map, shard).count() == REGIONS
+            let mut nodes = RegionId::ALL.into_iter().flat_map(|region| map.occupants(shard, region));
+            let have_all = nodes.all(|node| map.is_retired(node) || self.entered_at.contains(&node));
+            self.has_good_majority(map, shard) || (have_all && self.regions(map, shard).count() >= MAJORITY)
         })
     }
 
-    /// Whether a majority of the shard's nodes has the change.
-    pub(crate) fn has_reached(&self, map: &ClusterMap, shard: Shard) -> bool {
-        self.regions(map, shard).count() >= MAJORITY
+    fn has_good_majority(&self, map: &ClusterMap, shard: Shard) -> bool {
+        let is_good = |region: &RegionId| {
+            self.good_shards.get(&map.holders(shard)[region.index()]).is_some_and(|it| it.contains(&shard))
+        };
+        self.regions(map, shard).filter(is_good).count() >= MAJORITY
     }
 
     /// The regions in which the shard's node has the change. A replica that is changing hands counts only if both

@@ -550,6 +550,19 @@ async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {
     assert_eq!(post(secure, 4, &secure.token(ADMIN), "/admin/tokens", NEW_ADMIN), 503);
 }
 
+/// Makes a token. One whose secret was never shown has no client that could be turned away.
+async fn token_unless_discarded(secure: &Secure) -> Option<String> {
+    let made = OnceCell::new();
+    until(|| {
+        let output = secure.running.try_command(&format!("token create {ADMIN}"));
+        let is_discarded = String::from_utf8_lossy(&output.stderr).contains("its secret was discarded");
+        (output.status.success() || is_discarded) && made.set(output).is_ok()
+    })
+    .await;
+    let output = made.get().filter(|output| output.status.success())?;
+    Some(str::from_utf8(&output.stdout).unwrap().trim().to_owned())
+}
+
 /// Bug 574. Each half of the nodes holds one shard, and so confirms its own lists. The halves never run together, which
 /// to them is the same as a partition through every region.
 #[tokio::test(flavor = "multi_thread")]
@@ -565,15 +578,7 @@ async fn nodes_that_are_cut_off_with_a_shard_of_their_own_do_not_call_a_new_toke
     for &node in &far {
         inject(secure, Fault::Kill { node: nodes[node].name.clone() }).await;
     }
-    let made = OnceCell::new();
-    until(|| {
-        let output = secure.running.try_command(&format!("token create {ADMIN}"));
-        let is_discarded = String::from_utf8_lossy(&output.stderr).contains("its secret was discarded");
-        (output.status.success() || is_discarded) && made.set(output).is_ok()
-    })
-    .await;
-    // A token whose secret was never shown has no client that could be turned away.
-    let Some(output) = made.get().filter(|output| output.status.success()) else { return };
+    let Some(token) = token_unless_discarded(secure).await else { return };
 
     for &node in &near {
         inject(secure, Fault::Kill { node: nodes[node].name.clone() }).await;
@@ -583,8 +588,48 @@ async fn nodes_that_are_cut_off_with_a_shard_of_their_own_do_not_call_a_new_toke
     }
     let root = &root_token(secure);
     until(|| try_post(secure, far[0], root, "/admin/cluster", b"") == Some(400)).await;
-    let token = str::from_utf8(&output.stdout).unwrap().trim();
-    assert_ne!(post(secure, far[0], token, "/admin/cluster", b""), 401);
+    assert_ne!(post(secure, far[0], &token, "/admin/cluster", b""), 401);
+}
+
+/// Bug 620. In one shard, the third node that stores the token is a copy that has not recovered. The original then
+/// returns, and makes a majority with the two that have missed the token.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_has_not_recovered_makes_no_majority_for_a_new_token() {
+    let secure = &Secure::start_with(|it| {
+        (it.shards, it.partitions, it.nodes_per_region) = (Some(2), Some(1), Some(2))
+    })
+    .await;
+    let (nodes, root) = (&secure.running.nodes, &root_token(secure));
+    let log: GroupLog = serde_json::from_str(&secure.running.command("log --json Counter/a")).unwrap();
+    let (near, far): (Vec<_>, Vec<_>) =
+        (0..nodes.len()).partition(|&node| log.replicas.iter().any(|it| it.node == nodes[node].name));
+    let kill = |node: usize| inject(secure, Fault::Kill { node: nodes[node].name.clone() });
+    let takes_orders = |node: usize| try_post(secure, node, root, "/admin/cluster", b"") == Some(400);
+    for &node in &far[2..] {
+        until(|| takes_orders(node)).await;
+        kill(node).await;
+    }
+    let copied = &nodes[far[2]];
+    let original = copied.data.with_extension("original");
+    assert!(Command::new("cp").arg("-a").args([&copied.data, &original]).status().unwrap().success());
+    let counter = lose_counter(copied);
+    start_serving(secure, copied).await;
+    for &node in &far[..3] {
+        until(|| takes_orders(node)).await;
+    }
+    let Some(token) = token_unless_discarded(secure).await else { return };
+
+    for &node in near.iter().chain(&far[..3]) {
+        kill(node).await;
+    }
+    std::fs::remove_dir_all(&copied.data).unwrap();
+    std::fs::rename(original, &copied.data).unwrap();
+    counter.into_iter().for_each(|(path, content)| std::fs::write(path, content).unwrap());
+    for &node in &far[2..] {
+        start_serving(secure, &nodes[node]).await;
+    }
+    until(|| takes_orders(far[3])).await;
+    assert_ne!(post(secure, far[3], &token, "/admin/cluster", b""), 401);
 }
 
 /// Bug 575. The nodes that confirmed the last one's list have forgotten that they did.
