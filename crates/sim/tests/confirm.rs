@@ -172,3 +172,17 @@ fn a_contradicted_last_resort_stops_no_group_in_the_step_that_answers_a_read() {
     ));
     assert!(played.contains("a: wrong at slot 2, stopped"), "{played}");
 }
+
+/// Bug 621. As in bug 601, but the replica that has stopped the group then misses a write, and cannot fetch it.
+#[test]
+fn a_peer_that_abstains_still_tells_that_it_has_stopped_the_group() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
+         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
+         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; cut a cde; time_out; send d y=3; run 700; trim all 0; \
+         join acde acde; clog cde a; run 8000; copies acde; read d x",
+    );
+    assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
+    assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
+    assert!(!played.contains("d reads x=2"), "{played}");
+}

@@ -229,9 +229,14 @@ impl Group {
         }
         // Script: confirm/two_executions_are_enough_while_a_third_copy_is_repaired
         let is_out = self.catch_up.is_transferring() || self.catch_up.is_stranded();
-        match self.testimony_for_peers(cx) {
-            Some(own) if own.slot >= slot || !is_out => cx.tell(peer, self.id, GroupMessage::Testimony(own)),
-            _ => cx.tell(peer, self.id, GroupMessage::Abstain),
+        let own = self.testimony_for_peers(cx);
+        let abstains = own.is_none_or(|it| it.slot < slot && is_out);
+        // An abstention alone would hide that this replica has stopped the group.
+        if let Some(own) = own.filter(|it| !abstains || it.is_disputed) {
+            cx.tell(peer, self.id, GroupMessage::Testimony(own));
+        }
+        if abstains {
+            cx.tell(peer, self.id, GroupMessage::Abstain);
         }
     }
 
