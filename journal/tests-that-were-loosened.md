@@ -73,3 +73,9 @@ Seed 100657 failed at `10093f9` with the same words, and passes with this operat
 `quorate-check --secure` with seed 298510467 ended after 194 s at `10093f9`, because it could not inject a fault. It had silenced two nodes in order to replace both. The first order was carried out, and
 answered, as [the changelog](../CHANGELOG.md) says it must, that the second node had not heard of the retirement. The check took every error of an order for a failure.
 It now goes on after exactly that answer, and only if every node that the answer names has been silenced in order to be replaced.
+
+## An operator for a node that is taken for a fork
+
+Since the fix of [bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md), the check empties such a node. At first it did so if three other regions had moved at any time in the run, which soon holds in every long run.
+It would then have excused any false refusal of a node that had been cloned. An independent review narrowed that to the moves which the node can have missed.
+It still asks for three regions where known issue 462 has four, and not for reboots. The cases between are left to the two tests of that bug's fix.

@@ -52,7 +52,8 @@ func (s *Storms) changeAddresses(addresses map[*member]string) {
 	for m, address := range addresses {
 		s.note("move %s from %s to %s", m.Name, m.address, address)
 		pairs = append(pairs, strconv.Quote(m.address), strconv.Quote(address))
-		m.address, m.moved = address, true
+		m.address = address
+		s.noteMove(m)
 		kills.Go(func() { s.inject("kill", m.Name) })
 	}
 	kills.Wait()

@@ -32,8 +32,8 @@ type member struct {
 	cloned bool
 	// displaced means that a peer has taken a clone for it since the cluster was last calm, although it may have run all the while.
 	displaced atomic.Bool
-	// moved means that it has had another address in this run.
-	moved bool
+	// missedMoves are the other regions in which a node has moved without its disk, or the older copy of that, being sure to know.
+	missedMoves []string
 	// refusedSince is when it began to say that it is taken for a fork. It is zero if it does not say so.
 	refusedSince time.Time
 	// cloneEndpoint is where its clones take clients.

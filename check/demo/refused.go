@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"slices"
 	"strings"
 	"time"
 )
@@ -18,12 +19,12 @@ const (
 // the only help that the check ever gives a node. It is called after a heal, and extends no deadline.
 //
 // A node is emptied only if a clone may have stood in for it in this storm, nodes of three other
-// regions have moved, it says that it is taken for a fork, and the cluster can afford to lose its disk.
+// regions may have moved unknown to it, it says that it is taken for a fork, and the cluster can afford to lose its disk.
 func (s *Storms) emptyRefusedNodes() {
 	var refused, emptied []*member
 	isFinal := false
 	for _, m := range s.members {
-		if !m.cloned && !m.displaced.Load() || m.replaced || s.regionsMovedBeside(m) < 3 {
+		if !m.cloned && !m.displaced.Load() || m.replaced || len(m.missedMoves) < 3 {
 			continue
 		}
 		if err := m.ready(); err == nil || !strings.Contains(err.Error(), takenForAFork) {
@@ -62,13 +63,22 @@ func (s *Storms) emptyRefusedNodes() {
 	}
 }
 
-// regionsMovedBeside counts the other regions in which a node has changed its address.
-func (s *Storms) regionsMovedBeside(m *member) int {
-	regions := map[string]bool{}
-	for _, other := range s.members {
-		if other.moved && other.Region != m.Region {
-			regions[other.Region] = true
+// noteMove records that the nodes of other regions may miss this node's change of address.
+func (s *Storms) noteMove(moved *member) {
+	for _, m := range s.members {
+		if m.Region != moved.Region && !slices.Contains(m.missedMoves, moved.Region) {
+			m.missedMoves = append(m.missedMoves, moved.Region)
 		}
 	}
-	return len(regions)
+}
+
+// forgetExcuses is called when the cluster is calm. Every node has then met its peers, but its older folder has not.
+func (s *Storms) forgetExcuses() {
+	for _, m := range s.members {
+		m.displaced.Store(false)
+		m.refusedSince = time.Time{}
+		if !m.copied {
+			m.missedMoves = nil
+		}
+	}
 }

@@ -186,10 +186,7 @@ func (s *Storms) Calm() error {
 	if err := s.awaitReady(); err != nil {
 		return err
 	}
-	for _, m := range s.members {
-		m.displaced.Store(false)
-		m.refusedSince = time.Time{}
-	}
+	s.forgetExcuses()
 	return errors.Join(s.reconcileTokens(), s.checkStamps())
 }
 
