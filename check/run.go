@@ -128,9 +128,6 @@ func (r run) examineDemo(ctx context.Context) error {
 	}
 	fmt.Printf("%d faults: %s\n", total, strings.TrimPrefix(fmt.Sprint(storms.Faults), "map"))
 	fmt.Println(&storms.Effects)
-	if storms.Emptied > 0 {
-		fmt.Printf("KNOWN ISSUE 462: %d times, a node was taken for a fork after its clone, and its folder had to be emptied\n", storms.Emptied)
-	}
 	return err
 }
 

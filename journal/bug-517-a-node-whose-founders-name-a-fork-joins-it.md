@@ -12,9 +12,7 @@ A node that was never copied still follows a fork that its file names, which is 
 **The tests.** `a_node_keeps_out_a_fork_that_its_founders_name`, and `a_node_that_has_followed_a_fork_is_no_bridge_to_a_cluster_that_runs` for the peers.
 
 **The cost.** Bug 462 is wider again. Correcting the file no longer brings such a node back, so its folder must be emptied and refilled, and rebooted peers may wait for that.
-By our reading of the code, the same goes for a disk that is rolled back past a move of its own while all its peers have moved. That was not run.
+The same goes for a disk that is rolled back past a move of its own while its peers have moved, which is known issue 610.
 
-`quorate-check` can draw bug 462, and relied on the rule. It now empties the folder in that case alone, and reports how often ([docs/guarantees.md](../docs/guarantees.md#the-check)).
-It will not make a third lost disk. So a run still fails if a clone displaces a node that was running, all four peers move with a reboot, and two of them lose their disks, all in one storm. That is outside assumption B.
-
-Twelve storms that were aimed at bug 462, with one or two clones, made the check empty 14 folders, and all three runs passed. Sixteen runs with random clones and moves, of 30 minutes together, passed and never drew the case.
+`quorate-check` can draw bug 462, and relied on the rule. A run that draws it now fails, as it should. Sixteen runs with random clones and moves, of 30 minutes together, passed and never drew the case.
+In twelve storms that were aimed at it, emptying the folder brought back all 14 nodes that had been refused.

@@ -76,6 +76,5 @@ It now goes on after exactly that answer, and only if every node that the answer
 
 ## An operator for a node that is taken for a fork
 
-Since the fix of [bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md), the check empties such a node. At first it did so if three other regions had moved at any time in the run, which soon holds in every long run.
-It would then have excused any false refusal of a node that had been cloned. An independent review narrowed that to the moves which the node can have missed.
-It still asks for three regions where known issue 462 has four, and not for reboots. The cases between are left to the two tests of that bug's fix.
+With the fix of [bug 517](bug-517-a-node-whose-founders-name-a-fork-joins-it.md), the check came to empty the folder of such a node, and to pass with a notice. An independent review found that this could excuse other false refusals too.
+It has been removed, because a node that stays out breaks a promise even if the bug is known.

@@ -53,7 +53,6 @@ func (s *Storms) changeAddresses(addresses map[*member]string) {
 		s.note("move %s from %s to %s", m.Name, m.address, address)
 		pairs = append(pairs, strconv.Quote(m.address), strconv.Quote(address))
 		m.address = address
-		s.noteMove(m)
 		kills.Go(func() { s.inject("kill", m.Name) })
 	}
 	kills.Wait()

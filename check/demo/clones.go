@@ -1,7 +1,6 @@
 package demo
 
 import (
-	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,14 +20,14 @@ func (s *Storms) clone() bool {
 		original := nodes[0]
 		original.lost, original.cloned = true, true
 		copied := s.copyMachine(original)
-		s.episodes.Go(func() { s.runClone(original, copied, lasts) })
+		s.episodes.Go(func() { s.runClone(copied, lasts) })
 		s.waylay(nodes[:1], 0, s.pause, s.crash, s.reboot)
 		return true
 	}
 	nodes := slices.DeleteFunc(s.someNodes(), func(m *member) bool { return m.cloned })
 	for _, original := range nodes {
 		copied := s.copyMachine(original)
-		s.episode(original, lasts, func(m *member, lasts time.Duration) { s.runClone(m, copied, lasts) })
+		s.episode(original, lasts, func(_ *member, lasts time.Duration) { s.runClone(copied, lasts) })
 	}
 	return len(nodes) > 0
 }
@@ -59,13 +58,12 @@ func (s *Storms) copyMachine(original *member) Node {
 }
 
 // runClone does not mind if the clone is refused and exits. Its log is kept.
-func (s *Storms) runClone(original *member, clone Node, lasts time.Duration) {
+func (s *Storms) runClone(clone Node, lasts time.Duration) {
 	log, err := os.OpenFile(filepath.Join(filepath.Dir(clone.Data), "node.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if s.fail(err); err != nil {
 		return
 	}
 	defer log.Close()
-	earlier := len(clone.log())
 	process := exec.Command(s.demo.binary, "node", "--config", clone.Config)
 	process.Stdout, process.Stderr = log, log
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
@@ -77,9 +75,6 @@ func (s *Storms) runClone(original *member, clone Node, lasts time.Duration) {
 	s.visit(clone, lasts)
 	_ = process.Process.Kill() // Fails only if it has gone already.
 	s.note("stop %s: %v", clone.Name, process.Wait())
-	if bytes.Contains(clone.log()[earlier:], []byte("link up")) {
-		original.displaced.Store(true)
-	}
 	s.fail(os.RemoveAll(clone.Data))
 }
 

@@ -225,15 +225,11 @@ func (n Node) send(method, path string, protobuf []byte) (string, error) {
 }
 
 // awaitReady reports a broken promise if the node is not ready by the deadline.
-func (n Node) awaitReady(deadline time.Time) error { return n.awaitReadyWhile(deadline, func() {}) }
-
-// awaitReadyWhile also calls tend between its questions.
-func (n Node) awaitReadyWhile(deadline time.Time, tend func()) error {
+func (n Node) awaitReady(deadline time.Time) error {
 	for err := n.ready(); err != nil; err = n.ready() {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("BROKEN: nodes recover by themselves\n%s is not ready, %s after a heal: %w", n.Name, recoveryLimit, err)
 		}
-		tend()
 		time.Sleep(100 * time.Millisecond)
 	}
 	return nil

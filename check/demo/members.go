@@ -30,12 +30,6 @@ type member struct {
 	damageReports int
 	// cloned means that a clone has run in this storm, and may have stood in for it.
 	cloned bool
-	// displaced means that a peer has taken a clone for it since the cluster was last calm, although it may have run all the while.
-	displaced atomic.Bool
-	// missedMoves are the other regions in which a node has moved without its disk, or the older copy of that, being sure to know.
-	missedMoves []string
-	// refusedSince is when it began to say that it is taken for a fork. It is zero if it does not say so.
-	refusedSince time.Time
 	// cloneEndpoint is where its clones take clients.
 	cloneEndpoint string
 	// workers is the number that its configuration names, which its next start will use.

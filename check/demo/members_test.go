@@ -23,18 +23,3 @@ func TestAnOrderMayGoUnheardOnlyByNodesThatAreBeingReplaced(t *testing.T) {
 		}
 	}
 }
-
-func TestMovesBeforeACalmExcuseOnlyANodeThatHasAnOlderFolder(t *testing.T) {
-	current, copied, mover := &member{}, &member{copied: true}, &member{}
-	current.Region, copied.Region, mover.Region = "us-east", "us-west", "eu-west"
-	s := &Storms{members: []*member{current, copied, mover}}
-	s.noteMove(mover)
-	s.noteMove(mover)
-	if len(current.missedMoves) != 1 || len(mover.missedMoves) != 0 {
-		t.Errorf("before the calm: %v and %v", current.missedMoves, mover.missedMoves)
-	}
-	s.forgetExcuses()
-	if len(current.missedMoves) != 0 || len(copied.missedMoves) != 1 {
-		t.Errorf("after the calm: %v and %v", current.missedMoves, copied.missedMoves)
-	}
-}

@@ -64,8 +64,6 @@ type Storms struct {
 	Faults map[string]int
 	// Effects counts how often the faults of disks reached the store.
 	Effects Effects
-	// Emptied counts the folders that were emptied because of known issue 462.
-	Emptied int
 	// partitions is the most workers that a node is given. It is zero if their number is left alone.
 	partitions int
 
@@ -163,15 +161,7 @@ func (s *Storms) Calm() error {
 	s.inject("heal")
 	s.correctClocks()
 	close(s.calmed)
-	// An episode may be waiting for a node to recover, and that node for one that is refused.
-	undone := make(chan struct{})
-	go func() {
-		s.episodes.Wait()
-		close(undone)
-	}()
-	for sleep(100*time.Millisecond, undone) {
-		s.emptyRefusedNodes()
-	}
+	s.episodes.Wait()
 	s.calmed = make(chan struct{})
 	if err := s.err(); err != nil {
 		return err
@@ -186,7 +176,6 @@ func (s *Storms) Calm() error {
 	if err := s.awaitReady(); err != nil {
 		return err
 	}
-	s.forgetExcuses()
 	return errors.Join(s.reconcileTokens(), s.checkStamps())
 }
 
@@ -207,7 +196,7 @@ func (s *Storms) awaitReady() error {
 		if m.replaced {
 			continue
 		}
-		if err := m.awaitReadyWhile(deadline, s.emptyRefusedNodes); err != nil {
+		if err := m.awaitReady(deadline); err != nil {
 			return err
 		}
 		m.lost, m.cloned = false, false
