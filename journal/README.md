@@ -367,3 +367,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [603](bug-603-a-last-resort-stops-a-group-as-it-answers-a-read.md) | A last resort stops a group in the step that answers a read |
 | [620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md) | A copy that has not recovered counts for a new token |
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
+| [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |

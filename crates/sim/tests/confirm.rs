@@ -186,3 +186,18 @@ fn a_peer_that_abstains_still_tells_that_it_has_stopped_the_group() {
     assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
     assert!(!played.contains("d reads x=2"), "{played}");
 }
+
+/// As in bug 621, but the replica that has stopped the group is restarted, and its load of the group then hangs.
+#[test]
+#[should_panic(expected = "known issue 630:")]
+fn known_issue_630_a_peer_whose_load_hangs_does_not_hide_that_it_has_stopped_the_group() {
+    let played = play(
+        "cluster readers=none; write a x=1; run 1500; misapply a; isolate de; time_out; pace bc; send_expensive a x=2; run 168; \
+         isolate b; isolate c; disk_delay b 0; run 3000; trim all 0; join ade ade; run 500; join a b; run 3000; \
+         damage c 0; disk_delay c 0; run 100; join cde cde; run 8000; crash a; send d y=3; run 300; join acde acde; \
+         start a; hang_loads a; run 400; ask d x; run 3000; read d x; copies acde",
+    );
+    assert!(played.contains("a: wrong at slot 2, stopped\n"), "{played}");
+    assert_eq!(played.matches(": wrong at slot 3\n").count(), 3, "{played}");
+    assert!(!played.contains("d reads x=2"), "known issue 630: the read has seen the wrong copy\n{played}");
+}
