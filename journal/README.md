@@ -365,6 +365,8 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md) | Three copies outvote a peer that has stopped the group |
 | [602](bug-602-a-settled-difference-stops-a-group.md) | A difference that has long been settled stops a group |
 | [603](bug-603-a-last-resort-stops-a-group-as-it-answers-a-read.md) | A last resort stops a group in the step that answers a read |
+| [610](bug-610-a-node-on-a-disk-from-before-all-moved-is-taken-for-a-fork.md) | A node on a disk from before all nodes moved is taken for a fork |
+| [611](bug-611-a-read-that-waits-for-the-list-of-tokens-outlasts-its-limit.md) | A read that waits for the list of tokens outlasts its limit |
 | [620](bug-620-a-copy-that-has-not-recovered-counts-for-a-new-token.md) | A copy that has not recovered counts for a new token |
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
 | [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |

@@ -540,6 +540,49 @@ async fn known_issue_573_a_kill_early_in_the_start_after_an_orderly_stop_leaves_
     }
 }
 
+/// The group has a write that cannot be decided, since one of the three nodes that run has a stalled disk. That node still
+/// confirms lists of tokens. Reads are sent all along, so some are waiting whenever the list is confirmed again.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue 611:")]
+async fn known_issue_611_a_read_that_waits_for_the_list_of_tokens_ends_in_its_time() {
+    let secure = &with_few_shards().await;
+    let (operator, name) = (&secure.token(ADMIN), |node: usize| secure.running.nodes[node].name.clone());
+    tokens_are_confirmed(secure, operator).await;
+    let client = Arc::new(secure.client(0, "mail", Some(operator)));
+    for node in [3, 4] {
+        inject(secure, Fault::Kill { node: name(node) }).await;
+    }
+    // The first node must lead the group, or else nobody would vote for the next write.
+    let began = Instant::now();
+    while client.commit(None, &[add("a", 1)]).await.is_err() {
+        assert!(began.elapsed() < PATIENCE, "three regions never committed");
+    }
+    inject(secure, Fault::Stall { node: name(2) }).await;
+    // A stall takes a moment to begin.
+    while client.commit(None, &[add("a", 1)]).await.is_ok() {
+        assert!(began.elapsed() < 2 * PATIENCE, "the disk never stalled");
+    }
+    inject(secure, Fault::Pause { node: name(1) }).await;
+
+    let mut reads = tokio::task::JoinSet::new();
+    for tick in 0..80 {
+        // The list has been unconfirmed for three seconds by now.
+        if tick == 40 {
+            inject(secure, Fault::Resume { node: name(1) }).await;
+        }
+        let client = client.clone();
+        reads.spawn(async move {
+            let began = Instant::now();
+            let answer = client.get(None, "a").await;
+            (code(answer) == Code::Unavailable).then(|| began.elapsed())
+        });
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    let longest = reads.join_all().await.into_iter().flatten().max().expect("no read was refused");
+    // A read has 4.5 s, and the rest is for a busy machine.
+    assert!(longest.as_millis() < 5500, "known issue 611: a read was refused only after {longest:?}");
+}
+
 /// Bug 581. Clients give up after `UNAUTHENTICATED`, and the node's list counts as confirmed for five seconds more.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_has_just_been_cut_off_does_not_call_a_new_token_unknown() {

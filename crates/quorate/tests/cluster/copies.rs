@@ -447,6 +447,49 @@ async fn known_issue_462_a_node_returns_after_its_clone_although_all_the_others_
     assert!(!stays_out(&nodes[0]).await, "known issue 462: it is taken for a fork");
 }
 
+/// All five nodes move with a reboot, and move back. The first is then started on a disk from before the moves.
+async fn return_on_a_disk_from_before_all_moved() -> Vec<Machine> {
+    let mut nodes = cluster().await;
+    // A node that joins saves the places of its peers before it is ready.
+    nodes[0].wipe().await;
+    nodes[0].start();
+    all_become_ready(&nodes).await;
+    power_off(&mut nodes).await;
+    let old_disk = nodes[0].duplicate();
+    let homes = Vec::from_iter(nodes.iter().map(|node| node.host));
+    for hosts in [Vec::from_iter(homes.iter().map(|_| new_host())), homes] {
+        kill(&mut nodes).await;
+        nodes.iter_mut().zip(hosts).for_each(|(node, host)| node.host = host);
+        list_as_founders(&mut nodes);
+        start(&mut nodes);
+        all_become_ready(&nodes).await;
+        for node in &nodes {
+            mark(node, 2).await;
+        }
+    }
+    nodes[0].put_back(&old_disk).await;
+    nodes[0].start();
+    nodes
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue 610:")]
+async fn known_issue_610_a_node_recovers_on_a_disk_from_before_all_moved() {
+    let nodes = return_on_a_disk_from_before_all_moved().await;
+    assert!(!stays_out(&nodes[0]).await, "known issue 610: it is taken for a fork");
+}
+
+/// Bug 610. This is what its refusal tells the operator to do.
+#[tokio::test]
+async fn a_node_that_is_taken_for_a_fork_on_an_old_disk_returns_with_an_empty_folder() {
+    let mut nodes = return_on_a_disk_from_before_all_moved().await;
+    nodes[0].complains(FORKED).await;
+    nodes[0].wipe().await;
+    nodes[0].start();
+    all_become_ready(&nodes).await;
+    assert!(nodes[0].count(1).await >= 2);
+}
+
 /// Moves three nodes that are stopped, and writes at their new machines. Returns the old ones.
 async fn move_three(nodes: &mut Vec<Machine>) -> Vec<Machine> {
     let moved: Vec<Machine> = nodes[..3].iter().map(Machine::duplicate).collect();
