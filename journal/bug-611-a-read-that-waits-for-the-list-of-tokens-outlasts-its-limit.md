@@ -9,8 +9,7 @@ C14 allows 4.5 s.
 So if the list is confirmed late, and the group still cannot be read, the two waits add up. In the test, reads took 4.5 s while the list was confirmed, and 2.0 s if it stayed unconfirmed.
 Those that were waiting when it was confirmed took 4.5 s from that moment, and up to 6.46 s in all. The node need not be starting.
 
-The rest of the 7.1 s was probably the wait for the node to start. The fix of [bug 490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) should cover that, but it applies only to calls that arrive within
-a second of their connection's being accepted. Why it missed these three has not been confirmed, and the test does not show that part.
+The limit that [bug 490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) put on reads at a starting node missed those three because of [bug 640](bug-640-a-long-queue-of-connections-looks-new.md), which is fixed.
 
 **The fix to try.** None has been tried. Give every read one deadline when its head arrives, less what its connection has waited for the start, and end the token checks and the routing by it.
 It must still end in `UNAVAILABLE`, and not count the time that a large request takes to arrive.

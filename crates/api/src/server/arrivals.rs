@@ -21,6 +21,7 @@ use rustix::io::ioctl_fionread;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::task::coop::has_budget_remaining;
 use tokio::task::yield_now;
 
 /// A socket that has not been empty for this long is asked how much it holds.
@@ -213,7 +214,9 @@ impl AsyncRead for Watched {
         let read = Pin::new(&mut self.socket).poll_read(cx, into);
         match read {
             Poll::Ready(_) => self.arrivals.note_read(&self.socket, into.filled().len() - before),
-            Poll::Pending => self.arrivals.note_empty(),
+            Poll::Pending if has_budget_remaining() => self.arrivals.note_empty(),
+            // A task that has spent its budget is told to wait without a look at the socket.
+            Poll::Pending => self.arrivals.state.lock().is_behind = true,
         }
         read
     }
@@ -268,6 +271,26 @@ mod tests {
         let mut watched = Watched { socket, arrivals: arrivals.clone() };
         while watched.write_all(&[0; 1 << 16]).now_or_never().is_some() {}
         tokio::time::sleep(UNNOTICED).await;
+        arrivals.begin_round();
+        assert!(arrivals.waited().is_some());
+    }
+
+    /// Bug 640.
+    #[tokio::test]
+    async fn a_request_ages_although_its_task_has_no_budget_to_read_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        client.write_all(b"a request").await.unwrap();
+        socket.peek(&mut [0]).await.unwrap();
+        let arrivals = Arrivals::new(&socket, uptime());
+        tokio::time::sleep(UNNOTICED).await;
+
+        arrivals.begin_round();
+        let mut watched = Watched { socket, arrivals: arrivals.clone() };
+        while tokio::task::coop::consume_budget().now_or_never().is_some() {}
+        assert!(watched.read_u8().now_or_never().is_none());
+        arrivals.note_drained(true);
         arrivals.begin_round();
         assert!(arrivals.waited().is_some());
     }

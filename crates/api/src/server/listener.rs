@@ -7,6 +7,7 @@ use std::task::Context;
 use quorate_protocol::Instant;
 use quorate_worker::attention::{BEAT_EVERY, Beats};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
 /// The client port. It listens while its node starts, which can take any time.
@@ -32,7 +33,8 @@ impl Listener {
         poll_fn(|cx| {
             self.poll_beats(cx);
             let accepted = self.socket.poll_accept(cx);
-            if accepted.is_pending() {
+            // A task that has spent its budget is also told to wait, however long the queue is.
+            if accepted.is_pending() && has_budget_remaining() {
                 self.queued_since = self.beats.attentive_until();
             }
             accepted.map_ok(|(socket, _)| (socket, self.queued_since))
@@ -53,6 +55,23 @@ impl Listener {
     fn poll_beats(&mut self, cx: &mut Context<'_>) {
         while self.beat.poll_tick(cx).is_ready() {
             self.beats.beat();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Bug 640. Tokio tells a task to wait after 128 operations, even if its socket is ready.
+    #[tokio::test]
+    async fn the_last_of_many_connections_has_waited_as_long_as_the_first() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, opened) = (listener.socket.local_addr().unwrap(), listener.queued_since);
+        let clients = Vec::from_iter((0..200).map(|_| std::net::TcpStream::connect(address).unwrap()));
+        listener.idle_until(tokio::time::sleep(BEAT_EVERY * 6)).await;
+        for number in 0..clients.len() {
+            assert_eq!(listener.accept().await.unwrap().1, opened, "connection {number}");
         }
     }
 }
