@@ -371,3 +371,4 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [621](bug-621-an-abstention-hides-a-stop.md) | An abstention hides a stop |
 | [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
+| [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |

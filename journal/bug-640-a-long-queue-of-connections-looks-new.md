@@ -6,11 +6,12 @@ With 20 connections nothing was undone. It took clients that send before they ar
 
 **The cause.** The fixes of bugs [134](bug-134-a-paused-node-executes-a-call-that-timed-out.md), [490](bug-490-a-read-at-a-starting-node-outlasts-its-limit.md) and
 [520](bug-520-a-commit-waits-for-its-node-to-start.md) date a connection from when the queue was last seen empty. They took it for empty whenever Tokio told the task to wait.
-But Tokio also says that to a task which has done 128 operations in a row, without looking at the socket. The age of the bytes in a connection's own socket was reset in the same way.
+But Tokio also says that to a task which has done 128 operations in a row, without looking at the socket. The age of the bytes in a connection's own socket rested on the same mistake,
+which did no harm because `turns::run` exempts connections from that budget.
 
 **The fix.** In both places, being told to wait shows an empty queue only if the task has some of its budget left.
 
 **The tests** are `the_last_of_many_connections_has_waited_as_long_as_the_first` and `a_request_ages_although_its_task_has_no_budget_to_read_it`, in `crates/api/src/server/`.
 With the listener's fix, the first case undid no write in six trials, and 300 reads all ended within about 4.5 s.
 
-**The cost.** None is known.
+**The cost.** During a flood of new connections, sound commits on new connections can be refused. That is [known issue 641](bug-641-a-queue-that-is-never-empty-looks-old.md).

@@ -74,4 +74,20 @@ mod tests {
             assert_eq!(listener.accept().await.unwrap().1, opened, "connection {number}");
         }
     }
+
+    /// Each connection is accepted as soon as eight more have arrived, so the queue is short and never empty.
+    #[tokio::test]
+    #[should_panic(expected = "known issue 641:")]
+    async fn known_issue_641_a_connection_is_new_although_its_queue_is_never_empty() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.socket.local_addr().unwrap();
+        let connect = || std::net::TcpStream::connect(address).unwrap();
+        let (mut clients, mut dates) = (Vec::from_iter((0..8).map(|_| connect())), Vec::new());
+        for _ in 0..100 {
+            clients.push(connect());
+            listener.idle_until(tokio::time::sleep(BEAT_EVERY / 10)).await;
+            dates.push(listener.accept().await.unwrap().1);
+        }
+        assert!(dates[99] > dates[0], "known issue 641: the last connection looks as old as the first");
+    }
 }
