@@ -372,3 +372,5 @@ Each file says how a bug showed, what caused it, how it was fixed and what that 
 | [630](bug-630-a-stop-goes-unheard-while-a-load-hangs.md) | A stop goes unheard while a load hangs |
 | [640](bug-640-a-long-queue-of-connections-looks-new.md) | A long queue of connections looks new, and its commits undo later writes |
 | [641](bug-641-a-queue-that-is-never-empty-looks-old.md) | A queue of connections that is never empty looks old, and its commits are refused |
+| [650](bug-650-a-shard-waits-for-an-emptied-node-that-it-has-left.md) | A shard waits for an emptied node that it has left |
+| [651](bug-651-a-group-stalls-beside-a-congested-region.md) | A group stalls beside a congested region and a slow one |

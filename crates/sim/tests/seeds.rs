@@ -32,3 +32,15 @@ fn a_seed_replays_its_run() {
         assert_eq!(outcome.counts, Plan::draw(seed).run(false).counts, "tracing changed seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue 650: no recovery: a4 does not have Shard(0)")]
+fn known_issue_650_a_shard_recovers_although_an_abandoned_target_has_lost_its_disk() {
+    Plan::draw(71_068_984).run(false).failure.inspect(|why| panic!("known issue 650: {why}"));
+}
+
+#[test]
+#[should_panic(expected = "known issue 651: no progress: Commit")]
+fn known_issue_651_three_regions_commit_beside_a_slow_one_and_a_congested_one() {
+    Plan::draw(71_134_874).run(false).failure.inspect(|why| panic!("known issue 651: {why}"));
+}
