@@ -7,7 +7,10 @@ The group answers `UNAVAILABLE` for as long as that lasts. It is served again on
 
 One form of it is fixed, which a random run found. A replica whose load of the group hangs in the background now abstains (script `confirm/a_replica_whose_load_hangs_abstains`).
 
+Since the fix of [bug 601](bug-601-three-copies-outvote-a-peer-that-has-stopped.md), the same wait follows if that replica has stopped the group. In seed 70283705 four replicas share one wrong execution, and the fifth, whose bulk lanes are
+congested, disputes it. The four serve nothing, which is right, but they do not stop the group either, so their clients time out. Before that fix the seed passed.
+
 **Why it stays.** The others cannot tell a replica that is stuck from one that is about to give the second execution. A time limit would end the wait, but would serve a wrong execution whenever its check was merely slow,
 and so widen [bug 506](bug-506-the-only-execution-in-reach-is-wrong.md). We prefer the error.
 
-**The test** is `known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch`, in `crates/sim/tests/confirm.rs`.
+**The test** is `known_issue_508_three_regions_serve_beside_a_replica_that_cannot_fetch`, in `crates/sim/tests/confirm.rs`. That seed is in `crates/sim/tests/seeds.rs`.

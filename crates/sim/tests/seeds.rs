@@ -44,3 +44,9 @@ fn known_issue_650_a_shard_recovers_although_an_abandoned_target_has_lost_its_di
 fn known_issue_651_three_regions_commit_beside_a_slow_one_and_a_congested_one() {
     Plan::draw(71_134_874).run(false).failure.inspect(|why| panic!("known issue 651: {why}"));
 }
+
+#[test]
+#[should_panic(expected = "known issue 508: no progress: Commit")]
+fn known_issue_508_a_group_is_served_or_stopped_while_a_congested_replica_disputes_it() {
+    Plan::draw(70_283_705).run(false).failure.inspect(|why| panic!("known issue 508: {why}"));
+}
