@@ -34,6 +34,9 @@ The deadline is the call's, but at most 4.5 s after the commit is sent. That bou
 The simulator checks the rule whenever a write takes effect, and `late/a_forward_that_waited_in_a_link_is_dropped` fails without `SlotBeforeDeadline`. The judges of `check/`
 allow a write in doubt five seconds. `bench mail` deletes a message as soon as its client has stopped sending the delivery, whatever that was told.
 
+At `7fdce1d` we ran `quorate bench dark --regions us-west --seconds 1200 --rest 60 --writes 200 --partitions 2`, which is `bench mail` across a partition of 20 minutes. The dark region's clients kept calling,
+and 278 of their commits ended in doubt. No message came back and no answer was wrong, no call failed in another region, and 170,782 entities were read back afterwards.
+
 ## What it cost
 
 Each hop loses 5% of the time that is left, and the time that the last reading of the clock took to arrive. A write that cannot reach its leader in about four seconds now never applies, where it used to apply after
